@@ -1,0 +1,36 @@
+cmake_minimum_required(VERSION 3.25)
+project(twinfer VERSION 0.1.0 LANGUAGES C CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+
+set(TWINFER_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty")
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -g1)
+add_link_options(-fuse-ld=mold)
+if(TWINFER_SANITIZERS)
+  add_compile_options(-fsanitize=${TWINFER_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${TWINFER_SANITIZERS})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(absl REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(GTest REQUIRED)
+find_package(benchmark REQUIRED)
+find_package(PkgConfig REQUIRED)
+enable_testing()
+include(cmake/modules.cmake)
+
+# A module includes only the modules before it.
+add_subdirectory(proto)
+foreach(module base identity config imaging ring model compiler protocol pipeline transport dealer server client
+        launcher cli)
+  add_subdirectory(src/${module})
+endforeach()
+add_subdirectory(tests)

@@ -1,0 +1,24 @@
+// The subcommands. Each is defined in its own *_command.cc file.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.h"
+
+namespace twinfer::cli {
+
+// Thrown by a command's callback to end the program with exit code 1.
+struct CommandFailure {
+  Error error;
+};
+
+// Runs `action` if `command` is selected.
+void set_action(CLI::App& command, std::function<Status()> action);
+
+// Each function adds its subcommands to `parent`.
+// twinfer model ...
+
+// twinfer ...
+
+}  // namespace twinfer::cli

@@ -1,0 +1,34 @@
+#include <spdlog/sinks/stdout_color_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "cli/command.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace twinfer::cli;
+
+  // Memory holds shares, seeds and scans, so no process writes a core dump.
+  const rlimit no_core_dump{0, 0};
+  TWINFER_CHECK(setrlimit(RLIMIT_CORE, &no_core_dump) == 0);
+  std::signal(SIGPIPE, SIG_IGN);
+  spdlog::set_default_logger(spdlog::stderr_color_mt("twinfer"));
+
+  CLI::App application("Private inference on two servers that see neither the scan nor the weights.", "twinfer");
+  application.set_version_flag("--version", TWINFER_VERSION);
+  application.require_subcommand(1);
+
+  CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
+  model.require_subcommand(1);
+
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error);
+  } catch (const CommandFailure& failure) {
+    fmt::print(stderr, "error: {}\n", failure.error.message);
+    return 1;
+  }
+  return 0;
+}

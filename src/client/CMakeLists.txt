@@ -1,0 +1,1 @@
+twinfer_add_module(client LIBRARIES twinfer_config twinfer_model twinfer_transport TEST_LIBRARIES twinfer_server_testing)

@@ -1,0 +1,1 @@
+twinfer_add_module(compiler LIBRARIES twinfer_model TEST_LIBRARIES twinfer_base_testing)

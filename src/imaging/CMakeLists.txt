@@ -1,0 +1,1 @@
+twinfer_add_module(imaging LIBRARIES twinfer_base TEST_LIBRARIES twinfer_base_testing)

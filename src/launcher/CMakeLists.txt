@@ -1,0 +1,1 @@
+twinfer_add_module(launcher LIBRARIES twinfer_config twinfer_transport TEST_LIBRARIES twinfer_base_testing)

@@ -1,0 +1,1 @@
+twinfer_add_module(model LIBRARIES twinfer_ring twinfer_imaging TEST_LIBRARIES twinfer_base_testing)

@@ -1,0 +1,109 @@
+// The integer program: the public part of a compiled model. Its meaning is defined on unbounded integers. The
+// compiler proves that every declared bit width holds for every input, so ring arithmetic gives the same values.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "ring/shape.h"
+
+namespace twinfer::model {
+
+// Node i produces tensor i.
+using TensorIndex = uint32_t;
+
+// The scan. Each element is in [minimum, maximum].
+struct Input {
+  int32_t minimum = 0;
+  int32_t maximum = 255;
+};
+
+// Secret weights, zero padding, and a secret bias per output channel. Also matrix products and per-channel affine maps.
+struct Convolution {
+  ring::Window window;
+  uint32_t group_count = 1;
+};
+
+// The sum of multipliers[i] * inputs[i], plus a public constant. The inputs have the output's shape.
+struct WeightedSum {
+  std::vector<int32_t> multipliers;
+  int32_t constant = 0;
+};
+
+// A secret tensor, held in the node's bias: one value per channel, or one per element. Has no inputs.
+struct Constant {
+  bool is_per_element = false;
+};
+
+// Joins the inputs along the channel axis.
+struct Concatenation {};
+
+// The sum over a window, with zero padding. With a 1x1 window it pads or subsamples.
+struct SumPool {
+  ring::Window window;
+};
+
+// The maximum over the part of a window that is inside the input. Each input element is in
+// [minimum, minimum + 2^value_bits].
+struct MaxPool {
+  ring::Window window;
+  int32_t minimum = 0;
+  uint32_t value_bits = 0;
+};
+
+// clamp(floor(x / 2^shift), minimum, minimum + 2^activation_bits).
+// With range_size = 2^(shift + activation_bits) and u = x - minimum * 2^shift, each input element satisfies
+// -(2^(input_bits - 1) - 2 * range_size) <= u < 2^(input_bits - 1) - range_size,
+// and shift + activation_bits + 3 <= input_bits <= 32.
+struct Requantize {
+  uint32_t input_bits = 0;
+  uint32_t shift = 0;
+  uint32_t activation_bits = 0;
+  int32_t minimum = 0;
+};
+
+using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize>;
+
+struct Node {
+  std::string name;
+  Operation operation;
+  std::vector<TensorIndex> inputs;  // Earlier nodes.
+  ring::Shape shape;
+};
+
+// A tensor that goes to the client. Each element is in [-2^(ring_bits - 1), 2^(ring_bits - 1)).
+struct Output {
+  TensorIndex tensor = 0;
+  uint32_t ring_bits = 32;
+};
+
+// Node 0 is the only Input. A scan's result is the elements of all outputs, in order.
+struct Program {
+  std::vector<Node> nodes;
+  std::vector<Output> outputs;
+};
+
+// The secret values of one node, or one party's shares of them, modulo 2^32. Empty for nodes without any.
+struct NodeParameters {
+  RingArray weights;  // In the order of ring::ConvolutionShape.
+  RingArray bias;
+};
+
+// Indexed by node.
+using Parameters = std::vector<NodeParameters>;
+
+// Checks the structure, shapes and size limits of a program from an untrusted source.
+Status validate_program(const Program& program);
+
+// Requires a Convolution node.
+ring::ConvolutionShape get_convolution_shape(const Program& program, TensorIndex node_index);
+
+size_t get_weight_count(const Program& program, TensorIndex node_index);
+size_t get_bias_count(const Program& program, TensorIndex node_index);
+size_t get_output_element_count(const Program& program);
+
+}  // namespace twinfer::model

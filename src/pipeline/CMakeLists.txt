@@ -1,0 +1,1 @@
+twinfer_add_module(pipeline LIBRARIES twinfer_protocol TEST_LIBRARIES twinfer_protocol_testing)

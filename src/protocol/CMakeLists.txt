@@ -1,0 +1,1 @@
+twinfer_add_module(protocol LIBRARIES twinfer_model TEST_LIBRARIES twinfer_base_testing twinfer_model_testing rapidcheck)

@@ -1,0 +1,77 @@
+// An interactive element-wise function on additive shares: its dealer side, party side and declared cost. No I/O.
+// A gate works on whole blocks of ring::kBlockElementCount elements. All its randomness is addressed by (gate_index,
+// stream, block), so the split of a tensor into tiles changes no value.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "ring/prg.h"
+#include "ring/range.h"
+
+namespace twinfer::protocol {
+
+// Per element.
+struct GateCost {
+  std::vector<unsigned> online_bits_per_flight;  // Each way.
+  unsigned dealer_bits = 0;
+};
+
+// The spans of a tile cover exactly its blocks, block after block, and are 64-byte aligned.
+struct DealerTile {
+  uint32_t gate_index = 0;
+  ring::Range blocks;
+  const ring::Prg* seeded_prg = nullptr;     // Of the party that receives only a seed.
+  const ring::Prg* corrected_prg = nullptr;  // Of the party that also receives the corrections.
+  // The gate's input is share 0 + share 1 + input_offset, and only the dealer knows the offset. Empty means zero.
+  std::span<const uint32_t> input_offset;
+  MutableBytes corrections;
+};
+
+struct PartyTile {
+  uint32_t gate_index = 0;
+  ring::Range blocks;
+  const ring::Prg* prg = nullptr;
+  bool holds_corrections = false;  // True for exactly one party, which also adds the public constants.
+  Bytes corrections;
+  MutableBytes state;               // Kept between the rounds.
+  std::span<const uint32_t> input;  // Round 0 only. The bits above the input ring are arbitrary.
+  Bytes received;                   // The partner's message of the previous round.
+  MutableBytes message;             // Every round but the last.
+  std::span<uint32_t> output;       // The last round only. The bits above the output ring are arbitrary.
+};
+
+// Immutable and thread-safe.
+class Gate {
+ public:
+  virtual ~Gate() = default;
+
+  virtual const GateCost& get_cost() const = 0;
+  // A multiple of 64.
+  virtual size_t get_state_bytes_per_block() const = 0;
+  virtual void deal_tile(const DealerTile& tile) const = 0;
+  // A gate with n flights has the rounds 0 to n. Round r < n writes the message of flight r.
+  virtual void evaluate_round(size_t round_index, const PartyTile& tile) const = 0;
+};
+
+// clamp(floor(x / 2^shift), 0, 2^activation_bits) modulo 2^output_bits, for x in the range that model::Requantize
+// states. `shift` may be 0, and `output_bits` is any width from 1 to 32.
+struct RequantizeWidths {
+  unsigned input_bits = 0;
+  unsigned shift = 0;
+  unsigned activation_bits = 0;
+  unsigned output_bits = 0;
+};
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths);
+
+// max(x, 0) modulo 2^output_bits for a signed x of `input_bits` bits. If output_bits > input_bits, requires
+// |x| <= 2^(input_bits - 2).
+std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits);
+
+// x modulo 2^output_bits for 0 <= x < 2^(input_bits - 1), with output_bits > input_bits. One flight.
+std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bits);
+
+}  // namespace twinfer::protocol

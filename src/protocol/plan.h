@@ -1,0 +1,94 @@
+// The protocol for one program, as a graph of stages that a scheduler may tile and order freely. Both parties and the
+// dealer derive the same plan from the public program.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "model/program.h"
+#include "ring/range.h"
+
+namespace twinfer::protocol {
+
+using StageIndex = uint32_t;
+
+struct Dependency {
+  StageIndex stage = 0;  // An earlier stage.
+  // The units of `stage` that must be complete before the given units of the dependent stage start. May be empty.
+  std::function<ring::Range(ring::Range)> get_required_units;
+};
+
+enum class StageKind {
+  kConvolution,  // A unit is an output region, large enough to be a task.
+  kElementWise,  // A unit is a block of ring::kBlockElementCount elements.
+};
+
+// A local computation over independent units. Disjoint unit ranges may run concurrently.
+struct Stage {
+  std::string name;
+  StageKind kind = StageKind::kElementWise;
+  model::TensorIndex node_index = 0;
+  size_t unit_count = 0;
+  // A stage with no dependency on the input, such as F * A, may run whenever a worker is idle.
+  std::vector<Dependency> dependencies;
+  // The number of flights that precede this stage on its longest path.
+  uint32_t flight_depth = 0;
+
+  // The size of the message to the partner, or 0. A message names its gate and the flight within that gate.
+  size_t message_bytes_per_unit = 0;
+  uint32_t gate_index = 0;
+  uint32_t flight_index = 0;
+  // This stage consumes the partner's message of that stage, unit for unit, and has a dependency on it. Every message
+  // has exactly one consumer.
+  std::optional<StageIndex> received_stage;
+  // This stage needs that layer of the scan's OpenedWeights.
+  std::optional<uint32_t> weight_layer;
+};
+
+// The masked weights F of one convolution, in blocks. Layers are ordered by first use.
+struct WeightLayer {
+  model::TensorIndex node_index = 0;
+  size_t unit_count = 0;
+  size_t message_bytes_per_unit = 0;
+};
+
+// Payload bytes, without framing.
+struct Cost {
+  uint32_t flight_count = 0;        // On the longest path.
+  size_t peer_bytes = 0;            // Each way, per scan.
+  size_t dealer_bytes = 0;          // Per scan.
+  size_t weight_mask_bytes = 0;     // Each way, per weight mask.
+  size_t multiplication_count = 0;  // Of one plaintext evaluation.
+};
+
+struct Layout;
+
+// Immutable and thread-safe.
+struct Plan {
+  model::Program program;
+  std::vector<Stage> stages;  // In topological order. A scan is complete when every unit of every stage is.
+  std::vector<WeightLayer> weight_layers;
+  Cost cost;
+  std::vector<Cost> node_costs;  // Indexed by node. `flight_count` is what the node adds to its longest input path.
+
+  // A bundle's corrections are streamed and stored in chunks of these sizes, each at most kMaxChunkBytes.
+  std::vector<size_t> chunk_byte_counts;
+
+  // Upper bounds on memory, for admission.
+  size_t scan_memory_bytes = 0;     // One ScanEvaluation, without its bundle and messages.
+  size_t weights_memory_bytes = 0;  // One OpenedWeights or DealerWeightMask.
+
+  std::shared_ptr<const Layout> layout;  // Private to this module.
+};
+
+inline constexpr size_t kMaxChunkBytes = size_t{1} << 20;
+
+// Validates `program`, which may come from an untrusted source.
+Result<std::shared_ptr<const Plan>> create_plan(model::Program program);
+
+}  // namespace twinfer::protocol

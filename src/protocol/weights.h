@@ -1,0 +1,54 @@
+// One party's weights, and the opening of F = W - B. A weight mask B covers one fixed W in one opening.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/random.h"
+#include "model/program.h"
+#include "protocol/plan.h"
+#include "ring/convolution.h"
+#include "ring/prg.h"
+
+namespace twinfer::protocol {
+
+// A plan and one party's parameter shares, prepared for the kernels. Immutable and thread-safe.
+class PartyModel {
+ public:
+  // `shares` has the sizes that the plan's program declares.
+  PartyModel(std::shared_ptr<const Plan> plan, model::Parameters shares);
+
+  const Plan& get_plan() const { return *plan_; }
+  const model::Parameters& get_shares() const { return shares_; }
+  const ring::Convolution& get_layer(size_t layer_index) const { return layers_[layer_index]; }
+  size_t get_byte_count() const;
+
+ private:
+  std::shared_ptr<const Plan> plan_;
+  model::Parameters shares_;
+  std::vector<ring::Convolution> layers_;
+};
+
+// For each of Plan::weight_layers: both parties write and exchange the messages of all units, then finish the layer.
+// Calls for different layers, or for disjoint units, may run concurrently. A write and a receive are independent of
+// each other. The seed of B is erased once every layer is finished and every unit is written.
+class OpenedWeights {
+ public:
+  OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed, ring::WeightUse use);
+  ~OpenedWeights();
+
+  void write_message(size_t layer_index, ring::Range units, MutableBytes message);
+  void receive_message(size_t layer_index, ring::Range units, Bytes message);
+  // Requires that every unit of the layer has been received.
+  void finish_layer(size_t layer_index);
+
+  // Requires finish_layer(layer_index).
+  const ring::Convolution& get_layer(size_t layer_index) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace twinfer::protocol

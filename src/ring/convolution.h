@@ -1,0 +1,49 @@
+// Convolution modulo 2^32 with zero padding. A matrix product is a convolution whose window covers the input.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "ring/range.h"
+#include "ring/shape.h"
+
+namespace twinfer::ring {
+
+// The output elements in these rows and channels.
+struct OutputRegion {
+  Range rows;
+  Range channels;
+};
+
+// How often the weights will be applied, which decides how much preparation pays off.
+enum class WeightUse { kOnce, kRepeated };
+
+// Weights in the kernels' layout. Immutable, thread-safe and wiped at destruction.
+class Convolution {
+ public:
+  // Only the low `ring_bits` bits of each output are defined.
+  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits, WeightUse use);
+  Convolution(Convolution&&) noexcept;
+  Convolution& operator=(Convolution&&) noexcept;
+  ~Convolution();
+
+  // output += weights * input within `region`, which is the whole output or an element of split_output(). Both spans
+  // hold whole tensors. Reads only the input rows in get_input_rows() and touches no output outside `region`.
+  void accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output, const OutputRegion& region) const;
+
+  size_t get_byte_count() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// Disjoint regions that cover the output, ordered by first row, each large enough to run near peak speed. Depends
+// only on `shape`, not on the CPU.
+std::vector<OutputRegion> split_output(const ConvolutionShape& shape);
+
+// The input rows that the windows of `output_rows` read.
+Range get_input_rows(const WindowAxis& axis, uint32_t input_height, Range output_rows);
+
+}  // namespace twinfer::ring

@@ -1,0 +1,1 @@
+twinfer_add_module(server LIBRARIES twinfer_config twinfer_pipeline twinfer_transport TEST_LIBRARIES twinfer_dealer_testing)

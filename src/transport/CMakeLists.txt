@@ -1,0 +1,1 @@
+twinfer_add_module(transport LIBRARIES twinfer_identity twinfer_proto TEST_LIBRARIES twinfer_base_testing)

@@ -1,0 +1,1 @@
+# Tests that span modules. Multi-process tests are in Python and run with pytest.
