@@ -1,0 +1,16 @@
+// One decoder per file format. Each returns an upright gray or RGB image, and refuses truncated and corrupt data.
+#pragma once
+
+#include <string_view>
+
+#include "imaging/image.h"
+
+namespace twinfer::imaging {
+
+// Ignores alpha, gamma and colour profiles.
+Result<Image> decode_png(std::string_view file_contents);
+
+// Ignores colour profiles.
+Result<Image> decode_jpeg(std::string_view file_contents);
+
+}  // namespace twinfer::imaging

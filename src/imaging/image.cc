@@ -1,0 +1,95 @@
+#include "imaging/image.h"
+
+#include <libexif/exif-data.h>
+
+#include <algorithm>
+#include <memory>
+#include <string>
+
+#include "imaging/preprocessing.h"
+
+namespace twinfer::imaging {
+namespace {
+
+constexpr uint16_t kUprightOrientation = 1;
+
+uint16_t read_exif_orientation(std::string_view tiff_data) {
+  const std::string block = std::string("Exif\0\0", 6).append(tiff_data);
+  const std::unique_ptr<ExifData, void (*)(ExifData*)> exif(
+      exif_data_new_from_data(reinterpret_cast<const uint8_t*>(block.data()), block.size()), exif_data_unref);
+  const ExifEntry* entry = exif ? exif_content_get_entry(exif->ifd[EXIF_IFD_0], EXIF_TAG_ORIENTATION) : nullptr;
+  if (entry == nullptr || entry->format != EXIF_FORMAT_SHORT || entry->size < sizeof(ExifShort)) {
+    return kUprightOrientation;
+  }
+  return exif_get_short(entry->data, exif_data_get_byte_order(exif.get()));
+}
+
+}  // namespace
+
+Image allocate_image(uint32_t height, uint32_t width, uint32_t channel_count) {
+  return {height, width, channel_count, std::vector<uint8_t>(size_t{height} * width * channel_count)};
+}
+
+Status check_image_size(uint32_t height, uint32_t width) {
+  if (height == 0 || width == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "image of {}x{} pixels is empty", width, height);
+  }
+  if (std::max(height, width) > kMaxImageSideLength || size_t{height} * width > kMaxImagePixelCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "image of {}x{} pixels is above the limit of {} pixels per side and {} pixels in total", width,
+                      height, kMaxImageSideLength, kMaxImagePixelCount);
+  }
+  return {};
+}
+
+Image convert_to_gray(Image image) {
+  if (image.channel_count == 1) {
+    return image;
+  }
+  Image gray = allocate_image(image.height, image.width, 1);
+  const uint8_t* rgb = image.samples.data();
+  for (uint8_t& sample : gray.samples) {
+    sample = (19595 * rgb[0] + 38470 * rgb[1] + 7471 * rgb[2] + 32768) >> 16;
+    rgb += 3;
+  }
+  return gray;
+}
+
+Image apply_exif_orientation(Image image, std::string_view tiff_data) {
+  const uint16_t orientation = tiff_data.empty() ? kUprightOrientation : read_exif_orientation(tiff_data);
+  if (orientation <= kUprightOrientation || orientation > 8) {
+    return image;
+  }
+  const bool is_transposed = orientation >= 5;
+  const bool reverses_columns = orientation == 2 || orientation == 3 || orientation == 7 || orientation == 8;
+  const bool reverses_rows = orientation == 3 || orientation == 4 || orientation == 6 || orientation == 7;
+  Image upright = is_transposed ? allocate_image(image.width, image.height, image.channel_count)
+                                : allocate_image(image.height, image.width, image.channel_count);
+  const uint8_t* source = image.samples.data();
+  for (size_t source_row = 0; source_row < image.height; ++source_row) {
+    const size_t row = reverses_rows ? image.height - 1 - source_row : source_row;
+    for (size_t source_column = 0; source_column < image.width; ++source_column) {
+      const size_t column = reverses_columns ? image.width - 1 - source_column : source_column;
+      const size_t pixel_index = is_transposed ? column * upright.width + row : row * upright.width + column;
+      for (size_t channel = 0; channel < image.channel_count; ++channel) {
+        upright.samples[pixel_index * image.channel_count + channel] = *source++;
+      }
+    }
+  }
+  return upright;
+}
+
+Image crop_center(const Image& image, uint32_t aspect_height, uint32_t aspect_width) {
+  const auto height = std::clamp<uint64_t>(uint64_t{image.width} * aspect_height / aspect_width, 1, image.height);
+  const auto width = std::clamp<uint64_t>(uint64_t{image.height} * aspect_width / aspect_height, 1, image.width);
+  Image region = allocate_image(height, width, image.channel_count);
+  const uint8_t* origin = image.samples.data() + (image.height - height) / 2 * image.get_row_size() +
+                          (image.width - width) / 2 * image.channel_count;
+  for (size_t row = 0; row < height; ++row) {
+    std::copy_n(origin + row * image.get_row_size(), region.get_row_size(),
+                &region.samples[row * region.get_row_size()]);
+  }
+  return region;
+}
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,37 @@
+// A decoded image, and the operations on it that every format shares.
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace twinfer::imaging {
+
+// 8-bit samples, channels-last. 0 is black.
+struct Image {
+  uint32_t height = 0;
+  uint32_t width = 0;
+  uint32_t channel_count = 0;
+  std::vector<uint8_t> samples;
+
+  size_t get_pixel_count() const { return size_t{height} * width; }
+  size_t get_row_size() const { return size_t{width} * channel_count; }
+};
+
+Image allocate_image(uint32_t height, uint32_t width, uint32_t channel_count);
+
+// A decoder calls this before it allocates any pixels.
+Status check_image_size(uint32_t height, uint32_t width);
+
+// Converts gray or RGB to gray, with the ITU-R BT.601 weights.
+Image convert_to_gray(Image image);
+
+// Rotates and mirrors `image` upright. `tiff_data` is an EXIF block from its TIFF header on, or empty.
+Image apply_exif_orientation(Image image, std::string_view tiff_data);
+
+// The largest centred region with the aspect ratio `aspect_height` : `aspect_width`.
+Image crop_center(const Image& image, uint32_t aspect_height, uint32_t aspect_width);
+
+}  // namespace twinfer::imaging

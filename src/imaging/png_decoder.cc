@@ -1,0 +1,116 @@
+#include <png.h>
+
+#include <algorithm>
+#include <csetjmp>
+#include <cstring>
+#include <string>
+
+#include "imaging/decoders.h"
+
+namespace twinfer::imaging {
+namespace {
+
+// Detectors give 10 to 14 bits, and many exporters store them in a 16-bit PNG without scaling. Returns the largest
+// value of the narrowest common bit depth that holds every sample, or 65535 for 8-bit samples that were scaled up.
+uint32_t detect_white_level(const std::vector<uint8_t>& big_endian_samples) {
+  uint8_t high_bits = 0;
+  uint8_t byte_differences = 0;
+  for (size_t offset = 0; offset < big_endian_samples.size(); offset += 2) {
+    high_bits |= big_endian_samples[offset];
+    byte_differences |= big_endian_samples[offset] ^ big_endian_samples[offset + 1];
+  }
+  for (const uint32_t bit_depth : {8, 10, 12, 14}) {
+    if (byte_differences != 0 && (high_bits >> (bit_depth - 8)) == 0) {
+      return (1U << bit_depth) - 1;
+    }
+  }
+  return UINT16_MAX;
+}
+
+std::vector<uint8_t> reduce_to_8_bits(const std::vector<uint8_t>& big_endian_samples) {
+  const uint32_t white_level = detect_white_level(big_endian_samples);
+  std::vector<uint8_t> table(white_level + 1);
+  for (uint32_t value = 0; value <= white_level; ++value) {
+    table[value] = (value * 255 + white_level / 2) / white_level;
+  }
+  std::vector<uint8_t> samples(big_endian_samples.size() / 2);
+  for (size_t index = 0; index < samples.size(); ++index) {
+    samples[index] = table[big_endian_samples[2 * index] << 8 | big_endian_samples[2 * index + 1]];
+  }
+  return samples;
+}
+
+// libpng reports an error by longjmp, so no object with a destructor is live in a local variable during its calls.
+class PngDecoder {
+ public:
+  explicit PngDecoder(std::string_view file_contents)
+      : remaining_input_(file_contents),
+        png_(png_create_read_struct(PNG_LIBPNG_VER_STRING, this, handle_error, [](png_structp, png_const_charp) {})),
+        info_(png_create_info_struct(png_)) {
+    TWINFER_CHECK(info_ != nullptr);
+    png_set_read_fn(png_, this, read_input);
+    png_set_user_limits(png_, PNG_UINT_31_MAX, PNG_UINT_31_MAX);  // check_image_size() gives the clearer message.
+  }
+  ~PngDecoder() { png_destroy_read_struct(&png_, &info_, nullptr); }
+
+  Result<Image> decode_image() {
+    if (setjmp(png_jmpbuf(png_)) != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot decode PNG: {}", error_message_);
+    }
+    png_read_info(png_, info_);
+    TWINFER_RETURN_IF_ERROR(check_image_size(png_get_image_height(png_, info_), png_get_image_width(png_, info_)));
+    read_samples();
+    if (png_get_bit_depth(png_, info_) == 16) {
+      image_.samples = reduce_to_8_bits(image_.samples);
+    }
+    png_uint_32 exif_size = 0;
+    png_bytep exif_data = nullptr;
+    png_get_eXIf_1(png_, info_, &exif_size, &exif_data);
+    return apply_exif_orientation(std::move(image_), {reinterpret_cast<const char*>(exif_data), exif_size});
+  }
+
+ private:
+  [[noreturn]] static void handle_error(png_structp png, png_const_charp message) {
+    static_cast<PngDecoder*>(png_get_error_ptr(png))->error_message_ = message;
+    png_longjmp(png, 1);
+  }
+
+  static void read_input(png_structp png, png_bytep output, size_t byte_count) {
+    std::string_view& input = static_cast<PngDecoder*>(png_get_io_ptr(png))->remaining_input_;
+    if (byte_count > input.size()) {
+      png_error(png, "the file is truncated");
+    }
+    std::memcpy(output, input.data(), byte_count);
+    input.remove_prefix(byte_count);
+  }
+
+  void read_samples() {
+    png_set_expand(png_);
+    png_set_strip_alpha(png_);
+    const int pass_count = png_set_interlace_handling(png_);
+    png_read_update_info(png_, info_);
+    image_.height = png_get_image_height(png_, info_);
+    image_.width = png_get_image_width(png_, info_);
+    image_.channel_count = png_get_channels(png_, info_);
+    const size_t row_byte_count = png_get_rowbytes(png_, info_);
+    image_.samples.resize(image_.height * row_byte_count);
+    for (int pass = 0; pass < pass_count; ++pass) {
+      for (size_t row = 0; row < image_.height; ++row) {
+        png_read_row(png_, &image_.samples[row * row_byte_count], nullptr);
+      }
+    }
+    png_read_end(png_, info_);
+  }
+
+  std::string_view remaining_input_;
+  std::string error_message_;
+  Image image_;
+  png_structp png_;
+  png_infop info_;
+};
+
+}  // namespace
+
+Result<Image> decode_png(std::string_view file_contents) { return PngDecoder(file_contents).decode_image(); }
+
+}  // namespace twinfer::imaging

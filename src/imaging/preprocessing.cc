@@ -1,0 +1,114 @@
+#include "imaging/preprocessing.h"
+
+#include <algorithm>
+
+#include "base/file.h"
+#include "imaging/decoders.h"
+#include "imaging/resize.h"
+
+namespace twinfer::imaging {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<Image> decode_image(std::string_view file_contents) {
+  if (file_contents.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is empty");
+  }
+  if (file_contents.size() > kMaxFileByteCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the file has {} bytes, above the limit of {}", file_contents.size(),
+                      kMaxFileByteCount);
+  }
+  if (file_contents.starts_with("\x89PNG")) {
+    return decode_png(file_contents);
+  }
+  if (file_contents.starts_with("\xff\xd8")) {
+    return decode_jpeg(file_contents);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "unsupported file format, expected PNG or JPEG");
+}
+
+// A gray image fills every channel.
+PixelTensor convert_to_tensor(const Image& image, uint32_t channel_count) {
+  PixelTensor tensor;
+  tensor.reserve(image.get_pixel_count() * channel_count);
+  for (const uint8_t sample : image.samples) {
+    tensor.insert(tensor.end(), channel_count / image.channel_count, sample / 255.0F);
+  }
+  return tensor;
+}
+
+Result<std::vector<fs::path>> list_directory(const fs::path& directory) {
+  std::vector<fs::path> files;
+  try {
+    const auto options = fs::directory_options::follow_directory_symlink;
+    for (fs::recursive_directory_iterator entry(directory, options), end; entry != end; ++entry) {
+      if (entry->path().filename().string().starts_with('.')) {
+        entry.disable_recursion_pending();
+      } else if (!entry->is_directory()) {
+        files.push_back(entry->path());
+      }
+    }
+  } catch (const fs::filesystem_error& error) {
+    return make_error(ErrorCode::kIoFailure, "cannot list {}: {}", directory.string(), error.code().message());
+  }
+  if (files.empty()) {
+    return make_error(ErrorCode::kNotFound, "directory {} contains no files", directory.string());
+  }
+  std::sort(files.begin(), files.end());
+  return files;
+}
+
+}  // namespace
+
+Status validate_preprocessing(const Preprocessing& preprocessing) {
+  const auto [short_side, long_side] = std::minmax(preprocessing.height, preprocessing.width);
+  if (short_side == 0 || long_side > kMaxTensorSideLength) {
+    return make_error(ErrorCode::kInvalidArgument, "input size is {}x{}, expected 1 to {} pixels per side",
+                      preprocessing.width, preprocessing.height, kMaxTensorSideLength);
+  }
+  if (preprocessing.channel_count != 1 && preprocessing.channel_count != 3) {
+    return make_error(ErrorCode::kInvalidArgument, "input has {} channels, expected 1 or 3",
+                      preprocessing.channel_count);
+  }
+  if (preprocessing.resize_mode > ResizeMode::kCenterCrop || preprocessing.windowing > Windowing::kBitDepth) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown resize_mode {} or windowing {}",
+                      static_cast<int>(preprocessing.resize_mode), static_cast<int>(preprocessing.windowing));
+  }
+  return {};
+}
+
+Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing) {
+  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents));
+  if (preprocessing.channel_count == 1) {
+    image = convert_to_gray(std::move(image));
+  }
+  if (preprocessing.resize_mode == ResizeMode::kCenterCrop) {
+    image = crop_center(image, preprocessing.height, preprocessing.width);
+  }
+  return convert_to_tensor(resize_image(image, preprocessing.height, preprocessing.width), preprocessing.channel_count);
+}
+
+Result<PixelTensor> load_scan(const fs::path& path, const Preprocessing& preprocessing) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, kMaxFileByteCount));
+  Result<PixelTensor> tensor = preprocess_image(contents, preprocessing);
+  if (!tensor.is_ok()) {
+    return add_context(tensor.get_error(), path.string());
+  }
+  return tensor;
+}
+
+Result<std::vector<fs::path>> list_scans(const std::vector<fs::path>& paths) {
+  std::vector<fs::path> scans;
+  for (const fs::path& path : paths) {
+    if (std::error_code ignored; fs::is_directory(path, ignored)) {
+      TWINFER_ASSIGN_OR_RETURN(const std::vector<fs::path> files, list_directory(path));
+      scans.insert(scans.end(), files.begin(), files.end());
+    } else {
+      scans.push_back(path);
+    }
+  }
+  return scans;
+}
+
+}  // namespace twinfer::imaging
