@@ -1,1 +1,1 @@
-twinfer_add_module(config LIBRARIES twinfer_base TEST_LIBRARIES twinfer_base_testing)
+twinfer_add_module(config LIBRARIES twinfer_identity TEST_LIBRARIES twinfer_base_testing)

@@ -1,0 +1,70 @@
+// The private file of one server or dealer. See docs/configuration.md. To add a key, add a field with its default here,
+// one line in node_config.cc and one row in the manual.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+
+#include "base/event_loop.h"
+#include "config/cluster_config.h"
+
+namespace twinfer::config {
+
+// The keys of every node.
+struct NodeConfig {
+  identity::Identity identity;  // The key `name`, looked up in the cluster file.
+  Address listen_address;
+  Address metrics_address;
+  identity::CredentialFiles credentials;
+  ClusterConfig cluster;  // With the node's `address_overrides` applied.
+
+  size_t worker_thread_count = 0;  // 0 selects one per available core.
+  size_t io_thread_count = 0;      // 0 selects a number from the available cores.
+  size_t memory_limit_bytes = size_t{8} << 30;
+  size_t max_connection_count = 4096;
+  Duration handshake_timeout = std::chrono::seconds(5);
+  std::string log_level = "info";
+};
+
+struct Overlaps {
+  bool early_send = true;
+  bool tiling = true;
+  bool interleaving = true;
+};
+
+// A comma-separated subset of early_send, tiling and interleaving, or "none".
+Result<Overlaps> parse_overlaps(std::string_view list);
+
+struct ServerConfig {
+  NodeConfig node;
+  ServerLocation location;
+  std::filesystem::path data_directory;
+
+  Overlaps overlaps;
+  size_t tile_element_count = 65536;
+  size_t max_batch_scan_count = 4;
+  size_t scans_per_weight_mask = 4096;
+  size_t peer_connection_count = 4;
+  size_t pool_bundle_count = 16;
+
+  // Silence of the partner after which the server stops admitting, and after which it ends the session.
+  Duration partner_silence_timeout = std::chrono::milliseconds(500);
+  Duration session_timeout = std::chrono::seconds(5);
+  // The time for which an ordered bundle may stay incomplete.
+  Duration bundle_timeout = std::chrono::seconds(10);
+  // The time for which SIGTERM waits for accepted requests.
+  Duration drain_timeout = std::chrono::seconds(10);
+};
+
+struct DealerConfig {
+  NodeConfig node;
+  Party region = Party::kLeader;
+
+  double supply_limit_bundles_per_s = 0;  // 0 means no limit.
+};
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path);
+Result<DealerConfig> load_dealer_config(const std::filesystem::path& path);
+
+}  // namespace twinfer::config

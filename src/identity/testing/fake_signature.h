@@ -1,0 +1,38 @@
+// Deterministic signatures without cryptography, for simulations. A changed record fails verification.
+#pragma once
+
+#include <functional>
+#include <sstream>
+
+#include "identity/signature.h"
+
+namespace twinfer::identity::testing {
+
+class FakeSigner final : public Signer {
+ public:
+  explicit FakeSigner(Identity identity) : identity_(std::move(identity)) {}
+
+  std::string sign_record(std::string_view record) const override {
+    return fmt::format("{} {} {} {}", get_role_name(identity_.role), identity_.organisation, identity_.name,
+                       std::hash<std::string_view>()(record));
+  }
+
+ private:
+  Identity identity_;
+};
+
+class FakeSignatureVerifier final : public SignatureVerifier {
+ public:
+  Result<Identity> verify_record(std::string_view record, std::string_view signature) const override {
+    Identity signer;
+    std::string role_name;
+    std::istringstream(std::string(signature)) >> role_name >> signer.organisation >> signer.name;
+    TWINFER_ASSIGN_OR_RETURN(signer.role, parse_role(role_name));
+    if (FakeSigner(signer).sign_record(record) != signature) {
+      return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
+    }
+    return signer;
+  }
+};
+
+}  // namespace twinfer::identity::testing

@@ -1,0 +1,47 @@
+// Maps a certificate chain to an identity. The organisation is the owner of the CA that verifies the chain, whatever
+// the certificate claims, and each organisation may issue only its listed roles and node names.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "identity/openssl.h"
+#include "identity/signature.h"
+
+namespace twinfer::identity {
+
+struct Organisation {
+  std::string name;
+  std::set<Role> roles;
+  // PEM. Holds both CAs while one replaces the other.
+  std::string ca_certificates;
+};
+
+// Immutable and thread-safe. Copies share the certificates.
+class TrustStore final : public SignatureVerifier {
+ public:
+  // `nodes` lists every server and dealer. Fails if two organisations have the same CA key.
+  static Result<TrustStore> create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes);
+
+  // Checks the signatures, validity periods, role and name. The caller checks possession of the private key.
+  Result<Identity> authenticate_chain(const CertificateChain& chain) const;
+  // Ignores validity periods: a stored record outlives the certificate that signed it.
+  Result<Identity> verify_record(std::string_view record, std::string_view signature) const override;
+
+ private:
+  struct Authority {
+    Certificate certificate;
+    std::string organisation;
+    std::set<Role> roles;
+  };
+
+  Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;
+  Result<Identity> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
+
+  std::vector<Authority> authorities_;
+  std::set<Identity> nodes_;
+};
+
+}  // namespace twinfer::identity

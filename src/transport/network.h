@@ -1,0 +1,121 @@
+// Authenticated, ordered, message-oriented connections: the one transport of every link.
+//
+// A Network belongs to one identity and one EventLoop. Every method is called, and every object is destroyed, on that
+// loop's thread. Callbacks run there too, never inside a call to this interface, and never after their Connection,
+// Listener or Network is destroyed. A callback may destroy its Connection. Connections and Listeners must not be used
+// after their Network is destroyed.
+//
+// Implementations: transport/tls_network.h and transport/testing/simulated_network.h.
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+#include "base/result.h"
+#include "config/endpoint.h"
+#include "identity/identity.h"
+
+namespace twinfer::transport {
+
+using config::Address;
+using config::Endpoint;
+
+// The version of the framing and of the messages in proto/. The handshake fails between different versions.
+constexpr int kProtocolVersion = 1;
+
+// Bytes to send, which stay alive and unchanged until the last copy of the Payload is destroyed, on any thread.
+class Payload {
+ public:
+  Payload() = default;
+  Payload(Buffer buffer) : Payload(std::make_shared<const Buffer>(std::move(buffer))) {}
+  Payload(const std::shared_ptr<const Buffer>& buffer) : Payload(buffer, *buffer) {}
+  // A part of the memory of `owner`.
+  Payload(std::shared_ptr<const void> owner, Bytes bytes) : owner_(std::move(owner)), bytes_(bytes) {}
+
+  Bytes get_bytes() const { return bytes_; }
+
+ private:
+  std::shared_ptr<const void> owner_;
+  Bytes bytes_;
+};
+
+struct Message {
+  std::string header;  // A serialized protobuf message.
+  Buffer payload;
+
+  template <typename Header>
+  Result<Header> parse_header() const {
+    Header parsed;
+    if (!parsed.ParseFromString(header)) {
+      return make_error(ErrorCode::kProtocolViolation, "the message header is not a {}", parsed.GetTypeName());
+    }
+    return parsed;
+  }
+};
+
+// A larger message closes the connection with kProtocolViolation before anything is allocated for it.
+struct MessageLimits {
+  size_t max_header_bytes = 64 << 10;
+  size_t max_payload_bytes = 0;
+};
+
+struct ConnectionCallbacks {
+  Callback<void(Message)> on_message;
+  // The last callback. Follows every message that arrived before the failure or the peer's close.
+  Callback<void(Error)> on_closed;
+  // Optional. get_queued_byte_count() has decreased because at least one message has left the queue.
+  Callback<void()> on_sent;
+};
+
+class Connection {
+ public:
+  // Closes the connection. Queued messages still have kLingerTimeout to reach the peer.
+  virtual ~Connection() = default;
+  static constexpr Duration kLingerTimeout = std::chrono::seconds(2);
+
+  virtual const identity::Identity& get_peer() const = 0;
+
+  // Called once, with limits that suit the peer's role. Nothing is read or reported before.
+  virtual void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) = 0;
+  // While paused, neither on_message nor on_closed is called, and the peer's queue stops draining.
+  virtual void set_receiving_paused(bool is_paused) = 0;
+
+  // Queues a message; discards it if the connection has failed. The caller bounds the queue with
+  // get_queued_byte_count() and on_sent. About 256 KiB in the queue keep a link busy.
+  void send_message(const google::protobuf::MessageLite& header, Payload payload = {}) {
+    send_serialized(header.SerializeAsString(), std::move(payload));
+  }
+  virtual void send_serialized(std::string header, Payload payload) = 0;
+  // Header and payload bytes of the messages that the kernel has not yet taken whole. The kernel holds few unsent
+  // bytes.
+  virtual size_t get_queued_byte_count() const = 0;
+};
+
+class Listener {
+ public:
+  // Stops accepting. Accepted connections stay open.
+  virtual ~Listener() = default;
+
+  // With the selected port if port 0 was requested.
+  virtual Address get_address() const = 0;
+};
+
+using AcceptCallback = Callback<void(std::unique_ptr<Connection>)>;
+using ConnectCallback = Callback<void(Result<std::unique_ptr<Connection>>)>;
+
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // `on_accepted` gets every peer that the cluster file authenticates, of any role.
+  virtual Result<std::unique_ptr<Listener>> listen_at(const Address& address, AcceptCallback on_accepted) = 0;
+  // Calls `on_done` once, within the handshake timeout. Fails with kPermissionDenied unless the peer is exactly
+  // `endpoint.identity` and accepts this identity. Bind `on_done` to a Lifetime to cancel.
+  virtual void connect_to(const Endpoint& endpoint, ConnectCallback on_done) = 0;
+};
+
+}  // namespace twinfer::transport

@@ -1,0 +1,39 @@
+// The production Network: mutual TLS 1.3 over TCP.
+#pragma once
+
+#include <memory>
+
+#include "identity/credentials.h"
+#include "identity/trust_store.h"
+#include "transport/network.h"
+
+namespace twinfer::transport {
+
+struct TlsOptions {
+  // Covers name resolution, the TCP handshake and the TLS handshake.
+  Duration handshake_timeout = std::chrono::seconds(5);
+  // The limit on the open connections of one Listener.
+  size_t max_connection_count = 4096;
+};
+
+// The threads that encrypt, decrypt and call the kernel. The networks of many identities can share them. Destruction
+// waits up to Connection::kLingerTimeout for queued messages; it must follow that of those networks.
+class IoThreads {
+ public:
+  explicit IoThreads(size_t thread_count);
+  ~IoThreads();
+
+  struct State;
+  State& get_state() { return *state_; }
+
+ private:
+  std::unique_ptr<State> state_;
+};
+
+// `loop` must outlive `threads`. Fails if `trust_store` does not authenticate `credentials`.
+Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, IoThreads& threads,
+                                                    const identity::Credentials& credentials,
+                                                    const identity::TrustStore& trust_store,
+                                                    const TlsOptions& options = {});
+
+}  // namespace twinfer::transport
