@@ -102,6 +102,12 @@ Status validate_program(const Program& program);
 // Requires a Convolution node.
 ring::ConvolutionShape get_convolution_shape(const Program& program, TensorIndex node_index);
 
+// Checks that `parameters` has the sizes that a valid `program` declares.
+Status validate_parameters(const Program& program, const Parameters& parameters);
+
+// The operation's name in lower case, such as "max_pool".
+const char* get_operation_name(const Operation& operation);
+
 size_t get_weight_count(const Program& program, TensorIndex node_index);
 size_t get_bias_count(const Program& program, TensorIndex node_index);
 size_t get_output_element_count(const Program& program);

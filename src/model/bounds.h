@@ -1,0 +1,46 @@
+// The proof that no input overflows a ring: interval analysis, per channel, from the weights.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "model/program.h"
+
+namespace twinfer::model {
+
+// The closed interval [minimum, maximum].
+struct Interval {
+  int64_t minimum = 0;
+  int64_t maximum = 0;
+
+  bool operator==(const Interval&) const = default;
+};
+
+// One interval per channel, which holds for every position and every valid input.
+using ChannelBounds = std::vector<Interval>;
+
+Interval get_hull(const ChannelBounds& bounds);
+
+// The bounds of one node, given those of all earlier nodes. Reads no declared width, so a compiler can call it while
+// it builds a program. Requires consistent shapes and parameter sizes. Fails if a bound exceeds 2^62.
+Result<ChannelBounds> compute_node_bounds(const Program& program, TensorIndex node_index,
+                                          const NodeParameters& parameters,
+                                          std::span<const ChannelBounds> earlier_bounds);
+
+// The bounds of every node.
+Result<std::vector<ChannelBounds>> compute_bounds(const Program& program, const Parameters& parameters);
+
+// The smallest valid Requantize::input_bits and Output::ring_bits. The result can exceed 32.
+uint32_t get_required_input_bits(const Requantize& requantize, Interval input);
+uint32_t get_required_output_bits(Interval output);
+
+// Sets every Requantize::input_bits, MaxPool::minimum, MaxPool::value_bits and Output::ring_bits, then validates the
+// program. Fails with the name of the first node that needs more than 32 bits.
+Status assign_bit_widths(Program& program, const Parameters& parameters);
+
+// Proves that the declared widths of a valid program hold for every input.
+Status verify_bit_widths(const Program& program, const Parameters& parameters);
+
+}  // namespace twinfer::model

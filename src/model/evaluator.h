@@ -1,0 +1,43 @@
+// The sequential plaintext evaluation that defines every scan's result.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "model/program.h"
+#include "ring/convolution.h"
+
+namespace twinfer::model {
+
+// Immutable and thread-safe. Keeps no reference to its arguments. One evaluation runs on the calling thread.
+class Evaluator {
+ public:
+  // Validates the program, and proves from the weights that arithmetic modulo 2^32 equals integer arithmetic.
+  static Result<Evaluator> create(const Program& program, const Parameters& parameters);
+
+  // The fixed-point logits for an input in two's complement. Fails if a value is outside its declared width.
+  Result<std::vector<int64_t>> evaluate_scan(std::span<const uint32_t> input) const;
+
+  // The same evaluation, but returns every node's tensor modulo 2^32.
+  Result<std::vector<RingArray>> evaluate_tensors(std::span<const uint32_t> input) const;
+
+ private:
+  struct PreparedNode {
+    std::optional<ring::Convolution> convolution;
+    RingArray bias;
+    // The last node that reads this tensor. Past the last node for an output.
+    TensorIndex last_consumer = 0;
+  };
+
+  Evaluator() = default;
+  Result<std::vector<RingArray>> evaluate_nodes(std::span<const uint32_t> input, bool keeps_all_tensors) const;
+  Status evaluate_node(TensorIndex node_index, std::vector<RingArray>& tensors) const;
+
+  Program program_;
+  std::vector<PreparedNode> nodes_;
+};
+
+}  // namespace twinfer::model

@@ -1,0 +1,86 @@
+// The public description of a model: its integer program, and how pixels enter it and scores leave it.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "imaging/preprocessing.h"
+#include "model/program.h"
+
+namespace twinfer::model {
+
+enum class TensorLayout { kChannelsFirst = 0, kChannelsLast = 1 };
+enum class OutputActivation { kNone = 0, kSoftmax = 1, kSigmoid = 2 };
+
+// The ONNX model's input. Its height, width and channel count are the shape of the program's node 0.
+struct InputDescription {
+  std::string name = "input";
+  TensorLayout layout = TensorLayout::kChannelsFirst;
+  // The ONNX values of black and white. They map linearly to Input::minimum and Input::maximum.
+  double black_value = 0;
+  double white_value = 1;
+};
+
+// Describes the element of Program::outputs with the same index.
+struct OutputDescription {
+  std::string name = "logits";
+  // logit = fixed-point logit * scale. One scale for the output, or one per element.
+  std::vector<double> scales = {1.0};
+  OutputActivation activation = OutputActivation::kNone;
+};
+
+struct Manifest {
+  std::string name;
+  Program program;
+  InputDescription input;
+  imaging::Preprocessing preprocessing;
+  std::vector<OutputDescription> outputs;
+  // One distinct label per element of the result.
+  std::vector<std::string> labels;
+};
+
+// The vendor's secret. The parameters are 32-bit two's complement integers.
+struct CompiledModel {
+  Manifest manifest;
+  Parameters parameters;
+};
+
+// A name has 1 to 64 ASCII letters, digits, '_', '-' and '.', and starts with a letter or a digit.
+Status validate_model_name(std::string_view name);
+
+// Checks a manifest from an untrusted source, including its program.
+Status validate_manifest(const Manifest& manifest);
+
+inline const ring::Shape& get_input_shape(const Manifest& manifest) { return manifest.program.nodes[0].shape; }
+
+// The ONNX input's dimensions for one scan: {1, C, H, W} or {1, H, W, C}.
+std::vector<int64_t> get_onnx_input_shape(const Manifest& manifest);
+
+// The program's input, in two's complement, for channels-last pixels with black at 0 and white at 1:
+// round(minimum + pixel * (maximum - minimum)), with ties upward. One channel is repeated for a model with several.
+// Refuses a wrong size and values outside [0, 1].
+Result<RingArray> quantize_pixels(const Manifest& manifest, std::span<const float> pixels);
+
+// The same for a tensor in the ONNX input's layout and range.
+Result<RingArray> quantize_onnx_tensor(const Manifest& manifest, std::span<const float> tensor);
+
+// The fixed-point logits from the sum of both parties' output shares. Only each output's low `ring_bits` count.
+// Requires get_output_element_count() elements.
+std::vector<int64_t> decode_outputs(const Program& program, std::span<const uint32_t> ring_values);
+
+// Each vector has one element per label.
+struct Prediction {
+  std::vector<int64_t> logits_fixed_point;
+  std::vector<double> logits;
+  std::vector<double> scores;
+};
+
+// Applies the scales and activations. Requires get_output_element_count() elements.
+Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> logits_fixed_point);
+
+}  // namespace twinfer::model

@@ -1,0 +1,27 @@
+// The .twm file: a compiled model with its weights in the clear, which stays with the vendor (docs/formats.md).
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "model/manifest.h"
+
+namespace twinfer::model {
+
+// The limit for model files and share files.
+inline constexpr size_t kMaxModelFileBytes = (size_t{1} << 30) + (size_t{2} << 20);
+
+// Both directions validate the model.
+Result<Buffer> serialize_model(const CompiledModel& model);
+Result<CompiledModel> parse_model(Bytes file);
+
+// Replaces `path` atomically. Only the owner can read the file.
+Status write_model_file(const std::filesystem::path& path, const CompiledModel& model);
+Result<CompiledModel> read_model_file(const std::filesystem::path& path);
+
+// The manifest in the JSON mapping of proto/model.proto.
+std::string format_manifest_json(const Manifest& manifest);
+
+}  // namespace twinfer::model

@@ -1,0 +1,59 @@
+// Small valid models with seeded weights and proved widths. Equal arguments give equal models on every machine.
+#pragma once
+
+#include <cstdint>
+#include <random>
+#include <string>
+
+#include "model/manifest.h"
+
+namespace twinfer::model::testing {
+
+// Each add_* function appends one node and returns its index. Convolutions get seeded weights.
+class ModelBuilder {
+ public:
+  ModelBuilder(uint64_t seed, ring::Shape input_shape, Input input = {});
+
+  // The end of each axis is padded like its beginning.
+  TensorIndex add_convolution(TensorIndex input, uint32_t channel_count, ring::Window window, uint32_t group_count = 1);
+  TensorIndex add_fully_connected(TensorIndex input, uint32_t channel_count);
+  TensorIndex add_weighted_sum(std::vector<TensorIndex> inputs, std::vector<int32_t> multipliers, int32_t constant = 0);
+  TensorIndex add_constant(ring::Shape shape, bool is_per_element);
+  TensorIndex add_concatenation(std::vector<TensorIndex> inputs);
+  TensorIndex add_sum_pool(TensorIndex input, ring::Window window);
+  TensorIndex add_max_pool(TensorIndex input, ring::Window window);
+  // Chooses the shift on a seeded input, so that some values are clamped and most are not.
+  TensorIndex add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum = 0);
+
+  ring::Shape get_shape(TensorIndex tensor) const { return program_.nodes[tensor].shape; }
+  // The proved bound on the tensor's absolute values.
+  int64_t get_magnitude(TensorIndex tensor) const;
+
+  // Assigns the widths and fills in the manifest.
+  CompiledModel build_model(const std::string& name, const std::vector<TensorIndex>& outputs) &&;
+
+ private:
+  TensorIndex add_node(Operation operation, std::vector<TensorIndex> inputs, ring::Shape shape);
+
+  std::mt19937_64 generator_;
+  Program program_;
+  Parameters parameters_;
+};
+
+// A square window.
+ring::Window make_window(uint32_t size, uint32_t stride = 1, uint32_t padding = 0);
+
+// "tiny": 8x8x1 input, convolution, ReLU, and a fully connected layer with 3 logits.
+CompiledModel build_tiny_model(uint64_t seed);
+
+// "residual": ResNet's stem with max pool, an identity block, a downsampling block, global pooling and 3 logits.
+CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8);
+
+// "random": a graph over all operations, with signed inputs and activations, consecutive linear layers, padding,
+// dilation, groups and several outputs. Every node reaches an output.
+CompiledModel build_random_model(uint64_t seed);
+
+// Uniform in the Input node's range.
+RingArray generate_input(const Program& program, uint64_t seed);
+
+}  // namespace twinfer::model::testing

@@ -1,0 +1,62 @@
+// The model versions that this server can serve now, in memory. ModelStore fills it from the disk.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "base/ids.h"
+#include "model/sharing.h"
+#include "protocol/weights.h"
+
+namespace twinfer::server {
+
+// A version whose share is complete, verified and prepared. Immutable. A holder keeps it alive after retirement.
+struct ServedModel {
+  std::shared_ptr<const model::ModelVersion> version;  // The id, the manifest and the serialized description.
+  std::shared_ptr<const protocol::Plan> plan;
+  std::shared_ptr<const protocol::PartyModel> party_model;
+};
+
+// Builds the plan and prepares the weights, which takes too long for an event loop.
+Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share);
+
+// Of two activations of one name, the greater wins.
+struct Activation {
+  uint64_t sequence = 0;
+  ModelVersionId version_id;
+
+  auto operator<=>(const Activation&) const = default;
+};
+
+// Used on the server's event loop.
+class ModelCatalog {
+ public:
+  // Null for an unknown or retired version.
+  std::shared_ptr<const ServedModel> find_version(ModelVersionId version_id) const;
+  // Null if the name has no activation, or if this server does not serve the activated version.
+  std::shared_ptr<const ServedModel> find_active_version(const std::string& name) const;
+  std::optional<Activation> find_activation(const std::string& name) const;
+  bool is_active(const ServedModel& model) const;
+  const std::map<ModelVersionId, std::shared_ptr<const ServedModel>>& get_versions() const { return versions_; }
+
+  // `listener` runs inside each of the calls below that changes the catalog.
+  void add_change_listener(Callback<void()> listener);
+
+  void add_version(std::shared_ptr<const ServedModel> model);
+  void remove_version(ModelVersionId version_id);
+  // Ignores an activation that is not greater than the name's current one.
+  void apply_activation(const std::string& name, Activation activation);
+
+ private:
+  void notify_listeners();
+
+  std::map<ModelVersionId, std::shared_ptr<const ServedModel>> versions_;
+  std::map<std::string, Activation> activations_;
+  std::vector<Callback<void()>> listeners_;
+};
+
+}  // namespace twinfer::server
