@@ -1,0 +1,58 @@
+// The wire format between the two engines of a session.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <variant>
+
+#include "base/buffer.h"
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace twinfer::pipeline {
+
+inline constexpr size_t kFrameHeaderBytes = 48;
+inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 20;
+
+struct Frame {
+  std::array<uint8_t, kFrameHeaderBytes> header{};
+  Buffer payload;  // Empty in a credit frame.
+};
+
+struct ScanId {
+  BatchId batch{};
+  uint32_t scan_index = 0;
+
+  auto operator<=>(const ScanId&) const = default;
+};
+
+// A flow is one scan or the opening of one weight mask. Each flow has its own tile graph state and credits.
+using FlowId = std::variant<ScanId, WeightMaskId>;
+
+struct FrameHeader {
+  SessionId session;
+  FlowId flow;
+  bool is_credit = false;
+  uint32_t gate_index = 0;  // The layer index in a weight mask's flow.
+  uint32_t flight_index = 0;
+  uint32_t tile_index = 0;  // The index of the grant in a credit frame.
+};
+
+std::array<uint8_t, kFrameHeaderBytes> encode_frame_header(const FrameHeader& header);
+Result<FrameHeader> parse_frame_header(Bytes bytes);
+
+std::string format_flow_id(const FlowId& flow);
+
+// The path to the partner's engine. It may reorder frames, but neither loses nor repeats one. Its methods are called
+// on the loop's thread and must not call the engine.
+class FrameLink {
+ public:
+  virtual ~FrameLink() = default;
+
+  // After returning false, the link calls Engine::resume_sending() once it can take a frame again.
+  virtual bool can_send_frame() const = 0;
+  virtual void send_frame(Frame frame) = 0;
+};
+
+}  // namespace twinfer::pipeline
