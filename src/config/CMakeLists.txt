@@ -1,1 +1,3 @@
-twinfer_add_module(config LIBRARIES twinfer_identity TEST_LIBRARIES twinfer_base_testing)
+find_package(tomlplusplus REQUIRED)
+twinfer_add_module(config LIBRARIES twinfer_identity absl::strings tomlplusplus::tomlplusplus
+                   TEST_LIBRARIES twinfer_base_testing)

@@ -27,7 +27,7 @@ class Credentials final : public Signer {
   static Credentials create_authority(const std::string& organisation, int validity_days = 3650);
   // New credentials signed by this CA. `name` must pass validate_name().
   Credentials issue_credentials(Role role, const std::string& name, int validity_days = 365) const;
-  // Only the file's owner can read the key. Does not sync.
+  // Only the file's owner can read the key.
   Status save_files(const CredentialFiles& files) const;
 
   std::string sign_record(std::string_view record) const override;

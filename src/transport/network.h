@@ -61,6 +61,15 @@ struct Message {
 struct MessageLimits {
   size_t max_header_bytes = 64 << 10;
   size_t max_payload_bytes = 0;
+
+  Status check_sizes(size_t header_bytes, size_t payload_bytes) const {
+    if (header_bytes > max_header_bytes || payload_bytes > max_payload_bytes) {
+      return make_error(ErrorCode::kProtocolViolation,
+                        "a message with {} header bytes and {} payload bytes exceeds the limits of {} and {}",
+                        header_bytes, payload_bytes, max_header_bytes, max_payload_bytes);
+    }
+    return {};
+  }
 };
 
 struct ConnectionCallbacks {

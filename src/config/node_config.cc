@@ -1,0 +1,111 @@
+#include "config/node_config.h"
+
+#include <absl/strings/str_split.h>
+
+#include <map>
+
+#include "config/table_reader.h"
+
+namespace twinfer::config {
+namespace {
+
+using identity::Role;
+
+Endpoint* find_endpoint(ClusterConfig& cluster, std::string_view name) {
+  if (const auto location = cluster.find_server(name)) {
+    return &cluster.pairs[location->pair_index].servers[get_party_index(location->party)];
+  }
+  const DealerEntry* dealer = cluster.find_dealer(name);
+  return dealer == nullptr ? nullptr : &cluster.dealers[dealer - cluster.dealers.data()].endpoint;
+}
+
+void apply_address_overrides(TableReader overrides, ClusterConfig& cluster) {
+  for (const std::string& name : overrides.get_keys()) {
+    const Address address = overrides.read_address(name);
+    if (Endpoint* endpoint = find_endpoint(cluster, name)) {
+      endpoint->address = address;
+    } else {
+      overrides.report_error(name, "the cluster file has no node of this name");
+    }
+  }
+}
+
+NodeConfig read_node_keys(TableReader& table, Role role) {
+  NodeConfig node;
+  const std::string name = table.read_name("name");
+  node.listen_address = table.read_address("listen_address");
+  node.metrics_address = table.read_address("metrics_address");
+  node.credentials = table.read_credential_files();
+  node.cluster = table.get_value_or_report("cluster_file", load_cluster_config(table.read_path("cluster_file")));
+  apply_address_overrides(table.read_table("address_overrides"), node.cluster);
+  if (const Endpoint* endpoint = find_endpoint(node.cluster, name); endpoint && endpoint->identity.role == role) {
+    node.identity = endpoint->identity;
+  } else {
+    table.report_error("name", fmt::format("the cluster file has no {} '{}'", identity::get_role_name(role), name));
+  }
+  table.read_integer("worker_thread_count", node.worker_thread_count, 0, 1024);
+  table.read_integer("io_thread_count", node.io_thread_count, 0, 256);
+  table.read_mebibytes("memory_limit_mib", node.memory_limit_bytes);
+  table.read_integer("max_connection_count", node.max_connection_count, 1, 1 << 20);
+  table.read_seconds("handshake_timeout_s", node.handshake_timeout);
+  if (table.has_key("log_level")) {
+    node.log_level = table.read_string("log_level");
+    if (!std::set<std::string>{"debug", "info", "warning", "error"}.contains(node.log_level)) {
+      table.report_error("log_level", "expected debug, info, warning or error");
+    }
+  }
+  return node;
+}
+
+}  // namespace
+
+Result<Overlaps> parse_overlaps(std::string_view list) {
+  Overlaps overlaps{false, false, false};
+  if (list == "none") {
+    return overlaps;
+  }
+  const std::map<std::string, bool*> switches = {
+      {"early_send", &overlaps.early_send}, {"tiling", &overlaps.tiling}, {"interleaving", &overlaps.interleaving}};
+  const std::vector<std::string> names = absl::StrSplit(std::string(list), absl::ByAnyChar(", "), absl::SkipEmpty());
+  const auto is_known = [&](const std::string& name) { return switches.contains(name); };
+  if (names.empty() || !std::all_of(names.begin(), names.end(), is_known)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' is neither 'none' nor a comma-separated list of early_send, tiling and interleaving", list);
+  }
+  for (const std::string& name : names) {
+    *switches.at(name) = true;
+  }
+  return overlaps;
+}
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(TableReader table, TableReader::open_file(path));
+  ServerConfig server{read_node_keys(table, Role::kServer)};
+  server.location = server.node.cluster.find_server(server.node.identity.name).value_or(ServerLocation());
+  server.data_directory = table.read_path("data_directory");
+  if (table.has_key("overlap")) {
+    server.overlaps = table.get_value_or_report("overlap", parse_overlaps(table.read_string("overlap")));
+  }
+  table.read_integer("tile_element_count", server.tile_element_count, 1, 1 << 30);
+  table.read_integer("max_batch_scan_count", server.max_batch_scan_count, 1, 256);
+  table.read_integer("scans_per_weight_mask", server.scans_per_weight_mask, 1, 1 << 30);
+  table.read_integer("peer_connection_count", server.peer_connection_count, 1, 64);
+  table.read_integer("pool_bundle_count", server.pool_bundle_count, 1, 1 << 16);
+  table.read_seconds("partner_silence_timeout_s", server.partner_silence_timeout);
+  table.read_seconds("session_timeout_s", server.session_timeout);
+  table.read_seconds("bundle_timeout_s", server.bundle_timeout);
+  table.read_seconds("drain_timeout_s", server.drain_timeout);
+  TWINFER_RETURN_IF_ERROR(table.finish_reading());
+  return server;
+}
+
+Result<DealerConfig> load_dealer_config(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(TableReader table, TableReader::open_file(path));
+  DealerConfig dealer{read_node_keys(table, Role::kDealer)};
+  table.read_number("supply_limit_bundles_per_s", dealer.supply_limit_bundles_per_s, 0, 1e6);
+  TWINFER_RETURN_IF_ERROR(table.finish_reading());
+  dealer.region = dealer.node.cluster.find_dealer(dealer.node.identity.name)->region;
+  return dealer;
+}
+
+}  // namespace twinfer::config

@@ -1,0 +1,67 @@
+#include "identity/openssl.h"
+
+#include <openssl/err.h>
+#include <openssl/pem.h>
+
+namespace twinfer::identity {
+namespace {
+
+auto open_text(std::string_view text) {
+  return adopt_pointer(BIO_new_mem_buf(text.empty() ? "" : text.data(), static_cast<int>(text.size())), BIO_free_all);
+}
+
+std::string get_written_text(BIO* output) {
+  char* data = nullptr;
+  const size_t size = BIO_get_mem_data(output, &data);
+  return {data, size};
+}
+
+// Replaces OpenSSL's prompt on the terminal.
+int refuse_passphrase(char*, int, int, void*) { return -1; }
+
+}  // namespace
+
+Result<CertificateChain> parse_certificates(std::string_view pem) {
+  const auto input = open_text(pem);
+  CertificateChain chain;
+  while (X509* certificate = PEM_read_bio_X509(input.get(), nullptr, refuse_passphrase, nullptr)) {
+    chain.emplace_back(certificate, X509_free);
+  }
+  const bool is_at_end = ERR_GET_REASON(ERR_peek_last_error()) == PEM_R_NO_START_LINE;
+  const std::string reason = take_openssl_error();
+  if (chain.empty() || !is_at_end) {
+    return make_error(ErrorCode::kInvalidArgument, "expected PEM certificates ({})", reason);
+  }
+  return chain;
+}
+
+Result<PrivateKey> parse_private_key(std::string_view pem) {
+  EVP_PKEY* key = PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, refuse_passphrase, nullptr);
+  if (key == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "expected an unencrypted PEM private key ({})",
+                      take_openssl_error());
+  }
+  return PrivateKey(key, EVP_PKEY_free);
+}
+
+std::string encode_certificates(const CertificateChain& chain) {
+  const auto output = adopt_pointer(BIO_new(BIO_s_mem()), BIO_free_all);
+  for (const Certificate& certificate : chain) {
+    TWINFER_CHECK(PEM_write_bio_X509(output.get(), certificate.get()) == 1);
+  }
+  return get_written_text(output.get());
+}
+
+std::string encode_private_key(const PrivateKey& key) {
+  const auto output = adopt_pointer(BIO_new(BIO_s_mem()), BIO_free_all);
+  TWINFER_CHECK(PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1);
+  return get_written_text(output.get());
+}
+
+std::string take_openssl_error() {
+  const char* reason = ERR_reason_error_string(ERR_get_error());
+  ERR_clear_error();
+  return reason == nullptr ? "unknown OpenSSL error" : reason;
+}
+
+}  // namespace twinfer::identity

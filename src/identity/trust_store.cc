@@ -1,0 +1,136 @@
+#include "identity/trust_store.h"
+
+#include <openssl/err.h>
+#include <openssl/x509v3.h>
+
+#include <algorithm>
+
+#include "identity/signature_format.h"
+
+namespace twinfer::identity {
+namespace {
+
+constexpr size_t kMaxSignatureBytes = 32 << 10;
+constexpr int kSecurityLevel = 2;  // 112 bits: no SHA-1, and RSA keys of at least 2048 bits.
+
+// Returns an empty string unless the subject has exactly one such entry.
+std::string get_subject_entry(X509* certificate, int field) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, field, index) >= 0) {
+    return {};
+  }
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+using CertificateStack = STACK_OF(X509);
+
+auto create_stack(const CertificateChain& certificates) {
+  auto stack = adopt_pointer<CertificateStack>(sk_X509_new_null(), [](CertificateStack* list) { sk_X509_free(list); });
+  for (const Certificate& certificate : certificates) {
+    TWINFER_CHECK(sk_X509_push(stack.get(), certificate.get()) > 0);
+  }
+  return stack;
+}
+
+}  // namespace
+
+Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
+  TrustStore store;
+  store.nodes_ = std::move(nodes);
+  for (const Organisation& organisation : organisations) {
+    const auto certificates = parse_certificates(organisation.ca_certificates);
+    if (!certificates.is_ok()) {
+      return add_context(certificates.get_error(), "CA of organisation " + organisation.name);
+    }
+    for (const Certificate& certificate : *certificates) {
+      const EVP_PKEY* key = X509_get0_pubkey(certificate.get());
+      if (key == nullptr || X509_check_ca(certificate.get()) != 1) {
+        return make_error(ErrorCode::kInvalidArgument, "the certificate of organisation {} is not a CA certificate",
+                          organisation.name);
+      }
+      for (const Authority& other : store.authorities_) {
+        if (other.organisation != organisation.name &&
+            EVP_PKEY_eq(key, X509_get0_pubkey(other.certificate.get())) == 1) {
+          return make_error(ErrorCode::kInvalidArgument, "organisations {} and {} have the same CA key",
+                            other.organisation, organisation.name);
+        }
+      }
+      store.authorities_.push_back({certificate, organisation.name, organisation.roles});
+    }
+  }
+  return store;
+}
+
+// Each CA is tried as the only trust anchor, so that CAs with equal subject names cannot shadow each other.
+Result<const TrustStore::Authority*> TrustStore::find_authority(const CertificateChain& chain,
+                                                                unsigned long verification_flags) const {
+  const char* reason = "no CA in the cluster file issued it";
+  const auto presented = create_stack(chain);
+  for (const Authority& authority : authorities_) {
+    const auto is_issued_by_authority = [&](const Certificate& certificate) {
+      return X509_check_issued(authority.certificate.get(), certificate.get()) == X509_V_OK;
+    };
+    if (std::none_of(chain.begin(), chain.end(), is_issued_by_authority)) {
+      continue;
+    }
+    const auto anchors = create_stack({authority.certificate});
+    const auto context = adopt_pointer(X509_STORE_CTX_new(), X509_STORE_CTX_free);
+    TWINFER_CHECK(X509_STORE_CTX_init(context.get(), nullptr, chain.front().get(), presented.get()) == 1);
+    X509_STORE_CTX_set0_trusted_stack(context.get(), anchors.get());
+    X509_STORE_CTX_set_flags(context.get(), verification_flags | X509_V_FLAG_PARTIAL_CHAIN);
+    X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kSecurityLevel);
+    if (X509_verify_cert(context.get()) == 1) {
+      return &authority;
+    }
+    reason = X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()));
+  }
+  ERR_clear_error();
+  return make_error(ErrorCode::kPermissionDenied, "invalid certificate: {}", reason);
+}
+
+Result<Identity> TrustStore::identify_subject(const CertificateChain& chain, unsigned long verification_flags) const {
+  TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, verification_flags));
+  const auto role = parse_role(get_subject_entry(chain.front().get(), NID_organizationalUnitName));
+  const std::string name = get_subject_entry(chain.front().get(), NID_commonName);
+  if (!role.is_ok() || !validate_name(name).is_ok()) {
+    return make_error(ErrorCode::kPermissionDenied, "a certificate of {} lacks a valid role (OU) or name (CN)",
+                      authority->organisation);
+  }
+  if (!authority->roles.contains(*role)) {
+    return make_error(ErrorCode::kPermissionDenied, "the cluster file does not allow {} to issue the role {}",
+                      authority->organisation, get_role_name(*role));
+  }
+  Identity identity{*role, authority->organisation, name};
+  if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity)) {
+    return make_error(ErrorCode::kPermissionDenied, "the cluster file does not list {}", identity.to_string());
+  }
+  return identity;
+}
+
+Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
+  return identify_subject(chain, 0);
+}
+
+Result<Identity> TrustStore::verify_record(std::string_view record, std::string_view signature) const {
+  const size_t separator = signature.find('\0');
+  if (!signature.starts_with(kSignatureMagic) || separator == std::string_view::npos ||
+      signature.size() > kMaxSignatureBytes) {
+    return make_error(ErrorCode::kPermissionDenied, "the signature is not in format version 1");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_certificates(signature.substr(0, separator)));
+  TWINFER_ASSIGN_OR_RETURN(Identity signer, identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME));
+  signature.remove_prefix(separator + 1);
+  const std::string input = std::string(kSignatureMagic).append(record);
+  const auto context = adopt_pointer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(chain.front().get())) != 1 ||
+      EVP_DigestVerify(context.get(), reinterpret_cast<const uint8_t*>(signature.data()), signature.size(),
+                       reinterpret_cast<const uint8_t*>(input.data()), input.size()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
+  }
+  return signer;
+}
+
+}  // namespace twinfer::identity

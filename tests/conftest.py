@@ -1,0 +1,109 @@
+"""Fixtures for tests that run the twinfer binary. TWINFER_BINARY selects a build other than the release build."""
+
+import contextlib
+import itertools
+import json
+import os
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+def wait_until(condition, timeout_s=30):
+    """Returns the first true result of `condition()`."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"the condition is still false after {timeout_s} s"
+        time.sleep(0.05)
+    return result
+
+
+class Cluster:
+    """A running local cluster."""
+
+    def __init__(self, run_twinfer, directory):
+        self.run_twinfer = run_twinfer
+        self.directory = directory
+        self.file = directory / "cluster.toml"
+
+    def run_command(self, command, *arguments, **options):
+        return self.run_twinfer("cluster", command, "--directory", self.directory, *arguments, **options)
+
+    def get_status(self):
+        return json.loads(self.run_command("status", "--json").stdout)
+
+    def get_node(self, name):
+        return next(node for node in self.get_status()["nodes"] if node["name"] == name)
+
+    def restart_node(self, name):
+        self.run_command("restart", "--node", name)
+
+    def get_metric(self, node_name, metric_name):
+        """Returns the sum over all label values."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.get_node(node_name)["metrics_url"], timeout=10) as response:
+            lines = response.read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith((metric_name + " ", metric_name + "{")))
+
+    def print_logs(self):
+        for path in sorted(self.directory.glob("nodes/*/log")):
+            print(f"--- {path}", *path.read_text(errors="replace").splitlines()[-30:], sep="\n")
+
+
+@pytest.fixture(scope="session")
+def twinfer_binary():
+    path = Path(os.environ.get("TWINFER_BINARY", REPOSITORY / "build/release/bin/twinfer"))
+    assert path.is_file(), f"{path} does not exist; run scripts/build"
+    return path
+
+
+@pytest.fixture(scope="session")
+def run_twinfer(twinfer_binary):
+    """run_twinfer(*arguments, check=True, timeout_s=600) returns a CompletedProcess with text output."""
+
+    def run_command(*arguments, check=True, timeout_s=600):
+        command = [str(argument) for argument in (twinfer_binary, *arguments)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_s, check=False)
+        assert not check or result.returncode == 0, f"{command} exited with {result.returncode}:\n{result.stderr}"
+        return result
+
+    return run_command
+
+
+@pytest.fixture(scope="session")
+def start_cluster(run_twinfer, tmp_path_factory):
+    """`with start_cluster(pairs=2, round_trip_ms=0, server_set=["pool_bundle_count=4"]) as cluster:`
+
+    Each keyword is a flag of `twinfer cluster up`; a list repeats the flag.
+    """
+
+    @contextlib.contextmanager
+    def run_cluster(**flags):
+        cluster = Cluster(run_twinfer, tmp_path_factory.mktemp("cluster"))
+        arguments = [
+            ("--" + name.replace("_", "-"), value)
+            for name, values in flags.items()
+            for value in (values if isinstance(values, list) else [values])
+        ]
+        try:
+            cluster.run_command("up", *itertools.chain.from_iterable(arguments))
+            yield cluster
+        finally:
+            cluster.run_command("down", check=False)
+            cluster.print_logs()
+
+    return run_cluster
+
+
+@pytest.fixture(scope="session")
+def shared_data():
+    """The directory of real scans and trained models, which is not part of the repository."""
+    path = REPOSITORY.parent / "shared/data"
+    if not path.is_dir():
+        pytest.skip(f"{path} is absent, so the tests on real scans and models cannot run")
+    return path
