@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/command.h"
+#include "ring/instruction_set.h"
 
 int main(int argument_count, char** arguments) {
   using namespace twinfer::cli;
@@ -22,7 +23,12 @@ int main(int argument_count, char** arguments) {
   CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
   model.require_subcommand(1);
 
+  application.footer(
+      "Environment:\n  TWINFER_INSTRUCTION_SET  The best instruction set to use: avx512 (default), avx2 or portable");
   try {
+    if (const twinfer::Status status = twinfer::ring::restrict_instruction_set_from_environment(); !status.is_ok()) {
+      throw CommandFailure{status.get_error()};
+    }
     application.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return application.exit(error);

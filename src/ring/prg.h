@@ -31,7 +31,7 @@ class Prg {
   }
 
  private:
-  std::array<std::array<uint8_t, 16>, 11> round_keys_;
+  alignas(16) std::array<std::array<uint8_t, 16>, 11> round_keys_;
 };
 
 }  // namespace twinfer::ring

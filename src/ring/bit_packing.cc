@@ -1,0 +1,93 @@
+#include "ring/bit_packing.h"
+
+#include "base/check.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "ring/bit_packing.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace twinfer::ring::HWY_NAMESPACE {
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr size_t kLaneCount = 16;
+constexpr size_t kRowBytes = kLaneCount * sizeof(uint32_t);
+using Tag = hn::CappedTag<uint32_t, kLaneCount>;
+constexpr size_t kVectorBytes = hn::MaxLanes(Tag()) * sizeof(uint32_t);
+
+// Packed words are copied as bytes, because message payloads have no alignment.
+void pack_blocks(std::span<const uint32_t> values, unsigned bit_count, uint8_t* packed) {
+  const Tag tag;
+  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - bit_count));
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += bit_count * kRowBytes) {
+    for (size_t lane = 0; lane < kLaneCount; lane += hn::Lanes(tag)) {
+      uint8_t* destination = packed + lane * sizeof(uint32_t);
+      auto word = hn::Zero(tag);
+      unsigned filled_bit_count = 0;
+      for (size_t index = lane; index < kBlockElementCount; index += kLaneCount) {
+        const auto value = hn::And(hn::LoadU(tag, values.data() + block + index), mask);
+        word = hn::Or(word, hn::ShiftLeftSame(value, filled_bit_count));
+        filled_bit_count += bit_count;
+        if (filled_bit_count >= 32) {
+          hwy::CopyBytes<kVectorBytes>(&word, destination);
+          destination += kRowBytes;
+          filled_bit_count -= 32;
+          word = filled_bit_count == 0 ? hn::Zero(tag) : hn::ShiftRightSame(value, bit_count - filled_bit_count);
+        }
+      }
+    }
+  }
+}
+
+void unpack_blocks(const uint8_t* packed, unsigned bit_count, std::span<uint32_t> values) {
+  const Tag tag;
+  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - bit_count));
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += bit_count * kRowBytes) {
+    for (size_t lane = 0; lane < kLaneCount; lane += hn::Lanes(tag)) {
+      unsigned bit_offset = 0;
+      for (size_t index = lane; index < kBlockElementCount; index += kLaneCount, bit_offset += bit_count) {
+        const uint8_t* source = packed + bit_offset / 32 * kRowBytes + lane * sizeof(uint32_t);
+        const unsigned shift = bit_offset % 32;
+        auto word = hn::Zero(tag);
+        hwy::CopyBytes<kVectorBytes>(source, &word.raw);
+        auto value = hn::ShiftRightSame(word, shift);
+        if (shift + bit_count > 32) {
+          hwy::CopyBytes<kVectorBytes>(source + kRowBytes, &word.raw);
+          value = hn::Or(value, hn::ShiftLeftSame(word, 32 - shift));
+        }
+        hn::StoreU(hn::And(value, mask), tag, values.data() + block + index);
+      }
+    }
+  }
+}
+
+}  // namespace twinfer::ring::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace twinfer::ring {
+namespace {
+
+void check_sizes(size_t element_count, unsigned bit_count, size_t byte_count) {
+  TWINFER_CHECK(bit_count >= 1 && bit_count <= 32 && element_count % kBlockElementCount == 0);
+  TWINFER_CHECK(byte_count == element_count / 8 * bit_count);
+}
+
+}  // namespace
+
+HWY_EXPORT(pack_blocks);
+HWY_EXPORT(unpack_blocks);
+
+void pack_bits(std::span<const uint32_t> values, unsigned bit_count, MutableBytes packed) {
+  check_sizes(values.size(), bit_count, packed.size());
+  HWY_DYNAMIC_DISPATCH(pack_blocks)(values, bit_count, packed.data());
+}
+
+void unpack_bits(Bytes packed, unsigned bit_count, std::span<uint32_t> values) {
+  check_sizes(values.size(), bit_count, packed.size());
+  HWY_DYNAMIC_DISPATCH(unpack_blocks)(packed.data(), bit_count, values);
+}
+
+}  // namespace twinfer::ring
+#endif

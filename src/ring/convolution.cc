@@ -1,0 +1,83 @@
+#include "ring/convolution.h"
+
+#include "base/check.h"
+#include "ring/direct_convolution.h"
+
+namespace twinfer::ring {
+namespace {
+
+// About 0.35 ms of direct convolution with AVX-512.
+constexpr size_t kRegionProductCount = 30'000'000;
+// Every band of rows reads all weights, so larger layers are split by channels first.
+constexpr size_t kMaxRowSplitWeightCount = 200'000;
+// Loading a weight from memory costs about as much as this many products.
+constexpr size_t kProductsPerWeightLoad = 16;
+// Reading and writing an output costs about as much as this many products.
+constexpr size_t kProductsPerOutput = 32;
+// Bands consist of whole Winograd tiles.
+constexpr size_t kRowAlignment = 4;
+
+}  // namespace
+
+struct Convolution::State {
+  ConvolutionShape shape;
+  RingArray weights;
+};
+
+Convolution::Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned, WeightUse) {
+  TWINFER_CHECK(weights.size() >= shape.get_weight_count());
+  state_ =
+      std::make_unique<State>(State{shape, prepare_direct_weights(shape, weights.first(shape.get_weight_count()))});
+}
+
+Convolution::Convolution(Convolution&&) noexcept = default;
+Convolution& Convolution::operator=(Convolution&&) noexcept = default;
+Convolution::~Convolution() = default;
+
+void Convolution::accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output,
+                                    const OutputRegion& region) const {
+  const ConvolutionShape& shape = state_->shape;
+  TWINFER_CHECK(input.size() >= shape.input.get_element_count() && output.size() >= shape.output.get_element_count());
+  TWINFER_CHECK(region.rows.end <= shape.output.height && region.channels.end <= shape.output.channel_count);
+  accumulate_direct(shape, state_->weights.data(), input.data(), output.data(), region);
+}
+
+size_t Convolution::get_byte_count() const { return state_->weights.size() * sizeof(uint32_t); }
+
+std::vector<OutputRegion> split_output(const ConvolutionShape& shape) {
+  const size_t height = shape.output.height;
+  const size_t cost = shape.get_weight_count() * std::max(height * shape.output.width, kProductsPerWeightLoad) +
+                      shape.output.get_element_count() * kProductsPerOutput;
+  const size_t region_count = std::max<size_t>(1, (cost + kRegionProductCount / 2) / kRegionProductCount);
+  const std::vector<Range> panels = list_panel_channels(shape);
+  const size_t slice_count =
+      shape.get_weight_count() > kMaxRowSplitWeightCount ? std::min(region_count, panels.size()) : 1;
+  const size_t row_group_count = divide_rounding_up(height, kRowAlignment);
+  const size_t band_count = std::min(divide_rounding_up(region_count, slice_count), row_group_count);
+
+  const auto get_band_begin = [&](size_t band) {
+    return std::min(height, band * row_group_count / band_count * kRowAlignment);
+  };
+  std::vector<OutputRegion> regions;
+  for (size_t band = 0; band < band_count; ++band) {
+    for (size_t slice = 0; slice < slice_count; ++slice) {
+      regions.push_back({.rows = {get_band_begin(band), get_band_begin(band + 1)},
+                         .channels = {panels[slice * panels.size() / slice_count].begin,
+                                      panels[(slice + 1) * panels.size() / slice_count - 1].end}});
+    }
+  }
+  return regions;
+}
+
+Range get_input_rows(const WindowAxis& axis, uint32_t input_height, Range output_rows) {
+  if (output_rows.get_size() == 0) {
+    return {};
+  }
+  const auto remove_padding = [&](size_t padded_row) {
+    return std::clamp<size_t>(padded_row, axis.pad_begin, size_t{axis.pad_begin} + input_height) - axis.pad_begin;
+  };
+  return {remove_padding(output_rows.begin * axis.stride),
+          remove_padding((output_rows.end - 1) * axis.stride + size_t{axis.size - 1} * axis.dilation + 1)};
+}
+
+}  // namespace twinfer::ring

@@ -1,0 +1,142 @@
+#include "ring/convolution.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "ring/testing/convolution_shapes.h"
+#include "ring/testing/targets.h"
+
+namespace twinfer::ring {
+namespace {
+
+using testing::generate_words;
+
+void accumulate_pixel_naively(const ConvolutionShape& shape, const RingArray& weights, const RingArray& input,
+                              int64_t row, int64_t column, uint32_t* output) {
+  const auto& [rows, columns] = shape.window;
+  const size_t depth = shape.input.channel_count / shape.group_count;
+  const size_t group_size = shape.output.channel_count / shape.group_count;
+  for (int64_t tap = 0; tap < rows.size * columns.size; ++tap) {
+    const int64_t input_row = row * rows.stride + tap / columns.size * rows.dilation - rows.pad_begin;
+    const int64_t input_column = column * columns.stride + tap % columns.size * columns.dilation - columns.pad_begin;
+    if (input_row < 0 || input_row >= shape.input.height || input_column < 0 || input_column >= shape.input.width) {
+      continue;
+    }
+    for (size_t channel = 0; channel < shape.input.channel_count; ++channel) {
+      const uint32_t value =
+          input[(input_row * shape.input.width + input_column) * shape.input.channel_count + channel];
+      const uint32_t* weight_row = &weights[(tap * depth + channel % depth) * shape.output.channel_count];
+      const size_t group_begin = channel / depth * group_size;
+      for (size_t index = group_begin; index < group_begin + group_size; ++index) {
+        output[index] += value * weight_row[index];
+      }
+    }
+  }
+}
+
+// Checks the whole output, and each region on an input whose other rows hold different values.
+void expect_naive_result(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use) {
+  twinfer::testing::SeededRandom random(shape.get_weight_count());
+  const RingArray weights = generate_words(shape.get_weight_count(), random);
+  const RingArray input = generate_words(shape.input.get_element_count(), random);
+  const RingArray initial_output = generate_words(shape.output.get_element_count(), random);
+  const size_t channel_count = shape.output.channel_count;
+  RingArray expected = RingArray::copy_from(initial_output);
+  for (size_t pixel = 0; pixel < size_t{shape.output.height} * shape.output.width; ++pixel) {
+    accumulate_pixel_naively(shape, weights, input, pixel / shape.output.width, pixel % shape.output.width,
+                             &expected[pixel * channel_count]);
+  }
+  std::vector<OutputRegion> regions = split_output(shape);
+  if (regions.size() > 1) {
+    regions.push_back({{0, shape.output.height}, {0, channel_count}});
+  }
+
+  testing::for_each_target([&] {
+    const Convolution convolution(shape, weights, ring_bits, use);
+    for (const OutputRegion& region : regions) {
+      const Range input_rows = get_input_rows(shape.window.rows, shape.input.height, region.rows);
+      const size_t row_size = size_t{shape.input.width} * shape.input.channel_count;
+      RingArray partial_input = RingArray::create_zeroed(input.size());
+      std::copy_n(input.data() + input_rows.begin * row_size, input_rows.get_size() * row_size,
+                  partial_input.data() + input_rows.begin * row_size);
+      RingArray output = RingArray::copy_from(initial_output);
+      convolution.accumulate_region(partial_input, output, region);
+
+      size_t mismatch_count = 0;
+      for (size_t index = 0; index < output.size(); ++index) {
+        const size_t row = index / channel_count / shape.output.width;
+        const size_t channel = index % channel_count;
+        const bool is_inside = row >= region.rows.begin && row < region.rows.end && channel >= region.channels.begin &&
+                               channel < region.channels.end;
+        mismatch_count += is_inside ? (output[index] - expected[index]) << (32 - ring_bits) != 0
+                                    : output[index] != initial_output[index];
+      }
+      EXPECT_EQ(mismatch_count, 0) << "region at row " << region.rows.begin << ", channel " << region.channels.begin;
+    }
+  });
+}
+
+uint32_t draw_integer(std::mt19937& generator, uint32_t minimum, uint32_t maximum) {
+  return minimum + generator() % (maximum - minimum + 1);
+}
+
+// The output's size is independent of the input's, which gives every padding at the end.
+ConvolutionShape draw_shape(std::mt19937& generator) {
+  const auto draw = [&](uint32_t minimum, uint32_t maximum) { return draw_integer(generator, minimum, maximum); };
+  const uint32_t group_count = draw(0, 1) == 0 ? 1 : draw(2, 21);
+  const uint32_t max_group_size = group_count == 1 ? 70 : std::array{1, 3, 35}[draw(0, 2)];
+  return {
+      .input = {draw(1, 12), draw(1, 12), group_count * draw(1, std::min(max_group_size, 9U))},
+      .output = {draw(1, 9), draw(1, 9), group_count * draw(1, max_group_size)},
+      .window = {{draw(1, 4), draw(1, 3), draw(1, 3), draw(0, 4)}, {draw(1, 4), draw(1, 3), draw(1, 3), draw(0, 4)}},
+      .group_count = group_count};
+}
+
+TEST(ConvolutionTest, MatchesNaiveLoopOnNetworkLayers) {
+  for (const testing::Layer& layer : testing::list_layers()) {
+    SCOPED_TRACE(layer.name);
+    expect_naive_result(layer.shape, 30, WeightUse::kRepeated);
+  }
+}
+
+TEST(ConvolutionTest, MatchesNaiveLoopOnRandomShapes) {
+  for (uint32_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    expect_naive_result(draw_shape(generator), 32, WeightUse::kOnce);
+  }
+}
+
+TEST(SplitOutputTest, CoversEachOutputOnceInRowOrder) {
+  for (const testing::Layer& layer : testing::list_layers()) {
+    SCOPED_TRACE(layer.name);
+    const Shape& output = layer.shape.output;
+    const std::vector<OutputRegion> regions = split_output(layer.shape);
+    EXPECT_TRUE(std::ranges::is_sorted(regions, {}, [](const OutputRegion& region) { return region.rows.begin; }));
+    std::vector<int> cover_counts(size_t{output.height} * output.channel_count);
+    for (const OutputRegion& region : regions) {
+      EXPECT_GT(region.rows.get_size() * region.channels.get_size(), 0);
+      for (size_t row = region.rows.begin; row < region.rows.end; ++row) {
+        for (size_t channel = region.channels.begin; channel < region.channels.end; ++channel) {
+          ++cover_counts.at(row * output.channel_count + channel);
+        }
+      }
+    }
+    EXPECT_EQ(std::ranges::count(cover_counts, 1), cover_counts.size());
+  }
+}
+
+TEST(SplitOutputTest, GivesFourCoresWorkOnTheDeepestLayer) {
+  EXPECT_GE(split_output(testing::create_square_shape(7, 512, 512, 3, 1)).size(), 4);
+}
+
+TEST(GetInputRowsTest, ExcludesThePadding) {
+  const WindowAxis axis{.size = 3, .stride = 2, .dilation = 2, .pad_begin = 2};
+  EXPECT_EQ(get_input_rows(axis, 9, {0, 1}), (Range{0, 3}));
+  EXPECT_EQ(get_input_rows(axis, 9, {2, 5}), (Range{2, 9}));
+  EXPECT_EQ(get_input_rows(axis, 9, {7, 8}).get_size(), 0);
+}
+
+}  // namespace
+}  // namespace twinfer::ring

@@ -1,0 +1,157 @@
+#include "ring/direct_convolution.h"
+
+#include "ring/depthwise_product.h"
+#include "ring/panel_product.h"
+
+namespace twinfer::ring {
+namespace {
+
+// Consecutive output indices of one axis whose windows have the same taps inside the input.
+struct TapRun {
+  Range outputs;
+  Range taps;
+};
+
+// Omits the outputs whose windows lie entirely in the padding.
+std::vector<TapRun> list_tap_runs(const WindowAxis& axis, size_t input_size, Range outputs) {
+  const auto count_taps_before = [&](size_t origin, size_t limit) {
+    return origin >= limit ? 0 : std::min<size_t>(axis.size, divide_rounding_up(limit - origin, axis.dilation));
+  };
+  std::vector<TapRun> runs;
+  for (size_t index = outputs.begin; index < outputs.end; ++index) {
+    const size_t origin = index * axis.stride;  // In the padded input.
+    const Range taps{count_taps_before(origin, axis.pad_begin), count_taps_before(origin, axis.pad_begin + input_size)};
+    if (!runs.empty() && runs.back().taps == taps && runs.back().outputs.end == index) {
+      ++runs.back().outputs.end;
+    } else if (taps.get_size() > 0) {
+      runs.push_back({{index, index + 1}, taps});
+    }
+  }
+  return runs;
+}
+
+size_t get_input_index(const WindowAxis& axis, size_t output_index, size_t tap) {
+  return output_index * axis.stride + tap * axis.dilation - axis.pad_begin;
+}
+
+// A rectangle of output pixels that use the same taps. Each pixel's input offset is that of its first tap.
+struct PixelClass {
+  std::vector<Segment> segments;
+  std::vector<PixelOffsets> pixels;
+};
+
+PixelClass create_pixel_class(const ConvolutionShape& shape, const TapRun& rows, const TapRun& columns) {
+  const Window& window = shape.window;
+  const size_t input_channel_count = shape.input.channel_count;
+  const size_t depth = input_channel_count / shape.group_count;
+  const bool are_columns_contiguous = shape.group_count == 1 && window.columns.dilation == 1;
+  const size_t taps_per_segment = are_columns_contiguous ? columns.taps.get_size() : 1;
+  PixelClass result;
+  for (size_t row = rows.taps.begin; row < rows.taps.end; ++row) {
+    for (size_t column = columns.taps.begin; column < columns.taps.end; column += taps_per_segment) {
+      const size_t pixel_offset = (row - rows.taps.begin) * window.rows.dilation * shape.input.width +
+                                  (column - columns.taps.begin) * window.columns.dilation;
+      result.segments.push_back(
+          {pixel_offset * input_channel_count, (row * window.columns.size + column) * depth, taps_per_segment * depth});
+    }
+  }
+  result.pixels.resize(rows.outputs.get_size() * columns.outputs.get_size());
+  PixelOffsets* pixel = result.pixels.data();
+  for (size_t row = rows.outputs.begin; row < rows.outputs.end; ++row) {
+    const size_t input_row = get_input_index(window.rows, row, rows.taps.begin);
+    for (size_t column = columns.outputs.begin; column < columns.outputs.end; ++column) {
+      const size_t input_column = get_input_index(window.columns, column, columns.taps.begin);
+      *pixel++ = {(input_row * shape.input.width + input_column) * input_channel_count,
+                  (row * shape.output.width + column) * shape.output.channel_count};
+    }
+  }
+  return result;
+}
+
+std::vector<PixelClass> list_pixel_classes(const ConvolutionShape& shape, Range output_rows) {
+  const auto column_runs = list_tap_runs(shape.window.columns, shape.input.width, {0, shape.output.width});
+  std::vector<PixelClass> classes;
+  for (const TapRun& rows : list_tap_runs(shape.window.rows, shape.input.height, output_rows)) {
+    for (const TapRun& columns : column_runs) {
+      classes.push_back(create_pixel_class(shape, rows, columns));
+    }
+  }
+  // The largest class goes first, since it hides the most of a panel's transfer from memory.
+  std::ranges::stable_sort(classes, std::greater(), [](const PixelClass& item) { return item.pixels.size(); });
+  return classes;
+}
+
+size_t get_panel_row_count(const ConvolutionShape& shape) {
+  return shape.get_weight_count() / shape.output.channel_count;
+}
+
+}  // namespace
+
+bool is_depthwise(const ConvolutionShape& shape) {
+  return shape.group_count > 1 && shape.group_count == shape.input.channel_count &&
+         shape.group_count == shape.output.channel_count;
+}
+
+std::vector<Range> list_panel_channels(const ConvolutionShape& shape) {
+  const size_t channel_count = shape.output.channel_count;
+  if (is_depthwise(shape)) {
+    return {{0, channel_count}};
+  }
+  const size_t group_size = channel_count / shape.group_count;
+  std::vector<Range> panels;
+  for (size_t group_begin = 0; group_begin < channel_count; group_begin += group_size) {
+    for (size_t offset = 0; offset < group_size; offset += kPanelWidth) {
+      panels.push_back({group_begin + offset, group_begin + std::min(offset + kPanelWidth, group_size)});
+    }
+  }
+  return panels;
+}
+
+RingArray prepare_direct_weights(const ConvolutionShape& shape, std::span<const uint32_t> weights) {
+  if (is_depthwise(shape)) {
+    return RingArray::copy_from(weights);
+  }
+  const std::vector<Range> panels = list_panel_channels(shape);
+  const size_t row_count = get_panel_row_count(shape);
+  RingArray prepared(panels.size() * row_count * kPanelWidth);
+  // Blocks of rows stay in the cache while they are distributed over the panels.
+  constexpr size_t kBlockRowCount = 16;
+  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
+    for (size_t panel = 0; panel < panels.size(); ++panel) {
+      for (size_t row = first_row; row < std::min(first_row + kBlockRowCount, row_count); ++row) {
+        const uint32_t* source = &weights[row * shape.output.channel_count + panels[panel].begin];
+        uint32_t* destination = &prepared[(panel * row_count + row) * kPanelWidth];
+        if (panels[panel].get_size() == kPanelWidth) {
+          std::memcpy(destination, source, kPanelWidth * sizeof(uint32_t));
+        } else {
+          std::fill(std::copy_n(source, panels[panel].get_size(), destination), destination + kPanelWidth, 0);
+        }
+      }
+    }
+  }
+  return prepared;
+}
+
+void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
+                       uint32_t* output, const OutputRegion& region) {
+  const std::vector<PixelClass> classes = list_pixel_classes(shape, region.rows);
+  const size_t depth = shape.input.channel_count / shape.group_count;
+  const size_t group_size = shape.output.channel_count / shape.group_count;
+  const auto compute_product = is_depthwise(shape) ? compute_depthwise_product : compute_panel_product;
+  const uint32_t* panel = prepared_weights;
+  for (const Range& channels : list_panel_channels(shape)) {
+    if (channels.begin >= region.channels.begin && channels.end <= region.channels.end) {
+      for (const PixelClass& pixel_class : classes) {
+        compute_product({.input = input + channels.begin / group_size * depth,
+                         .panel = panel,
+                         .output = output + channels.begin,
+                         .segments = pixel_class.segments,
+                         .pixels = pixel_class.pixels,
+                         .channel_count = channels.get_size()});
+      }
+    }
+    panel += is_depthwise(shape) ? 0 : get_panel_row_count(shape) * kPanelWidth;
+  }
+}
+
+}  // namespace twinfer::ring
