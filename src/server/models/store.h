@@ -1,0 +1,94 @@
+// One server's durable model shares and lifecycle records. The catalog shows only what is durable and verified.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "identity/signature.h"
+#include "model/lifecycle.h"
+#include "publish.pb.h"
+#include "server/models/catalog.h"
+#include "server/models/disk.h"
+
+namespace twinfer::server {
+
+struct ModelStoreLimits {
+  size_t max_version_count = 32;
+  // Of all share files. A prepared version takes a small multiple of its file's size in memory.
+  size_t max_share_bytes = size_t{2} << 30;
+  size_t max_partial_upload_count = 4;
+  size_t max_record_count = 4096;
+  size_t max_queued_operation_count = 8192;
+};
+
+// Used on the server's event loop. Operations run one at a time, in the order of the calls. Each calls `on_done` once,
+// never inside the call, unless the store is destroyed first. An upload may come from any source, since the version id
+// authenticates its contents.
+class ModelStore {
+ public:
+  using ProgressCallback = Callback<void(Result<wire::UploadProgress>)>;
+
+  // Starts to load `disk` into `catalog`. Tasks on `executor` block on the disk, so it should not be the pool that
+  // evaluates scans. The references must outlive the store.
+  ModelStore(EventLoop& loop, Executor& executor, std::shared_ptr<ModelDisk> disk,
+             const identity::SignatureVerifier& verifier, Party party, ModelCatalog& catalog,
+             ModelStoreLimits limits = {});
+
+  // Whether the first load has ended. Until then the catalog can lack stored versions.
+  bool is_loaded() const { return is_loaded_; }
+
+  // Reports how much of the share file, which has `byte_count` bytes, is already here.
+  void begin_upload(ModelVersionId version_id, size_t byte_count, ProgressCallback on_done);
+  void write_chunk(ModelVersionId version_id, size_t offset, Buffer chunk, ProgressCallback on_done);
+  // Verifies the share, makes it durable and adds it to the catalog. Discards a share that fails verification.
+  void finish_upload(ModelVersionId version_id, ProgressCallback on_done);
+
+  // Verifies the vendor's signature, makes the record durable and applies it. A superseded record succeeds without
+  // effect. Passing a partner's records here keeps a server with an old disk from serving an old version.
+  void apply_record(wire::SignedRecord record, Callback<void(Status)> on_done);
+
+  // The current state, and the state after all earlier operations.
+  wire::ModelInventory get_inventory() const;
+  void request_inventory(Callback<void(Result<wire::ModelInventory>)> on_done);
+
+ private:
+  struct Contents;
+  struct StoredRecord {
+    model::LifecycleRecord record;
+    wire::SignedRecord signed_record;
+  };
+
+  template <typename Completion>
+  void enqueue_operation(Completion on_done, Callback<void(Completion)> start);
+  template <typename Work, typename Completion>
+  void run_on_disk(Work work, Completion on_done);
+  void start_next_operation();
+
+  void load_contents();
+  void adopt_contents(Contents contents);
+  void adopt_record(StoredRecord stored);
+  Status check_upload_allowed(ModelVersionId version_id, size_t byte_count) const;
+  bool is_retired(ModelVersionId version_id) const;
+
+  EventLoop& loop_;
+  Executor& executor_;
+  std::shared_ptr<ModelDisk> disk_;
+  const identity::SignatureVerifier& verifier_;
+  Party party_;
+  ModelCatalog& catalog_;
+  ModelStoreLimits limits_;
+
+  bool is_loaded_ = false;
+  Status load_status_;
+  bool is_disk_busy_ = false;
+  std::deque<Task> operations_;
+  std::map<ModelVersionId, size_t> share_byte_counts_;
+  std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
+  std::map<std::string, StoredRecord> records_;          // By file name.
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server
