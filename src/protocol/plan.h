@@ -34,7 +34,6 @@ struct Stage {
   StageKind kind = StageKind::kElementWise;
   model::TensorIndex node_index = 0;
   size_t unit_count = 0;
-  // A stage with no dependency on the input, such as F * A, may run whenever a worker is idle.
   std::vector<Dependency> dependencies;
   // The number of flights that precede this stage on its longest path.
   uint32_t flight_depth = 0;

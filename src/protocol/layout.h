@@ -1,0 +1,55 @@
+// The executable part of a Plan: what each stage computes, and what the dealer computes for it.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "protocol/bundle.h"
+#include "protocol/plan.h"
+#include "protocol/tensor_store.h"
+#include "protocol/weights.h"
+#include "ring/prg.h"
+
+namespace twinfer::protocol {
+
+struct PartyState {
+  const PartyModel& model;
+  const OpenedWeights& weights;
+  ring::Prg prg;
+  bool holds_corrections = false;
+  std::vector<Buffer> chunks;
+  std::vector<std::atomic<size_t>> consumed_block_counts;  // Per chunk.
+  TensorStore tensors;
+};
+
+struct StageAction {
+  std::vector<BufferIndex> buffers;  // Each unit is one use of each buffer.
+  std::function<void(PartyState&, ring::Range units, Bytes received, MutableBytes message)> run;
+};
+
+struct DealerState {
+  const DealerWeightMask& weight_mask;
+  ring::Prg seeded_prg;
+  ring::Prg corrected_prg;
+  TensorStore tensors;
+};
+
+struct DealerAction {
+  std::vector<BufferIndex> buffers;
+  size_t chunk_byte_count = 0;  // 0 if the action produces no chunk.
+  std::function<void(DealerState&, MutableBytes chunk)> run;
+};
+
+struct Layout {
+  std::vector<BufferDeclaration> party_buffers;
+  std::vector<StageAction> stage_actions;  // Indexed by stage.
+  BufferIndex input_buffer = 0;
+  std::vector<BufferIndex> output_buffers;
+  std::vector<unsigned> weight_ring_bits;  // Indexed by weight layer.
+
+  std::vector<BufferDeclaration> dealer_buffers;
+  std::vector<DealerAction> dealer_actions;  // In the order of execution.
+};
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,149 @@
+// Lowers each node of a program to steps.
+#include "protocol/plan.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+#include "protocol/steps/convolution_step.h"
+#include "protocol/steps/gate_step.h"
+#include "protocol/steps/local_steps.h"
+#include "protocol/steps/pooling_steps.h"
+
+namespace twinfer::protocol {
+namespace {
+
+// A longer sum is stored, so that chains of sums take linear time and memory.
+constexpr size_t kMaxInlinedTermCount = 4;
+
+struct TensorWidths {
+  unsigned ring_bits = 0;    // What the widest consumer needs; 0 if no output depends on the tensor.
+  unsigned opened_bits = 0;  // What the widest convolution among the consumers needs.
+};
+
+unsigned get_required_input_bits(const model::Node& node, size_t input_index, unsigned output_bits) {
+  if (const auto* requantize = std::get_if<model::Requantize>(&node.operation)) {
+    return requantize->input_bits;
+  }
+  if (const auto* pool = std::get_if<model::MaxPool>(&node.operation)) {
+    return get_difference_bits(*pool);
+  }
+  if (const auto* sum = std::get_if<model::WeightedSum>(&node.operation)) {
+    const unsigned shift = std::countr_zero(static_cast<uint32_t>(sum->multipliers[input_index]));
+    return output_bits - std::min(shift, output_bits - 1);
+  }
+  return output_bits;
+}
+
+std::vector<TensorWidths> derive_widths(const model::Program& program) {
+  std::vector<TensorWidths> widths(program.nodes.size());
+  for (const model::Output& output : program.outputs) {
+    widths[output.tensor].ring_bits = std::max(widths[output.tensor].ring_bits, output.ring_bits);
+  }
+  for (size_t node_index = widths.size(); node_index-- > 0;) {
+    const model::Node& node = program.nodes[node_index];
+    const unsigned ring_bits = widths[node_index].ring_bits;
+    for (size_t index = 0; ring_bits > 0 && index < node.inputs.size(); ++index) {
+      TensorWidths& input = widths[node.inputs[index]];
+      input.ring_bits = std::max(input.ring_bits, get_required_input_bits(node, index, ring_bits));
+      if (std::holds_alternative<model::Convolution>(node.operation)) {
+        input.opened_bits = std::max(input.opened_bits, ring_bits);
+      }
+    }
+  }
+  return widths;
+}
+
+class Lowering {
+ public:
+  explicit Lowering(model::Program program)
+      : widths_(derive_widths(program)), values_(program.nodes.size()), builder_(std::move(program)) {}
+
+  std::shared_ptr<const Plan> lower_program() && {
+    const model::Program& program = builder_.get_program();
+    for (node_index_ = 0; node_index_ < program.nodes.size(); ++node_index_) {
+      if (node_index_ == 0 || get_ring_bits() > 0) {
+        builder_.begin_node(node_index_);
+        values_[node_index_] =
+            std::visit([this](const auto& operation) { return lower_node(operation); }, get_node().operation);
+      }
+    }
+    for (const model::Output& output : program.outputs) {
+      builder_.begin_node(output.tensor);
+      builder_.add_output(share_offset(builder_, values_[output.tensor], output.ring_bits));
+    }
+    return std::move(builder_).finish_plan();
+  }
+
+ private:
+  const model::Node& get_node() const { return builder_.get_program().nodes[node_index_]; }
+  unsigned get_ring_bits() const { return widths_[node_index_].ring_bits; }
+  Expression& get_input(size_t input_index = 0) { return values_[get_node().inputs[input_index]]; }
+  void store_value(Expression& value) { value = create_expression(store_expression(builder_, value)); }
+
+  Expression lower_node(const model::Input&) { return create_expression(builder_.add_input()); }
+
+  Expression lower_node(const model::Constant&) { return create_expression(load_constant(builder_, node_index_)); }
+
+  Expression lower_node(const model::Convolution&) {
+    const model::TensorIndex input = get_node().inputs[0];
+    if (!opened_inputs_.contains(input)) {
+      opened_inputs_.emplace(input, open_input(builder_, get_input(), widths_[input].opened_bits));
+    }
+    return create_expression(apply_convolution(builder_, node_index_, opened_inputs_.at(input), get_ring_bits()));
+  }
+
+  Expression lower_node(const model::WeightedSum& sum) {
+    Expression result{.shape = get_node().shape, .constant = static_cast<uint32_t>(sum.constant)};
+    for (size_t index = 0; index < sum.multipliers.size(); ++index) {
+      if (get_input(index).terms.size() > kMaxInlinedTermCount) {
+        store_value(get_input(index));
+      }
+      add_expression(result, get_input(index), static_cast<uint32_t>(sum.multipliers[index]));
+    }
+    return result;
+  }
+
+  Expression lower_node(const model::Concatenation&) {
+    Expression result{.shape = get_node().shape};
+    uint32_t first_channel = 0;
+    for (size_t index = 0; index < get_node().inputs.size(); ++index) {
+      Expression& input = get_input(index);
+      store_value(input);
+      result.terms.push_back({.tensor = input.terms[0].tensor, .first_channel = first_channel});
+      first_channel += input.shape.channel_count;
+    }
+    return result;
+  }
+
+  Expression lower_node(const model::SumPool& pool) {
+    return apply_sum_pool(builder_, pool, get_input(), get_node().shape);
+  }
+
+  Expression lower_node(const model::MaxPool& pool) {
+    return apply_max_pool(builder_, pool, get_input(), get_node().shape, get_ring_bits());
+  }
+
+  Expression lower_node(const model::Requantize& requantize) {
+    const auto minimum = static_cast<uint32_t>(requantize.minimum);
+    const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
+    const Tensor output = apply_gate(builder_, "requantize", create_requantize_gate(widths),
+                                     add_constant(get_input(), -(minimum << requantize.shift)));
+    return add_constant(create_expression(output), minimum);
+  }
+
+  std::vector<TensorWidths> widths_;
+  std::vector<Expression> values_;
+  PlanBuilder builder_;
+  std::map<model::TensorIndex, OpenedInput> opened_inputs_;
+  model::TensorIndex node_index_ = 0;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const Plan>> create_plan(model::Program program) {
+  TWINFER_RETURN_IF_ERROR(model::validate_program(program));
+  return Lowering(std::move(program)).lower_program();
+}
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,61 @@
+#include "protocol/scan_evaluation.h"
+
+#include <algorithm>
+
+#include "protocol/layout.h"
+
+namespace twinfer::protocol {
+
+struct ScanEvaluation::State {
+  std::shared_ptr<const PartyModel> model;
+  std::shared_ptr<const OpenedWeights> weights;
+  PartyState party;
+};
+
+ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::shared_ptr<const OpenedWeights> weights,
+                               BundleHalf bundle, RingArray input_share) {
+  const Plan& plan = model->get_plan();
+  const size_t chunk_count = bundle.holds_corrections ? plan.chunk_byte_counts.size() : 0;
+  TWINFER_CHECK(bundle.chunks.size() == chunk_count);
+  TWINFER_CHECK(input_share.size() == plan.program.nodes[0].shape.get_element_count());
+  state_.reset(new State{model,
+                         weights,
+                         {*model, *weights, ring::Prg(bundle.seed), bundle.holds_corrections, std::move(bundle.chunks),
+                          std::vector<std::atomic<size_t>>(chunk_count), TensorStore(plan.layout->party_buffers)}});
+  std::ranges::copy(input_share, state_->party.tensors.get_buffer(plan.layout->input_buffer).begin());
+}
+
+ScanEvaluation::~ScanEvaluation() = default;
+
+void ScanEvaluation::run_stage(StageIndex stage_index, ring::Range units, Bytes received, MutableBytes message) {
+  const Plan& plan = state_->model->get_plan();
+  const Stage& stage = plan.stages[stage_index];
+  const size_t received_bytes_per_unit =
+      stage.received_stage ? plan.stages[*stage.received_stage].message_bytes_per_unit : 0;
+  TWINFER_CHECK(units.begin < units.end && units.end <= stage.unit_count);
+  TWINFER_CHECK(received.size() == units.get_size() * received_bytes_per_unit);
+  TWINFER_CHECK(message.size() == units.get_size() * stage.message_bytes_per_unit);
+
+  const StageAction& action = plan.layout->stage_actions[stage_index];
+  action.run(state_->party, units, received, message);
+  for (const BufferIndex buffer : action.buffers) {
+    state_->party.tensors.finish_uses(buffer, units.get_size());
+  }
+}
+
+RingArray ScanEvaluation::get_output_share() const {
+  const Plan& plan = state_->model->get_plan();
+  RingArray share(model::get_output_element_count(plan.program));
+  uint32_t* position = share.begin();
+  for (size_t index = 0; index < plan.program.outputs.size(); ++index) {
+    const model::Output& output = plan.program.outputs[index];
+    const uint32_t ring_mask = UINT32_MAX >> (32 - output.ring_bits);
+    const std::span<const uint32_t> values = state_->party.tensors.get_buffer(plan.layout->output_buffers[index]);
+    for (const uint32_t value : values.first(plan.program.nodes[output.tensor].shape.get_element_count())) {
+      *position++ = value & ring_mask;
+    }
+  }
+  return share;
+}
+
+}  // namespace twinfer::protocol

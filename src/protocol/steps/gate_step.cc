@@ -1,0 +1,110 @@
+#include "protocol/steps/gate_step.h"
+
+#include <fmt/core.h>
+
+namespace twinfer::protocol {
+namespace {
+
+struct GateStep {
+  std::shared_ptr<const Gate> gate;
+  uint32_t gate_index = 0;
+  Expression input;
+  Corrections corrections;
+  BufferIndex state_buffer = 0;
+  BufferIndex output_buffer = 0;
+
+  size_t get_flight_count() const { return gate->get_cost().online_bits_per_flight.size(); }
+  size_t get_message_bytes_per_block(size_t flight_index) const {
+    return gate->get_cost().online_bits_per_flight[flight_index] * ring::kBlockBytesPerBit;
+  }
+};
+
+Corrections deal_gate(PlanBuilder& builder, const GateStep& step) {
+  const auto deal_piece = [step, is_offset = has_offset(step.input)](DealerState& state, ring::Range piece,
+                                                                     MutableBytes output) {
+    DealerTile tile{step.gate_index, piece, &state.seeded_prg, &state.corrected_prg, {}, output};
+    PieceWords offset;
+    if (is_offset) {
+      evaluate_offset(step.input, state.tensors, piece, offset.get_blocks(piece));
+      tile.input_offset = offset.get_blocks(piece);
+    }
+    step.gate->deal_tile(tile);
+  };
+  return builder.add_corrections(count_blocks(step.input.shape.get_element_count()), step.gate->get_cost().dealer_bits,
+                                 list_offset_buffers(step.input), deal_piece);
+}
+
+void run_round(const GateStep& step, size_t round_index, PartyState& state, ring::Range blocks, Bytes received,
+               MutableBytes message) {
+  const std::span<uint32_t> state_words = state.tensors.get_buffer(step.state_buffer);
+  const MutableBytes gate_state(reinterpret_cast<uint8_t*>(state_words.data()), state_words.size_bytes());
+  const bool is_last_round = round_index == step.get_flight_count();
+  visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
+    PartyTile tile{step.gate_index,
+                   piece,
+                   &state.prg,
+                   state.holds_corrections,
+                   step.corrections.get_piece(state, piece),
+                   select_units(gate_state, piece, step.gate->get_state_bytes_per_block())};
+    PieceWords input;
+    if (round_index > 0) {
+      tile.received = select_units(received, relative_piece, step.get_message_bytes_per_block(round_index - 1));
+    } else if (const Tensor* tensor = find_plain_tensor(step.input)) {
+      tile.input = state.tensors.get_blocks(tensor->share_buffer, piece);
+    } else {
+      evaluate_share(step.input, state.tensors, state.holds_corrections, piece, input.get_blocks(piece));
+      tile.input = input.get_blocks(piece);
+    }
+    if (is_last_round) {
+      tile.output = state.tensors.get_blocks(step.output_buffer, piece);
+    } else {
+      tile.message = select_units(message, relative_piece, step.get_message_bytes_per_block(round_index));
+    }
+    step.gate->evaluate_round(round_index, tile);
+    if (is_last_round) {
+      step.corrections.consume_piece(state, piece);
+    }
+  });
+}
+
+}  // namespace
+
+Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
+                  const Expression& input) {
+  const size_t block_count = count_blocks(input.shape.get_element_count());
+  const auto step = std::make_shared<GateStep>(GateStep{std::move(gate), builder.allocate_gate_index(), input});
+  step->corrections = deal_gate(builder, *step);
+  step->state_buffer =
+      builder.add_party_buffer(block_count * step->gate->get_state_bytes_per_block() / sizeof(uint32_t));
+  step->output_buffer = builder.add_party_buffer(get_padded_element_count(input.shape));
+
+  StageIndex previous_stage = 0;
+  for (uint32_t round_index = 0; round_index <= step->get_flight_count(); ++round_index) {
+    Stage stage{.name = fmt::format("{} round {}", name, round_index),
+                .unit_count = block_count,
+                .gate_index = step->gate_index,
+                .flight_index = round_index};
+    std::vector<BufferIndex> buffers;
+    if (round_index == 0) {
+      stage.dependencies = list_dependencies(input);
+      buffers = list_share_buffers(input);
+    } else {
+      stage.dependencies = {create_unit_dependency(previous_stage)};
+      stage.received_stage = previous_stage;
+    }
+    buffers.push_back(step->state_buffer);
+    if (round_index < step->get_flight_count()) {
+      stage.message_bytes_per_unit = step->get_message_bytes_per_block(round_index);
+    } else {
+      buffers.push_back(step->output_buffer);
+    }
+    previous_stage = builder.add_stage(std::move(stage),
+                                       {std::move(buffers), [step, round_index](PartyState& state, ring::Range blocks,
+                                                                                Bytes received, MutableBytes message) {
+                                          run_round(*step, round_index, state, blocks, received, message);
+                                        }});
+  }
+  return create_block_tensor(input.shape, step->output_buffer, previous_stage);
+}
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,86 @@
+#include "protocol/steps/local_steps.h"
+
+#include "ring/elementwise.h"
+
+namespace twinfer::protocol {
+
+Tensor store_expression(PlanBuilder& builder, const Expression& expression) {
+  if (const Tensor* tensor = find_plain_tensor(expression)) {
+    return *tensor;
+  }
+  const size_t word_count = get_padded_element_count(expression.shape);
+  const size_t block_count = count_blocks(word_count);
+  const BufferIndex output = builder.add_party_buffer(word_count);
+  const StageIndex stage =
+      builder.add_stage({.name = "sum", .unit_count = block_count, .dependencies = list_dependencies(expression)},
+                        {append_items(list_share_buffers(expression), {output}),
+                         [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
+                           visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
+                             evaluate_share(expression, state.tensors, state.holds_corrections, piece,
+                                            state.tensors.get_blocks(output, piece));
+                           });
+                         }});
+  Tensor tensor = create_block_tensor(expression.shape, output, stage);
+  if (has_offset(expression)) {
+    const BufferIndex offset = builder.add_dealer_buffer(word_count);
+    builder.add_dealer_action(
+        {append_items(list_offset_buffers(expression), {offset}), 0, [=](DealerState& state, MutableBytes) {
+           evaluate_offset(expression, state.tensors, {0, block_count}, state.tensors.get_buffer(offset));
+         }});
+    tensor.offset_buffer = offset;
+  }
+  return tensor;
+}
+
+Tensor share_offset(PlanBuilder& builder, const Expression& expression, unsigned ring_bits) {
+  const size_t word_count = get_padded_element_count(expression.shape);
+  const ring::StreamId stream{builder.allocate_gate_index(), 0};
+  const auto deal_piece = [=](DealerState& state, ring::Range piece, MutableBytes output) {
+    PieceWords offset;
+    PieceWords seeded_share;
+    evaluate_offset(expression, state.tensors, piece, offset.get_blocks(piece));
+    state.seeded_prg.fill_words(stream, get_block_elements(piece).begin, seeded_share.get_blocks(piece));
+    ring::multiply_add(seeded_share.get_blocks(piece), ring::kMinusOne, offset.get_blocks(piece));
+    ring::pack_bits(offset.get_blocks(piece), ring_bits, output);
+  };
+  const Corrections corrections =
+      builder.add_corrections(count_blocks(word_count), ring_bits, list_offset_buffers(expression), deal_piece);
+
+  const BufferIndex output = builder.add_party_buffer(word_count);
+  const auto run_blocks = [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
+    visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
+      PieceWords offset_share;
+      if (state.holds_corrections) {
+        ring::unpack_bits(corrections.get_piece(state, piece), ring_bits, offset_share.get_blocks(piece));
+      } else {
+        state.prg.fill_words(stream, get_block_elements(piece).begin, offset_share.get_blocks(piece));
+      }
+      corrections.consume_piece(state, piece);
+      const std::span<uint32_t> share = state.tensors.get_blocks(output, piece);
+      evaluate_share(expression, state.tensors, state.holds_corrections, piece, share);
+      ring::multiply_add(offset_share.get_blocks(piece), 1, share);
+    });
+  };
+  const StageIndex stage = builder.add_stage(
+      {.name = "add C", .unit_count = count_blocks(word_count), .dependencies = list_dependencies(expression)},
+      {append_items(list_share_buffers(expression), {output}), run_blocks});
+  return create_block_tensor(expression.shape, output, stage);
+}
+
+Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index) {
+  const ring::Shape shape = builder.get_program().nodes[node_index].shape;
+  const BufferIndex output = builder.add_party_buffer(get_padded_element_count(shape));
+  const auto run_blocks = [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
+    const RingArray& values = state.model.get_shares()[node_index].bias;
+    const std::span<uint32_t> share = state.tensors.get_buffer(output);
+    const ring::Range elements = get_block_elements(blocks);
+    for (size_t index = elements.begin; index < elements.end; ++index) {
+      share[index] = values[index % values.size()];
+    }
+  };
+  const StageIndex stage = builder.add_stage(
+      {.name = "constant", .unit_count = count_blocks(shape.get_element_count())}, {{output}, run_blocks});
+  return create_block_tensor(shape, output, stage);
+}
+
+}  // namespace twinfer::protocol

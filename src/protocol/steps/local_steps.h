@@ -1,0 +1,18 @@
+// Steps without a flight.
+#pragma once
+
+#include "protocol/steps/plan_builder.h"
+
+namespace twinfer::protocol {
+
+// Evaluates `expression` into a buffer, unless it already is one.
+Tensor store_expression(PlanBuilder& builder, const Expression& expression);
+
+// Adds the dealer's fresh sharing of the offset, modulo 2^ring_bits. The result has no offset, and each of its shares
+// alone is uniform.
+Tensor share_offset(PlanBuilder& builder, const Expression& expression, unsigned ring_bits);
+
+// The tensor of a model::Constant node.
+Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index);
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,60 @@
+// The intermediate tensors of one scan or one bundle.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "base/buffer.h"
+#include "ring/bit_packing.h"
+#include "ring/range.h"
+
+namespace twinfer::protocol {
+
+using BufferIndex = uint32_t;
+
+struct BufferDeclaration {
+  size_t word_count = 0;
+  size_t use_count = 0;
+};
+
+inline size_t count_blocks(size_t element_count) {
+  return ring::divide_rounding_up(element_count, ring::kBlockElementCount);
+}
+
+inline ring::Range get_block_elements(ring::Range blocks) {
+  return {blocks.begin * ring::kBlockElementCount, blocks.end * ring::kBlockElementCount};
+}
+
+// The part of `values` that belongs to `units`.
+template <typename T>
+std::span<T> select_units(std::span<T> values, ring::Range units, size_t unit_size) {
+  return values.subspan(units.begin * unit_size, units.get_size() * unit_size);
+}
+
+// Allocates a buffer at its first access and wipes it after its declared number of uses. Thread-safe.
+class TensorStore {
+ public:
+  explicit TensorStore(const std::vector<BufferDeclaration>& declarations);
+
+  // A new buffer is uninitialized, except for zeros in its last block, which holds a tensor's padding.
+  std::span<uint32_t> get_buffer(BufferIndex index);
+  std::span<uint32_t> get_blocks(BufferIndex index, ring::Range blocks) {
+    return select_units(get_buffer(index), blocks, ring::kBlockElementCount);
+  }
+  void finish_uses(BufferIndex index, size_t use_count);
+
+ private:
+  struct Slot {
+    size_t word_count = 0;
+    std::atomic<size_t> remaining_use_count = 0;
+    std::once_flag allocation;
+    RingArray words;
+  };
+
+  std::vector<Slot> slots_;
+};
+
+}  // namespace twinfer::protocol
