@@ -1,0 +1,290 @@
+#include "dealer/dealer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "model/version.h"
+
+namespace twinfer::dealer {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxOrdersPerPair = 512;
+// A server that reads nothing for this long loses its connection and its orders.
+constexpr Duration kStallTimeout = 5s;
+constexpr Duration kUnusedMaskTimeout = 5min;
+constexpr Duration kTimeoutCheckInterval = 1s;
+// Beyond one chunk per worker.
+constexpr size_t kExtraQueuedChunkCount = 2;
+
+}  // namespace
+
+Dealer::Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, transport::Network& network,
+               RandomSource& random)
+    : config_(std::move(config)),
+      loop_(loop),
+      workers_(workers),
+      network_(network),
+      random_(random),
+      cache_(std::make_shared<MaterialCache>(config_.node.memory_limit_bytes / 2)) {}
+
+Status Dealer::start_listening() {
+  TWINFER_ASSIGN_OR_RETURN(listener_, network_.listen_at(config_.node.listen_address, [this](auto connection) {
+    accept_connection(std::move(connection));
+  }));
+  check_timeouts();
+  return {};
+}
+
+DealerCounters Dealer::get_counters() const {
+  DealerCounters counters = counters_;
+  counters.pending_bundle_count = jobs_.size();
+  counters.connected_server_count = servers_.size();
+  counters.cached_byte_count = cache_->get_byte_count();
+  return counters;
+}
+
+void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  const identity::Identity& peer = connection->get_peer();
+  const config::ClusterConfig& cluster = config_.node.cluster;
+  const std::optional<config::ServerLocation> location = cluster.find_server(peer.name);
+  if (!location || cluster.pairs[location->pair_index].servers[get_party_index(location->party)].identity != peer) {
+    spdlog::warn("refused {}: only servers of the cluster may order bundles", peer.to_string());
+    return;
+  }
+  const ServerKey key{cluster.pairs[location->pair_index].id, location->party};
+  if (servers_.contains(key)) {
+    drop_server(key, make_error(ErrorCode::kUnavailable, "it opened a new connection"));
+  }
+  connection->start_receiving({.max_header_bytes = 1024, .max_payload_bytes = model::kMaxDescriptionBytes},
+                              {.on_message =
+                                   [this, key](const transport::Message& message) {
+                                     if (const Status status = handle_message(key, message); !status.is_ok()) {
+                                       drop_server(key, status.get_error());
+                                     }
+                                   },
+                               .on_closed = [this, key](const Error& error) { drop_server(key, error); },
+                               .on_sent =
+                                   [this, key] {
+                                     servers_.at(key).last_progress_time = loop_.get_time();
+                                     schedule_jobs();
+                                   }});
+  servers_[key] = {std::move(connection), loop_.get_time()};
+}
+
+void Dealer::drop_server(ServerKey key, const Error& cause) {
+  const auto server = servers_.extract(key);
+  const Error error = make_error(ErrorCode::kUnavailable, "the dealer lost {}: {}",
+                                 server.mapped().connection->get_peer().to_string(), cause.message);
+  spdlog::info("{}", error.message);
+  for (auto job = jobs_.begin(); job != jobs_.end();) {
+    const bool is_affected = job->pair_id == key.pair_id && job->orders[get_party_index(key.party)];
+    job = is_affected ? abandon_job(job, error) : std::next(job);
+  }
+  schedule_jobs();
+}
+
+Status Dealer::handle_message(ServerKey key, const transport::Message& message) {
+  TWINFER_ASSIGN_OR_RETURN(const auto request, message.parse_header<wire::DealerRequest>());
+  if (request.has_order()) {
+    TWINFER_ASSIGN_OR_RETURN(const Order order, parse_order(request.order()));
+    TWINFER_RETURN_IF_ERROR(add_order(key, order, message.payload));
+  } else {
+    TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(request.cancelled_bundle_id()));
+    if (const auto job = find_job(key.pair_id, bundle_id); job != jobs_.end()) {
+      abandon_job(job, make_error(ErrorCode::kUnavailable, "a server cancelled the bundle"));
+    }
+  }
+  schedule_jobs();
+  return {};
+}
+
+Status Dealer::add_order(ServerKey key, const Order& order, Bytes version_description) {
+  auto job = find_job(key.pair_id, order.bundle_id);
+  if (job == jobs_.end()) {
+    if (static_cast<size_t>(std::ranges::count(jobs_, key.pair_id, &Job::pair_id)) >= kMaxOrdersPerPair) {
+      return make_error(ErrorCode::kResourceExhausted, "its pair has {} open orders", kMaxOrdersPerPair);
+    }
+    job = jobs_.insert(jobs_.end(), {next_sequence_number_++, key.pair_id, order.bundle_id});
+    job->version_description.assign(version_description.begin(), version_description.end());
+  }
+  std::optional<Order>& slot = job->orders[get_party_index(key.party)];
+  if (slot) {
+    return make_error(ErrorCode::kProtocolViolation, "it ordered bundle {} twice", order.bundle_id.to_hex());
+  }
+  slot = order;
+  if (job->orders[0] && job->orders[1]) {
+    if (const Status status = compare_orders(*job->orders[0], *job->orders[1]); !status.is_ok()) {
+      abandon_job(job, status.get_error());
+    }
+  }
+  return {};
+}
+
+Dealer::JobIterator Dealer::find_job(uint32_t pair_id, BundleId bundle_id) {
+  return std::ranges::find_if(jobs_,
+                              [&](const Job& job) { return job.pair_id == pair_id && job.bundle_id == bundle_id; });
+}
+
+Dealer::JobIterator Dealer::abandon_job(JobIterator job, const Error& cause) {
+  wire::DealerResponse response;
+  response.mutable_error()->set_code(static_cast<uint32_t>(cause.code));
+  response.mutable_error()->set_message(cause.message);
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    if (job->orders[get_party_index(party)]) {
+      send_response(*job, party, response);
+    }
+  }
+  ++counters_.abandoned_bundle_count;
+  return jobs_.erase(job);
+}
+
+void Dealer::send_response(const Job& job, Party party, wire::DealerResponse response, transport::Payload payload) {
+  const auto position = servers_.find({job.pair_id, party});
+  if (position == servers_.end()) {
+    return;
+  }
+  Server& server = position->second;
+  if (server.connection->get_queued_byte_count() == 0) {
+    server.last_progress_time = loop_.get_time();
+  }
+  response.set_bundle_id(job.bundle_id.to_bytes());
+  server.connection->send_message(response, std::move(payload));
+}
+
+// The oldest job whose receiver has room goes first, so a slow receiver delays only its own bundles, and those finish
+// one after the other.
+void Dealer::schedule_jobs() {
+  const size_t thread_count = workers_.get_thread_count();
+  struct PairLoad {
+    size_t started_count = 0;
+    size_t running_count = 0;
+  };
+  std::map<uint32_t, PairLoad> loads;
+  for (const Job& job : jobs_) {
+    if (job.generation) {
+      ++loads[job.pair_id].started_count;
+      loads[job.pair_id].running_count += job.is_running ? 1 : 0;
+    }
+  }
+  // One task more than there are workers hides the round trip through the event loop.
+  for (auto job = jobs_.begin(); job != jobs_.end() && running_task_count_ <= thread_count; ++job) {
+    if (job->is_running || !job->orders[0] || !job->orders[1]) {
+      continue;
+    }
+    PairLoad& load = loads[job->pair_id];
+    const size_t queued_byte_count = servers_.at({job->pair_id, config_.region}).connection->get_queued_byte_count();
+    if (queued_byte_count / protocol::kMaxChunkBytes + load.running_count >= thread_count + kExtraQueuedChunkCount) {
+      continue;
+    }
+    if (!job->generation) {
+      const bool is_backlogged = load.started_count > 0 && queued_byte_count > protocol::kMaxChunkBytes;
+      if (is_backlogged || load.started_count > thread_count || !take_supply_token()) {
+        continue;
+      }
+      start_job(*job);
+      ++load.started_count;
+    }
+    run_job(*job);
+    ++load.running_count;
+  }
+}
+
+bool Dealer::take_supply_token() {
+  if (config_.supply_limit_bundles_per_s <= 0) {
+    return true;
+  }
+  const TimePoint time = loop_.get_time();
+  if (time >= next_start_time_) {
+    const Duration interval = from_seconds(1 / config_.supply_limit_bundles_per_s);
+    next_start_time_ = std::max(next_start_time_, time - interval / 2) + interval;
+    return true;
+  }
+  if (!std::exchange(is_waiting_for_token_, true)) {
+    loop_.post_after(next_start_time_ - time, lifetime_.bind_callback([this] {
+      is_waiting_for_token_ = false;
+      schedule_jobs();
+    }));
+  }
+  return false;
+}
+
+void Dealer::start_job(Job& job) {
+  const Order& leader_order = *job.orders[0];
+  const Order& follower_order = *job.orders[1];
+  job.generation = std::make_shared<Generation>();
+  job.generation->key = {leader_order.version_id,
+                         {leader_order.weight_mask_seed, follower_order.weight_mask_seed},
+                         leader_order.is_weight_mask_shared ? ring::WeightUse::kRepeated : ring::WeightUse::kOnce};
+  job.generation->version_description = std::move(job.version_description);
+  job.generation->seeds = derive_bundle_seeds(leader_order, follower_order, random_);
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    const Seed& seed = job.generation->seeds[get_party_index(party)];
+    wire::DealerResponse response;
+    response.mutable_seed()->set_seed(seed.bytes.data(), seed.bytes.size());
+    response.mutable_seed()->set_has_corrections(party == config_.region);
+    send_response(job, party, std::move(response));
+  }
+}
+
+void Dealer::run_job(Job& job) {
+  job.is_running = true;
+  ++running_task_count_;
+  auto generate_chunk = [generation = job.generation, cache = cache_, region = config_.region,
+                         time = loop_.get_time()]() -> Result<Buffer> {
+    if (!generation->generator) {
+      TWINFER_ASSIGN_OR_RETURN(const Material material,
+                               cache->load_material(generation->key, generation->version_description, time));
+      generation->generator.emplace(material.plan, material.weight_mask,
+                                    generation->seeds[get_party_index(get_partner(region))],
+                                    generation->seeds[get_party_index(region)]);
+    }
+    return generation->generator->generate_next_chunk();
+  };
+  run_in_background(workers_, job.sequence_number, loop_, std::move(generate_chunk),
+                    lifetime_.bind_callback([this, sequence_number = job.sequence_number](Result<Buffer> chunk) {
+                      --running_task_count_;
+                      send_chunk(sequence_number, std::move(chunk));
+                      schedule_jobs();
+                    }));
+}
+
+void Dealer::send_chunk(uint64_t sequence_number, Result<Buffer> chunk) {
+  const auto job = std::ranges::find(jobs_, sequence_number, &Job::sequence_number);
+  if (job == jobs_.end()) {
+    return;
+  }
+  if (!chunk.is_ok()) {
+    spdlog::warn("cannot generate bundle {}: {}", job->bundle_id.to_hex(), chunk.get_error().message);
+    abandon_job(job, chunk.get_error());
+    return;
+  }
+  job->is_running = false;
+  counters_.correction_byte_count += chunk->size();
+  wire::DealerResponse response;
+  response.set_chunk_index(job->chunk_count++);
+  send_response(*job, config_.region, std::move(response), *std::move(chunk));
+  if (!job->generation->generator->has_next_chunk()) {
+    ++counters_.completed_bundle_count;
+    jobs_.erase(job);
+  }
+}
+
+void Dealer::check_timeouts() {
+  const TimePoint time = loop_.get_time();
+  std::vector<ServerKey> stalled_servers;
+  for (const auto& [key, server] : servers_) {
+    if (server.connection->get_queued_byte_count() > 0 && time - server.last_progress_time > kStallTimeout) {
+      stalled_servers.push_back(key);
+    }
+  }
+  for (const ServerKey key : stalled_servers) {
+    drop_server(key, make_error(ErrorCode::kDeadlineExceeded, "it read nothing for {} s", to_seconds(kStallTimeout)));
+  }
+  cache_->erase_unused_masks(time - kUnusedMaskTimeout);
+  loop_.post_after(kTimeoutCheckInterval, lifetime_.bind_callback([this] { check_timeouts(); }));
+}
+
+}  // namespace twinfer::dealer

@@ -1,0 +1,97 @@
+// The dealer: matches the orders of a pair's two servers and streams each bundle once. See proto/dealer.proto.
+// It has no durable state, and never receives a share, a masked value or patient data.
+#pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "config/node_config.h"
+#include "dealer/material_cache.h"
+#include "dealer/order.h"
+#include "transport/network.h"
+
+namespace twinfer::dealer {
+
+struct DealerCounters {
+  uint64_t completed_bundle_count = 0;
+  uint64_t abandoned_bundle_count = 0;
+  uint64_t correction_byte_count = 0;
+  size_t pending_bundle_count = 0;
+  size_t connected_server_count = 0;
+  size_t cached_byte_count = 0;
+};
+
+class Dealer {
+ public:
+  Dealer(config::DealerConfig config, EventLoop& loop, Executor& workers, transport::Network& network,
+         RandomSource& random);
+
+  Status start_listening();
+  // Applies to connections that are accepted from now on.
+  void set_cluster(config::ClusterConfig cluster) { config_.node.cluster = std::move(cluster); }
+  DealerCounters get_counters() const;
+
+ private:
+  struct ServerKey {
+    uint32_t pair_id = 0;
+    Party party = Party::kLeader;
+    auto operator<=>(const ServerKey&) const = default;
+  };
+  struct Server {
+    std::unique_ptr<transport::Connection> connection;
+    TimePoint last_progress_time;
+  };
+  // The part of a job that worker tasks own, one task at a time.
+  struct Generation {
+    MaterialKey key;
+    std::string version_description;
+    std::array<Seed, 2> seeds;
+    std::optional<protocol::BundleGenerator> generator;
+  };
+  struct Job {
+    uint64_t sequence_number = 0;
+    uint32_t pair_id = 0;
+    BundleId bundle_id;
+    std::array<std::optional<Order>, 2> orders;
+    std::string version_description;
+    std::shared_ptr<Generation> generation;  // Null until the job starts.
+    uint32_t chunk_count = 0;
+    bool is_running = false;
+  };
+  using JobIterator = std::list<Job>::iterator;
+
+  void accept_connection(std::unique_ptr<transport::Connection> connection);
+  void drop_server(ServerKey key, const Error& cause);
+  Status handle_message(ServerKey key, const transport::Message& message);
+  Status add_order(ServerKey key, const Order& order, Bytes version_description);
+  JobIterator find_job(uint32_t pair_id, BundleId bundle_id);
+  JobIterator abandon_job(JobIterator job, const Error& cause);
+  void send_response(const Job& job, Party party, wire::DealerResponse response, transport::Payload payload = {});
+
+  void schedule_jobs();
+  bool take_supply_token();
+  void start_job(Job& job);
+  void run_job(Job& job);
+  void send_chunk(uint64_t sequence_number, Result<Buffer> chunk);
+  void check_timeouts();
+
+  config::DealerConfig config_;
+  EventLoop& loop_;
+  Executor& workers_;
+  transport::Network& network_;
+  RandomSource& random_;
+  std::shared_ptr<MaterialCache> cache_;
+  std::unique_ptr<transport::Listener> listener_;
+  std::map<ServerKey, Server> servers_;
+  std::list<Job> jobs_;  // In the order of arrival.
+  uint64_t next_sequence_number_ = 0;
+  size_t running_task_count_ = 0;
+  TimePoint next_start_time_;
+  bool is_waiting_for_token_ = false;
+  DealerCounters counters_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::dealer

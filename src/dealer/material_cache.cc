@@ -1,0 +1,92 @@
+#include "dealer/material_cache.h"
+
+#include <openssl/crypto.h>
+
+#include <algorithm>
+
+#include "model/version.h"
+
+namespace twinfer::dealer {
+namespace {
+
+constexpr size_t kMaxPlanCount = 32;
+
+bool are_keys_equal(const MaterialKey& left, const MaterialKey& right) {
+  return left.version_id == right.version_id &&
+         CRYPTO_memcmp(&left.weight_mask_seeds, &right.weight_mask_seeds, sizeof(left.weight_mask_seeds)) == 0;
+}
+
+}  // namespace
+
+Result<Material> MaterialCache::load_material(const MaterialKey& key, const std::string& version_description,
+                                              TimePoint time) {
+  TWINFER_ASSIGN_OR_RETURN(const auto plan, load_plan(key.version_id, version_description));
+  if (plan->weights_memory_bytes > max_byte_count_) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "a weight mask of version {} takes {} bytes, above the {} bytes that the dealer's memory limit "
+                      "leaves for weight masks",
+                      key.version_id.to_hex(), plan->weights_memory_bytes, max_byte_count_);
+  }
+  const std::shared_ptr<MaskEntry> entry = key.weight_mask_use == ring::WeightUse::kOnce
+                                               ? std::make_shared<MaskEntry>()
+                                               : find_or_add_mask(key, plan->weights_memory_bytes, time);
+  std::call_once(entry->expansion, [&] {
+    entry->weight_mask = std::make_shared<const protocol::DealerWeightMask>(
+        *plan, key.weight_mask_seeds[0], key.weight_mask_seeds[1], key.weight_mask_use);
+  });
+  return Material{plan, entry->weight_mask};
+}
+
+void MaterialCache::erase_unused_masks(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  while (!masks_.empty() && masks_.back()->last_use_time < time) {
+    erase_oldest_mask();
+  }
+}
+
+size_t MaterialCache::get_byte_count() const {
+  const std::lock_guard lock(mutex_);
+  return byte_count_;
+}
+
+Result<std::shared_ptr<const protocol::Plan>> MaterialCache::load_plan(ModelVersionId version_id,
+                                                                       const std::string& description) {
+  const std::lock_guard lock(mutex_);
+  const auto position = std::ranges::find_if(plans_, [&](const auto& entry) { return entry.first == version_id; });
+  if (position != plans_.end()) {
+    plans_.splice(plans_.begin(), plans_, position);
+    return position->second;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto version, model::parse_version(description, version_id));
+  TWINFER_ASSIGN_OR_RETURN(auto plan, protocol::create_plan(version->manifest.program));
+  plans_.emplace_front(version_id, plan);
+  plans_.resize(std::min(plans_.size(), kMaxPlanCount));
+  return plan;
+}
+
+std::shared_ptr<MaterialCache::MaskEntry> MaterialCache::find_or_add_mask(const MaterialKey& key, size_t byte_count,
+                                                                          TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  const auto position =
+      std::ranges::find_if(masks_, [&](const auto& entry) { return are_keys_equal(entry->key, key); });
+  if (position != masks_.end()) {
+    masks_.splice(masks_.begin(), masks_, position);
+  } else {
+    while (byte_count_ + byte_count > max_byte_count_) {
+      erase_oldest_mask();
+    }
+    masks_.push_front(std::make_shared<MaskEntry>());
+    masks_.front()->key = key;
+    masks_.front()->byte_count = byte_count;
+    byte_count_ += byte_count;
+  }
+  masks_.front()->last_use_time = time;
+  return masks_.front();
+}
+
+void MaterialCache::erase_oldest_mask() {
+  byte_count_ -= masks_.back()->byte_count;
+  masks_.pop_back();
+}
+
+}  // namespace twinfer::dealer

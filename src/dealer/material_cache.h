@@ -1,0 +1,59 @@
+// What many bundles have in common: the plan of a model version and the expanded weight mask.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/event_loop.h"
+#include "base/ids.h"
+#include "protocol/bundle.h"
+
+namespace twinfer::dealer {
+
+struct MaterialKey {
+  ModelVersionId version_id;
+  std::array<Seed, 2> weight_mask_seeds;  // By party.
+  ring::WeightUse weight_mask_use = ring::WeightUse::kRepeated;
+};
+
+struct Material {
+  std::shared_ptr<const protocol::Plan> plan;
+  std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
+};
+
+// Thread-safe. Concurrent loads of one key compute it once.
+class MaterialCache {
+ public:
+  explicit MaterialCache(size_t max_byte_count) : max_byte_count_(max_byte_count) {}
+
+  // Checks `version_description` against the key's version id, unless that version is cached.
+  Result<Material> load_material(const MaterialKey& key, const std::string& version_description, TimePoint time);
+  // Erases the weight masks whose last use was before `time`.
+  void erase_unused_masks(TimePoint time);
+  size_t get_byte_count() const;
+
+ private:
+  struct MaskEntry {
+    MaterialKey key;
+    size_t byte_count = 0;
+    TimePoint last_use_time;
+    std::once_flag expansion;
+    std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
+  };
+
+  Result<std::shared_ptr<const protocol::Plan>> load_plan(ModelVersionId version_id, const std::string& description);
+  std::shared_ptr<MaskEntry> find_or_add_mask(const MaterialKey& key, size_t byte_count, TimePoint time);
+  void erase_oldest_mask();
+
+  const size_t max_byte_count_;
+  mutable std::mutex mutex_;
+  // The most recently used entries are first.
+  std::list<std::pair<ModelVersionId, std::shared_ptr<const protocol::Plan>>> plans_;
+  std::list<std::shared_ptr<MaskEntry>> masks_;
+  size_t byte_count_ = 0;
+};
+
+}  // namespace twinfer::dealer

@@ -1,0 +1,205 @@
+#include "dealer/remote_bundle_source.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "dealer/order.h"
+
+namespace twinfer::dealer {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMaintenanceInterval = 100ms;
+constexpr double kMeanRetryDelayS = 0.4;
+
+}  // namespace
+
+RemoteBundleSource::RemoteBundleSource(EventLoop& loop, transport::Network& network, RandomSource& random,
+                                       config::ServerLocation location, const std::vector<config::DealerEntry>& dealers)
+    : loop_(loop), network_(network), random_(random), party_(location.party) {
+  set_dealers(location, dealers);
+  maintain_links();
+}
+
+void RemoteBundleSource::set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers) {
+  auto previous_links = std::exchange(links_, {});
+  preferences_ = {};
+  for (const config::DealerEntry& dealer : dealers) {
+    const std::string& name = dealer.endpoint.identity.name;
+    const auto previous = previous_links.find(name);
+    if (previous != previous_links.end() && previous->second->dealer.endpoint == dealer.endpoint &&
+        previous->second->dealer.region == dealer.region) {
+      links_.insert(previous_links.extract(previous));
+    } else {
+      links_[name] = std::make_unique<Link>();
+      links_[name]->dealer = dealer;
+    }
+    preferences_[get_party_index(dealer.region)].push_back(links_[name].get());
+  }
+  for (std::vector<Link*>& links : preferences_) {
+    if (!links.empty()) {
+      std::ranges::rotate(links, links.begin() + location.pair_index * kDealersPerRegion % links.size());
+    }
+  }
+  for (auto& [name, link] : previous_links) {
+    fail_link(*link, make_error(ErrorCode::kUnavailable, "its entry in the cluster file changed"));
+  }
+}
+
+std::vector<Supplier> RemoteBundleSource::get_suppliers() const {
+  std::vector<Supplier> suppliers;
+  for (const Link* link : select_links()) {
+    suppliers.push_back({link->dealer.endpoint.identity.name, link->dealer.region, link->connection != nullptr});
+  }
+  return suppliers;
+}
+
+void RemoteBundleSource::request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) {
+  const BundleId bundle_id = request.bundle_id;
+  const auto [position, is_new] = pending_.emplace(bundle_id, PendingBundle{std::move(request), std::move(on_done)});
+  TWINFER_CHECK(is_new);
+  PendingBundle& bundle = position->second;
+  const auto link = links_.find(bundle.request.supplier_name);
+  if (link == links_.end()) {
+    post_failure(bundle, make_error(ErrorCode::kNotFound, "dealer '{}' is not in the cluster file",
+                                    bundle.request.supplier_name));
+  } else if (link->second->connection) {
+    send_order(*link->second, bundle.request);
+  } else if (!link->second->is_connecting) {
+    connect_link(*link->second);
+  }
+}
+
+void RemoteBundleSource::cancel_bundle(BundleId bundle_id) {
+  const auto bundle = pending_.extract(bundle_id);
+  const auto link = bundle ? links_.find(bundle.mapped().request.supplier_name) : links_.end();
+  if (link != links_.end() && link->second->connection) {
+    wire::DealerRequest message;
+    message.set_cancelled_bundle_id(bundle_id.to_bytes());
+    link->second->connection->send_message(message);
+  }
+}
+
+std::vector<RemoteBundleSource::Link*> RemoteBundleSource::select_links() const {
+  std::vector<Link*> selected;
+  for (const std::vector<Link*>& links : preferences_) {
+    size_t working_count = 0;
+    for (size_t index = 0; index < links.size() && working_count < kDealersPerRegion; ++index) {
+      selected.push_back(links[index]);
+      working_count += links[index]->has_failed ? 0 : 1;
+    }
+  }
+  return selected;
+}
+
+void RemoteBundleSource::maintain_links() {
+  for (Link* link : select_links()) {
+    if (!link->connection && !link->is_connecting && loop_.get_time() >= link->retry_time) {
+      connect_link(*link);
+    }
+  }
+  loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] { maintain_links(); }));
+}
+
+void RemoteBundleSource::connect_link(Link& link) {
+  link.is_connecting = true;
+  network_.connect_to(link.dealer.endpoint,
+                      link.lifetime.bind_callback([this, &link](Result<std::unique_ptr<transport::Connection>> result) {
+                        link.is_connecting = false;
+                        if (result.is_ok()) {
+                          adopt_connection(link, *std::move(result));
+                        } else {
+                          fail_link(link, result.get_error());
+                        }
+                      }));
+}
+
+void RemoteBundleSource::adopt_connection(Link& link, std::unique_ptr<transport::Connection> connection) {
+  link.connection = std::move(connection);
+  link.has_failed = false;
+  link.connection->start_receiving({.max_payload_bytes = protocol::kMaxChunkBytes},
+                                   {.on_message =
+                                        [this, &link](transport::Message message) {
+                                          const Status status = handle_message(link, std::move(message));
+                                          if (!status.is_ok()) {
+                                            fail_link(link, status.get_error());
+                                          }
+                                        },
+                                    .on_closed = [this, &link](const Error& error) { fail_link(link, error); }});
+  for (const auto& [bundle_id, bundle] : pending_) {
+    if (bundle.request.supplier_name == link.dealer.endpoint.identity.name) {
+      send_order(link, bundle.request);
+    }
+  }
+}
+
+void RemoteBundleSource::fail_link(Link& link, const Error& cause) {
+  const std::string& name = link.dealer.endpoint.identity.name;
+  const Error error = make_error(ErrorCode::kUnavailable, "dealer {} is unavailable: {}", name, cause.message);
+  if (!std::exchange(link.has_failed, true)) {
+    spdlog::warn("{}", error.message);
+  }
+  link.connection.reset();
+  link.retry_time = loop_.get_time() + from_seconds(kMeanRetryDelayS * (0.5 + random_.generate_fraction()));
+  for (auto& [bundle_id, bundle] : pending_) {
+    if (bundle.request.supplier_name == name) {
+      post_failure(bundle, error);
+    }
+  }
+}
+
+void RemoteBundleSource::send_order(Link& link, const BundleRequest& request) {
+  wire::DealerRequest message;
+  *message.mutable_order() = serialize_order(request, random_);
+  const std::string& description = *request.version_description;
+  link.connection->send_message(message, {request.version_description,
+                                          {reinterpret_cast<const uint8_t*>(description.data()), description.size()}});
+}
+
+Status RemoteBundleSource::handle_message(const Link& link, transport::Message message) {
+  TWINFER_ASSIGN_OR_RETURN(const auto response, message.parse_header<wire::DealerResponse>());
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(response.bundle_id()));
+  const std::string& name = link.dealer.endpoint.identity.name;
+  const auto position = pending_.find(bundle_id);
+  if (position == pending_.end() || position->second.request.supplier_name != name) {
+    return {};  // Cancelled or finished.
+  }
+  if (response.has_error()) {
+    finish_bundle(bundle_id, make_error(ErrorCode::kUnavailable, "dealer {}: {}", name, response.error().message()));
+    return {};
+  }
+  std::optional<protocol::BundleHalf>& half = position->second.half;
+  const std::vector<size_t>& chunk_byte_counts = position->second.request.plan->chunk_byte_counts;
+  const bool holds_corrections = link.dealer.region == party_;
+  if (response.has_seed() && !half && response.seed().has_corrections() == holds_corrections) {
+    TWINFER_ASSIGN_OR_RETURN(const Seed seed, parse_seed(response.seed().seed()));
+    half = {seed, holds_corrections};
+  } else if (response.has_chunk_index() && half && response.chunk_index() == half->chunks.size() &&
+             message.payload.size() == chunk_byte_counts[half->chunks.size()]) {
+    half->chunks.push_back(std::move(message.payload));
+  } else {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "a message for bundle {} is out of order, has the wrong size, or is for the other region",
+                      bundle_id.to_hex());
+  }
+  if (!holds_corrections || half->chunks.size() == chunk_byte_counts.size()) {
+    finish_bundle(bundle_id, *std::move(half));
+  }
+  return {};
+}
+
+void RemoteBundleSource::finish_bundle(BundleId bundle_id, Result<protocol::BundleHalf> result) {
+  if (auto bundle = pending_.extract(bundle_id)) {
+    bundle.mapped().on_done(std::move(result));
+  }
+}
+
+void RemoteBundleSource::post_failure(PendingBundle& bundle, Error error) {
+  bundle.request.supplier_name.clear();  // No link orders it again.
+  loop_.post(lifetime_.bind_callback(
+      [this, bundle_id = bundle.request.bundle_id, error = std::move(error)] { finish_bundle(bundle_id, error); }));
+}
+
+}  // namespace twinfer::dealer

@@ -1,0 +1,68 @@
+// A server's connections to dealers.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "config/cluster_config.h"
+#include "dealer.pb.h"
+#include "dealer/bundle_source.h"
+#include "transport/network.h"
+
+namespace twinfer::dealer {
+
+// Keeps connections to kDealersPerRegion dealers of each region, and replaces unreachable ones by the next in the
+// cluster file. Consecutive pairs start at different dealers, so each dealer caches the weight masks of only a few.
+class RemoteBundleSource final : public BundleSource {
+ public:
+  static constexpr size_t kDealersPerRegion = 2;
+
+  RemoteBundleSource(EventLoop& loop, transport::Network& network, RandomSource& random,
+                     config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
+
+  // Applies a reloaded cluster file. Requests to a removed or changed dealer fail.
+  void set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
+
+  std::vector<Supplier> get_suppliers() const override;
+  void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) override;
+  void cancel_bundle(BundleId bundle_id) override;
+
+ private:
+  struct Link {
+    config::DealerEntry dealer;
+    std::unique_ptr<transport::Connection> connection;
+    bool is_connecting = false;
+    bool has_failed = false;  // Since it was last connected.
+    TimePoint retry_time;
+    Lifetime lifetime;
+  };
+  struct PendingBundle {
+    BundleRequest request;
+    Callback<void(Result<protocol::BundleHalf>)> on_done;
+    std::optional<protocol::BundleHalf> half;  // From the arrival of the seed.
+  };
+
+  // Per region, the preferred dealers up to the last one that is needed for kDealersPerRegion working ones.
+  std::vector<Link*> select_links() const;
+  void maintain_links();
+  void connect_link(Link& link);
+  void adopt_connection(Link& link, std::unique_ptr<transport::Connection> connection);
+  void fail_link(Link& link, const Error& cause);
+  void send_order(Link& link, const BundleRequest& request);
+  Status handle_message(const Link& link, transport::Message message);
+  void finish_bundle(BundleId bundle_id, Result<protocol::BundleHalf> result);
+  // Calls the bundle's callback from a later task, unless the bundle is cancelled first.
+  void post_failure(PendingBundle& bundle, Error error);
+
+  EventLoop& loop_;
+  transport::Network& network_;
+  RandomSource& random_;
+  Party party_;
+  std::map<std::string, std::unique_ptr<Link>> links_;
+  std::array<std::vector<Link*>, 2> preferences_;  // By region.
+  std::map<BundleId, PendingBundle> pending_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::dealer
