@@ -1,0 +1,37 @@
+"""Prints the results of `twinfer infer --json` and compares their logits with those of `twinfer reference --json`."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+
+def read_results(path: Path) -> dict[str, dict[str, Any]]:
+    return {result["scan"]: result for result in map(json.loads, path.read_text().splitlines())}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("private_results", type=Path)
+    parser.add_argument("reference_results", type=Path)
+    arguments = parser.parse_args()
+    private_results = read_results(arguments.private_results)
+    reference_results = read_results(arguments.reference_results)
+
+    equal_count = 0
+    for scan, expected in reference_results.items():
+        result = private_results.get(scan, {"status": "missing"})
+        if result["status"] != "succeeded":
+            print(f"{Path(scan).name}  {result['status']}: {result.get('error', 'no result')}")
+            continue
+        is_equal = result["logits_fixed_point"] == expected.get("logits_fixed_point")
+        equal_count += is_equal
+        scores = "  ".join(f"{label} {score:.3f}" for label, score in result["scores"].items())
+        print(f"{Path(scan).name}  {scores}  {result['latency_s']:.2f} s  {'exact' if is_equal else 'DIFFERENT'}")
+    print(f"{equal_count} of {len(reference_results)} results equal the plaintext reference bit for bit.")
+    return 0 if equal_count == len(reference_results) > 0 else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
