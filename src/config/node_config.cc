@@ -91,6 +91,9 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   table.read_integer("scans_per_weight_mask", server.scans_per_weight_mask, 1, 1 << 30);
   table.read_integer("peer_connection_count", server.peer_connection_count, 1, 64);
   table.read_integer("pool_bundle_count", server.pool_bundle_count, 1, 1 << 16);
+  table.read_integer("max_running_scan_count", server.max_running_scan_count, 1, 4096);
+  table.read_integer("max_queued_scans_per_hospital", server.max_queued_scans_per_hospital, 1, 4096);
+  table.read_seconds("latency_target_s", server.latency_target);
   table.read_seconds("partner_silence_timeout_s", server.partner_silence_timeout);
   table.read_seconds("session_timeout_s", server.session_timeout);
   table.read_seconds("bundle_timeout_s", server.bundle_timeout);

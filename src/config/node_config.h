@@ -21,7 +21,7 @@ struct NodeConfig {
 
   size_t worker_thread_count = 0;  // 0 selects one per available core.
   size_t io_thread_count = 0;      // 0 selects a number from the available cores.
-  size_t memory_limit_bytes = size_t{8} << 30;
+  size_t memory_limit_bytes = size_t{3} << 30;
   size_t max_connection_count = 4096;
   Duration handshake_timeout = std::chrono::seconds(5);
   std::string log_level = "info";
@@ -47,12 +47,16 @@ struct ServerConfig {
   size_t scans_per_weight_mask = 4096;
   size_t peer_connection_count = 4;
   size_t pool_bundle_count = 16;
+  size_t max_running_scan_count = 64;
+  size_t max_queued_scans_per_hospital = 64;
+  // The leader admits no more scans than it can finish within this time.
+  Duration latency_target = std::chrono::seconds(3);
 
   // Silence of the partner after which the server stops admitting, and after which it ends the session.
   Duration partner_silence_timeout = std::chrono::milliseconds(500);
   Duration session_timeout = std::chrono::seconds(5);
-  // The time for which an ordered bundle may stay incomplete.
-  Duration bundle_timeout = std::chrono::seconds(10);
+  // The time for which an ordered bundle may stay incomplete. It grows for a dealer that is always slow.
+  Duration bundle_timeout = std::chrono::seconds(5);
   // The time for which SIGTERM waits for accepted requests.
   Duration drain_timeout = std::chrono::seconds(10);
 };
