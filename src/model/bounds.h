@@ -15,6 +15,7 @@ struct Interval {
   int64_t minimum = 0;
   int64_t maximum = 0;
 
+  bool contains_interval(const Interval& other) const { return minimum <= other.minimum && other.maximum <= maximum; }
   bool operator==(const Interval&) const = default;
 };
 
@@ -24,13 +25,18 @@ using ChannelBounds = std::vector<Interval>;
 Interval get_hull(const ChannelBounds& bounds);
 
 // The bounds of one node, given those of all earlier nodes. Reads no declared width, so a compiler can call it while
-// it builds a program. Requires consistent shapes and parameter sizes. Fails if a bound exceeds 2^62.
+// it builds a program. Requires consistent shapes and parameter sizes. Fails if a bound exceeds 2^60.
 Result<ChannelBounds> compute_node_bounds(const Program& program, TensorIndex node_index,
                                           const NodeParameters& parameters,
                                           std::span<const ChannelBounds> earlier_bounds);
 
 // The bounds of every node.
 Result<std::vector<ChannelBounds>> compute_bounds(const Program& program, const Parameters& parameters);
+
+// The values that a node's or an output's declared width allows.
+Interval get_allowed_range(const Requantize& requantize);
+Interval get_allowed_range(const MaxPool& pool);
+Interval get_allowed_range(const Output& output);
 
 // The smallest valid Requantize::input_bits and Output::ring_bits. The result can exceed 32.
 uint32_t get_required_input_bits(const Requantize& requantize, Interval input);
@@ -42,5 +48,8 @@ Status assign_bit_widths(Program& program, const Parameters& parameters);
 
 // Proves that the declared widths of a valid program hold for every input.
 Status verify_bit_widths(const Program& program, const Parameters& parameters);
+
+// Proves less: that the low 32 bits of each value show whether it is within its declared width.
+Status verify_no_wraparound(const Program& program, const Parameters& parameters);
 
 }  // namespace twinfer::model

@@ -34,7 +34,6 @@ class Evaluator {
 
   Evaluator() = default;
   Result<std::vector<RingArray>> evaluate_nodes(std::span<const uint32_t> input, bool keeps_all_tensors) const;
-  Status evaluate_node(TensorIndex node_index, std::vector<RingArray>& tensors) const;
 
   Program program_;
   std::vector<PreparedNode> nodes_;

@@ -50,7 +50,7 @@ struct CompiledModel {
   Parameters parameters;
 };
 
-// A name has 1 to 64 ASCII letters, digits, '_', '-' and '.', and starts with a letter or a digit.
+// A name has 1 to 64 ASCII letters, digits, '_', '-' and '.', and does not begin with '.' or '-'.
 Status validate_model_name(std::string_view name);
 
 // Checks a manifest from an untrusted source, including its program.

@@ -6,6 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "model/digest.h"
 #include "model/manifest.h"
 
 namespace twinfer::model {
@@ -16,6 +17,9 @@ inline constexpr size_t kMaxModelFileBytes = (size_t{1} << 30) + (size_t{2} << 2
 // Both directions validate the model.
 Result<Buffer> serialize_model(const CompiledModel& model);
 Result<CompiledModel> parse_model(Bytes file);
+
+// The checksum that ends a valid model's file. It can confirm a guess of the weights, so it is as secret as they are.
+Digest compute_model_checksum(const CompiledModel& model);
 
 // Replaces `path` atomically. Only the owner can read the file.
 Status write_model_file(const std::filesystem::path& path, const CompiledModel& model);

@@ -108,6 +108,9 @@ Status validate_parameters(const Program& program, const Parameters& parameters)
 // The operation's name in lower case, such as "max_pool".
 const char* get_operation_name(const Operation& operation);
 
+// Names a node in an error message.
+std::string describe_node(const Program& program, TensorIndex node_index);
+
 size_t get_weight_count(const Program& program, TensorIndex node_index);
 size_t get_bias_count(const Program& program, TensorIndex node_index);
 size_t get_output_element_count(const Program& program);

@@ -22,7 +22,7 @@ class ModelBuilder {
   TensorIndex add_concatenation(std::vector<TensorIndex> inputs);
   TensorIndex add_sum_pool(TensorIndex input, ring::Window window);
   TensorIndex add_max_pool(TensorIndex input, ring::Window window);
-  // Chooses the shift on a seeded input, so that some values are clamped and most are not.
+  // Chooses the shift on a seeded input, so that the largest values are clamped and most are not.
   TensorIndex add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum = 0);
 
   ring::Shape get_shape(TensorIndex tensor) const { return program_.nodes[tensor].shape; }

@@ -1,0 +1,38 @@
+// The layout that the model formats share (docs/formats.md). Integers are little-endian.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/result.h"
+#include "model/program.h"
+
+namespace twinfer::model {
+
+struct Format {
+  std::string_view name;
+  std::string_view magic;  // 8 bytes.
+  uint32_t version = 1;
+};
+
+// The magic, the version, the size of `header`, and `header`.
+std::string encode_header(const Format& format, std::string_view header);
+
+struct Container {
+  Bytes header;
+  Bytes body;
+};
+
+Result<Container> parse_container(const Format& format, Bytes file);
+
+// Appends each node's weights and then its bias.
+void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts);
+
+// The inverse, for a valid program.
+Result<Parameters> parse_parameters(const Program& program, Bytes bytes);
+
+Buffer join_parts(std::span<const Bytes> parts);
+
+}  // namespace twinfer::model

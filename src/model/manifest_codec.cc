@@ -1,0 +1,187 @@
+#include "model/manifest_codec.h"
+
+namespace twinfer::model {
+namespace {
+
+void encode_axis(const ring::WindowAxis& axis, wire::WindowAxis& message) {
+  message.set_size(axis.size);
+  message.set_stride(axis.stride);
+  message.set_dilation(axis.dilation);
+  message.set_pad_begin(axis.pad_begin);
+}
+
+void encode_window(const ring::Window& window, wire::Window& message) {
+  encode_axis(window.rows, *message.mutable_rows());
+  encode_axis(window.columns, *message.mutable_columns());
+}
+
+ring::Window decode_window(const wire::Window& message) {
+  const auto decode_axis = [](const wire::WindowAxis& axis) {
+    return ring::WindowAxis{axis.size(), axis.stride(), axis.dilation(), axis.pad_begin()};
+  };
+  return {decode_axis(message.rows()), decode_axis(message.columns())};
+}
+
+struct OperationEncoder {
+  wire::ProgramNode& message;
+
+  void operator()(const Input& input) const {
+    message.mutable_input()->set_minimum(input.minimum);
+    message.mutable_input()->set_maximum(input.maximum);
+  }
+  void operator()(const Convolution& convolution) const {
+    encode_window(convolution.window, *message.mutable_convolution()->mutable_window());
+    message.mutable_convolution()->set_group_count(convolution.group_count);
+  }
+  void operator()(const WeightedSum& sum) const {
+    message.mutable_weighted_sum()->mutable_multipliers()->Assign(sum.multipliers.begin(), sum.multipliers.end());
+    message.mutable_weighted_sum()->set_constant(sum.constant);
+  }
+  void operator()(const Constant& constant) const {
+    message.mutable_constant()->set_is_per_element(constant.is_per_element);
+  }
+  void operator()(const Concatenation& /*concatenation*/) const { message.mutable_concatenation(); }
+  void operator()(const SumPool& pool) const {
+    encode_window(pool.window, *message.mutable_sum_pool()->mutable_window());
+  }
+  void operator()(const MaxPool& pool) const {
+    encode_window(pool.window, *message.mutable_max_pool()->mutable_window());
+    message.mutable_max_pool()->set_minimum(pool.minimum);
+    message.mutable_max_pool()->set_value_bits(pool.value_bits);
+  }
+  void operator()(const Requantize& requantize) const {
+    wire::ProgramNode::Requantize& fields = *message.mutable_requantize();
+    fields.set_input_bits(requantize.input_bits);
+    fields.set_shift(requantize.shift);
+    fields.set_activation_bits(requantize.activation_bits);
+    fields.set_minimum(requantize.minimum);
+  }
+};
+
+Result<Operation> decode_operation(const wire::ProgramNode& node) {
+  switch (node.operation_case()) {
+    case wire::ProgramNode::kInput:
+      return Operation(Input{node.input().minimum(), node.input().maximum()});
+    case wire::ProgramNode::kConvolution:
+      return Operation(Convolution{decode_window(node.convolution().window()), node.convolution().group_count()});
+    case wire::ProgramNode::kWeightedSum: {
+      const auto& multipliers = node.weighted_sum().multipliers();
+      return Operation(WeightedSum{{multipliers.begin(), multipliers.end()}, node.weighted_sum().constant()});
+    }
+    case wire::ProgramNode::kConstant:
+      return Operation(Constant{node.constant().is_per_element()});
+    case wire::ProgramNode::kConcatenation:
+      return Operation(Concatenation{});
+    case wire::ProgramNode::kSumPool:
+      return Operation(SumPool{decode_window(node.sum_pool().window())});
+    case wire::ProgramNode::kMaxPool: {
+      const auto& pool = node.max_pool();
+      return Operation(MaxPool{decode_window(pool.window()), pool.minimum(), pool.value_bits()});
+    }
+    case wire::ProgramNode::kRequantize: {
+      const auto& gate = node.requantize();
+      return Operation(Requantize{gate.input_bits(), gate.shift(), gate.activation_bits(), gate.minimum()});
+    }
+    case wire::ProgramNode::OPERATION_NOT_SET:
+      break;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "a node has no operation");
+}
+
+void encode_node(const Node& node, wire::ProgramNode& message) {
+  message.set_name(node.name);
+  message.mutable_inputs()->Assign(node.inputs.begin(), node.inputs.end());
+  message.mutable_shape()->set_height(node.shape.height);
+  message.mutable_shape()->set_width(node.shape.width);
+  message.mutable_shape()->set_channel_count(node.shape.channel_count);
+  std::visit(OperationEncoder{message}, node.operation);
+}
+
+template <typename Enumeration>
+Status decode_enumeration(std::string_view field, uint32_t value, Enumeration last, Enumeration& result) {
+  if (value > static_cast<uint32_t>(last)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} {} is unknown to this version of twinfer", field, value);
+  }
+  result = static_cast<Enumeration>(value);
+  return {};
+}
+
+Status decode_input(const wire::Manifest& message, Manifest& manifest) {
+  const wire::Manifest::Input& input = message.input();
+  const wire::Manifest::Preprocessing& preprocessing = message.preprocessing();
+  manifest.input = {.name = input.name(), .black_value = input.black_value(), .white_value = input.white_value()};
+  manifest.preprocessing = {preprocessing.height(), preprocessing.width(), preprocessing.channel_count()};
+  TWINFER_RETURN_IF_ERROR(
+      decode_enumeration("layout", input.layout(), TensorLayout::kChannelsLast, manifest.input.layout));
+  TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_mode", preprocessing.resize_mode(),
+                                             imaging::ResizeMode::kCenterCrop, manifest.preprocessing.resize_mode));
+  return decode_enumeration("windowing", preprocessing.windowing(), imaging::Windowing::kBitDepth,
+                            manifest.preprocessing.windowing);
+}
+
+}  // namespace
+
+wire::Manifest encode_manifest(const Manifest& manifest) {
+  wire::Manifest message;
+  message.set_name(manifest.name);
+  for (const Node& node : manifest.program.nodes) {
+    encode_node(node, *message.add_nodes());
+  }
+  wire::Manifest::Input& input = *message.mutable_input();
+  input.set_name(manifest.input.name);
+  input.set_layout(static_cast<uint32_t>(manifest.input.layout));
+  input.set_black_value(manifest.input.black_value);
+  input.set_white_value(manifest.input.white_value);
+  wire::Manifest::Preprocessing& preprocessing = *message.mutable_preprocessing();
+  preprocessing.set_height(manifest.preprocessing.height);
+  preprocessing.set_width(manifest.preprocessing.width);
+  preprocessing.set_channel_count(manifest.preprocessing.channel_count);
+  preprocessing.set_resize_mode(static_cast<uint32_t>(manifest.preprocessing.resize_mode));
+  preprocessing.set_windowing(static_cast<uint32_t>(manifest.preprocessing.windowing));
+  for (size_t index = 0; index < manifest.outputs.size(); ++index) {
+    const OutputDescription& description = manifest.outputs[index];
+    wire::Manifest::Output& output = *message.add_outputs();
+    output.set_tensor(manifest.program.outputs[index].tensor);
+    output.set_ring_bits(manifest.program.outputs[index].ring_bits);
+    output.set_name(description.name);
+    output.mutable_scales()->Assign(description.scales.begin(), description.scales.end());
+    output.set_activation(static_cast<uint32_t>(description.activation));
+  }
+  message.mutable_labels()->Assign(manifest.labels.begin(), manifest.labels.end());
+  return message;
+}
+
+Result<Manifest> decode_manifest(const wire::Manifest& message) {
+  Manifest manifest{.name = message.name(), .labels = {message.labels().begin(), message.labels().end()}};
+  for (const wire::ProgramNode& node : message.nodes()) {
+    TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(node));
+    manifest.program.nodes.push_back({node.name(),
+                                      std::move(operation),
+                                      {node.inputs().begin(), node.inputs().end()},
+                                      {node.shape().height(), node.shape().width(), node.shape().channel_count()}});
+  }
+  TWINFER_RETURN_IF_ERROR(decode_input(message, manifest));
+  for (const wire::Manifest::Output& output : message.outputs()) {
+    manifest.program.outputs.push_back({output.tensor(), output.ring_bits()});
+    manifest.outputs.push_back({output.name(), {output.scales().begin(), output.scales().end()}});
+    TWINFER_RETURN_IF_ERROR(decode_enumeration("activation", output.activation(), OutputActivation::kSigmoid,
+                                               manifest.outputs.back().activation));
+  }
+  TWINFER_RETURN_IF_ERROR(validate_manifest(manifest));
+  return manifest;
+}
+
+Status parse_strictly(Bytes bytes, google::protobuf::Message& message) {
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return make_error(ErrorCode::kInvalidArgument, "the data is not a valid {}", message.GetTypeName());
+  }
+  const size_t byte_count = message.ByteSizeLong();
+  message.DiscardUnknownFields();
+  if (message.ByteSizeLong() != byte_count) {
+    return make_error(ErrorCode::kInvalidArgument, "the {} has fields that are unknown to this version of twinfer",
+                      message.GetTypeName());
+  }
+  return {};
+}
+
+}  // namespace twinfer::model

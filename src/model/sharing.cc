@@ -1,0 +1,85 @@
+#include "model/sharing.h"
+
+#include "model/bounds.h"
+#include "model/container.h"
+#include "model/model_file.h"
+#include "ring/prg.h"
+#include "ring/range.h"
+
+namespace twinfer::model {
+namespace {
+
+constexpr Format kShareFormat{"model share", "TWINSHAR"};
+// The body begins with the party's index and the salt.
+constexpr size_t kBodyPrefixBytes = 1 + sizeof(Seed::bytes);
+
+Seed derive_seed(const Seed& seed, const Digest& model_checksum, std::string_view purpose) {
+  Digest digest = compute_digest({seed.bytes, model_checksum, view_as_bytes(purpose)});
+  Seed derived;
+  std::copy_n(digest.begin(), derived.bytes.size(), derived.bytes.begin());
+  explicit_bzero(digest.data(), digest.size());
+  return derived;
+}
+
+void split_values(const RingArray& values, const ring::Prg& prg, ring::StreamId stream, RingArray& leader_share,
+                  RingArray& follower_share) {
+  constexpr size_t kPrgWordMultiple = 16;
+  RingArray masks(ring::divide_rounding_up(values.size(), kPrgWordMultiple) * kPrgWordMultiple);
+  prg.fill_words(stream, 0, masks);
+  leader_share = RingArray::copy_from(std::span(masks).first(values.size()));
+  follower_share = RingArray(values.size());
+  std::ranges::transform(values, leader_share, follower_share.begin(), std::minus<>());
+}
+
+std::vector<Bytes> list_body_parts(const ModelShare& share) {
+  std::vector<Bytes> parts = {{reinterpret_cast<const uint8_t*>(&share.party), 1}, share.salt.bytes};
+  append_parameters(share.parameters, parts);
+  return parts;
+}
+
+}  // namespace
+
+Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const Seed& seed) {
+  TWINFER_RETURN_IF_ERROR(validate_manifest(model.manifest));
+  TWINFER_RETURN_IF_ERROR(verify_bit_widths(model.manifest.program, model.parameters));
+  const Digest checksum = compute_model_checksum(model);
+  const ring::Prg prg(derive_seed(seed, checksum, "mask"));
+  ModelShare leader{nullptr, Party::kLeader, derive_seed(seed, checksum, "salt 0"),
+                    Parameters(model.parameters.size())};
+  ModelShare follower{nullptr, Party::kFollower, derive_seed(seed, checksum, "salt 1"),
+                      Parameters(model.parameters.size())};
+  for (TensorIndex index = 0; index < model.parameters.size(); ++index) {
+    const NodeParameters& node = model.parameters[index];
+    split_values(node.weights, prg, {index, 0}, leader.parameters[index].weights, follower.parameters[index].weights);
+    split_values(node.bias, prg, {index, 1}, leader.parameters[index].bias, follower.parameters[index].bias);
+  }
+  const std::array digests = {compute_digest(list_body_parts(leader)), compute_digest(list_body_parts(follower))};
+  TWINFER_ASSIGN_OR_RETURN(leader.version, create_version(model.manifest, digests));
+  follower.version = leader.version;
+  return std::array{std::move(leader), std::move(follower)};
+}
+
+Buffer serialize_share(const ModelShare& share) {
+  const std::string header = encode_header(kShareFormat, share.version->description);
+  std::vector<Bytes> parts = list_body_parts(share);
+  parts.insert(parts.begin(), view_as_bytes(header));
+  return join_parts(parts);
+}
+
+Result<ModelShare> parse_share(Bytes file) {
+  TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kShareFormat, file));
+  ModelShare share;
+  TWINFER_ASSIGN_OR_RETURN(share.version, parse_version(std::string(view_as_text(container.header))));
+  const Bytes body = container.body;
+  if (body.size() < kBodyPrefixBytes || body[0] > 1 ||
+      compute_digest({body}) != share.version->share_digests[body[0]]) {
+    return make_error(ErrorCode::kDataLoss, "the model share is truncated or corrupt: its digest does not match");
+  }
+  share.party = static_cast<Party>(body[0]);
+  std::ranges::copy(body.subspan(1, share.salt.bytes.size()), share.salt.bytes.begin());
+  TWINFER_ASSIGN_OR_RETURN(share.parameters,
+                           parse_parameters(share.version->manifest.program, body.subspan(kBodyPrefixBytes)));
+  return share;
+}
+
+}  // namespace twinfer::model

@@ -1,0 +1,165 @@
+#include "model/testing/test_models.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "model/bounds.h"
+#include "model/evaluator.h"
+
+namespace twinfer::model::testing {
+namespace {
+
+constexpr int32_t kMaxWeight = 31;
+constexpr int32_t kMaxBias = 500;
+
+// The standard distributions differ between libraries.
+RingArray generate_values(std::mt19937_64& generator, size_t count, int64_t minimum, int64_t maximum) {
+  RingArray values(count);
+  for (uint32_t& value : values) {
+    value = static_cast<uint32_t>(minimum + generator() % (maximum - minimum + 1));
+  }
+  return values;
+}
+
+ring::Shape get_windowed_shape(const ring::Shape& input, const ring::Window& window, uint32_t channel_count) {
+  const auto get_size = [](uint32_t input_size, const ring::WindowAxis& axis) {
+    const uint32_t extent = (axis.size - 1) * axis.dilation + 1;
+    TWINFER_CHECK(input_size + 2 * axis.pad_begin >= extent);
+    return (input_size + 2 * axis.pad_begin - extent) / axis.stride + 1;
+  };
+  return {get_size(input.height, window.rows), get_size(input.width, window.columns), channel_count};
+}
+
+}  // namespace
+
+ModelBuilder::ModelBuilder(uint64_t seed, ring::Shape input_shape, Input input) : generator_(seed) {
+  add_node(input, {}, input_shape);
+}
+
+TensorIndex ModelBuilder::add_node(Operation operation, std::vector<TensorIndex> inputs, ring::Shape shape) {
+  const auto index = static_cast<TensorIndex>(program_.nodes.size());
+  std::string name = fmt::format("{}_{}", get_operation_name(operation), index);
+  program_.nodes.push_back({std::move(name), std::move(operation), std::move(inputs), shape});
+  parameters_.push_back({generate_values(generator_, get_weight_count(program_, index), -kMaxWeight, kMaxWeight),
+                         generate_values(generator_, get_bias_count(program_, index), -kMaxBias, kMaxBias)});
+  return index;
+}
+
+TensorIndex ModelBuilder::add_convolution(TensorIndex input, uint32_t channel_count, ring::Window window,
+                                          uint32_t group_count) {
+  return add_node(Convolution{window, group_count}, {input},
+                  get_windowed_shape(get_shape(input), window, channel_count));
+}
+
+TensorIndex ModelBuilder::add_fully_connected(TensorIndex input, uint32_t channel_count) {
+  return add_convolution(input, channel_count, {{get_shape(input).height}, {get_shape(input).width}});
+}
+
+TensorIndex ModelBuilder::add_weighted_sum(std::vector<TensorIndex> inputs, std::vector<int32_t> multipliers,
+                                           int32_t constant) {
+  const ring::Shape shape = get_shape(inputs[0]);
+  return add_node(WeightedSum{std::move(multipliers), constant}, std::move(inputs), shape);
+}
+
+TensorIndex ModelBuilder::add_constant(ring::Shape shape, bool is_per_element) {
+  return add_node(Constant{is_per_element}, {}, shape);
+}
+
+TensorIndex ModelBuilder::add_concatenation(std::vector<TensorIndex> inputs) {
+  ring::Shape shape = get_shape(inputs[0]);
+  for (const TensorIndex input : std::span(inputs).subspan(1)) {
+    shape.channel_count += get_shape(input).channel_count;
+  }
+  return add_node(Concatenation{}, std::move(inputs), shape);
+}
+
+TensorIndex ModelBuilder::add_sum_pool(TensorIndex input, ring::Window window) {
+  return add_node(SumPool{window}, {input},
+                  get_windowed_shape(get_shape(input), window, get_shape(input).channel_count));
+}
+
+TensorIndex ModelBuilder::add_max_pool(TensorIndex input, ring::Window window) {
+  return add_node(MaxPool{window}, {input},
+                  get_windowed_shape(get_shape(input), window, get_shape(input).channel_count));
+}
+
+TensorIndex ModelBuilder::add_requantize(TensorIndex input, uint32_t activation_bits, int32_t minimum) {
+  // The probe is an output within the size limit, whatever the size of `input`.
+  program_.nodes.push_back({"probe", SumPool{}, {input}, {1, 1, get_shape(input).channel_count}});
+  parameters_.emplace_back();
+  program_.outputs = {{static_cast<TensorIndex>(program_.nodes.size() - 1)}};
+  const Status status = assign_bit_widths(program_, parameters_);
+  TWINFER_CHECK(status.is_ok());
+  const auto tensors =
+      *Evaluator::create(program_, parameters_)->evaluate_tensors(generate_input(program_, generator_()));
+  program_.nodes.pop_back();
+  parameters_.pop_back();
+
+  uint32_t magnitude = 0;
+  for (const uint32_t value : tensors[input]) {
+    magnitude = std::max<uint32_t>(magnitude, std::abs(static_cast<int32_t>(value)));
+  }
+  const uint32_t shift = std::max<uint32_t>(std::bit_width(magnitude), activation_bits + 1) - activation_bits - 1;
+  return add_node(Requantize{0, shift, activation_bits, minimum}, {input}, get_shape(input));
+}
+
+int64_t ModelBuilder::get_magnitude(TensorIndex tensor) const {
+  const Interval hull = get_hull((*compute_bounds(program_, parameters_))[tensor]);
+  return std::max(-hull.minimum, hull.maximum);
+}
+
+CompiledModel ModelBuilder::build_model(const std::string& name, const std::vector<TensorIndex>& outputs) && {
+  Manifest manifest{.name = name};
+  program_.outputs.clear();
+  for (const TensorIndex tensor : outputs) {
+    const auto activation = program_.outputs.empty() ? OutputActivation::kSoftmax : OutputActivation::kSigmoid;
+    const double scale = 16.0 / static_cast<double>(get_magnitude(tensor) + 1);
+    manifest.outputs.push_back({fmt::format("output_{}", program_.outputs.size()), {scale}, activation});
+    program_.outputs.push_back({tensor});
+  }
+  TWINFER_CHECK(assign_bit_widths(program_, parameters_).is_ok());
+  for (size_t index = 0; index < get_output_element_count(program_); ++index) {
+    manifest.labels.push_back(fmt::format("class_{}", index));
+  }
+  const ring::Shape input_shape = get_shape(0);
+  manifest.preprocessing = {input_shape.height, input_shape.width, input_shape.channel_count == 3 ? 3U : 1U};
+  manifest.program = std::move(program_);
+  return {std::move(manifest), std::move(parameters_)};
+}
+
+ring::Window make_window(uint32_t size, uint32_t stride, uint32_t padding) {
+  return {{size, stride, 1, padding}, {size, stride, 1, padding}};
+}
+
+CompiledModel build_tiny_model(uint64_t seed) {
+  ModelBuilder builder(seed, {8, 8, 1});
+  const TensorIndex activation = builder.add_requantize(builder.add_convolution(0, 4, make_window(3, 1, 1)), 10);
+  const TensorIndex logits = builder.add_fully_connected(activation, 3);
+  return std::move(builder).build_model("tiny", {logits});
+}
+
+CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t channel_count) {
+  constexpr uint32_t kActivationBits = 10;
+  ModelBuilder builder(seed, {image_size, image_size, 1});
+  TensorIndex tensor =
+      builder.add_requantize(builder.add_convolution(0, channel_count, make_window(7, 2, 3)), kActivationBits);
+  tensor = builder.add_max_pool(tensor, make_window(3, 2, 1));
+  for (const uint32_t stride : {1, 2}) {
+    const uint32_t width = channel_count * stride;
+    TensorIndex branch = builder.add_convolution(tensor, width, make_window(3, stride, 1));
+    branch = builder.add_convolution(builder.add_requantize(branch, kActivationBits), width, make_window(3, 1, 1));
+    const TensorIndex shortcut = stride == 1 ? tensor : builder.add_convolution(tensor, width, make_window(1, stride));
+    tensor = builder.add_weighted_sum({branch, shortcut}, {1, stride == 1 ? 64 : 1});
+    tensor = builder.add_requantize(tensor, kActivationBits);
+  }
+  tensor = builder.add_fully_connected(builder.add_sum_pool(tensor, make_window(builder.get_shape(tensor).height)), 3);
+  return std::move(builder).build_model("residual", {tensor});
+}
+
+RingArray generate_input(const Program& program, uint64_t seed) {
+  std::mt19937_64 generator(seed);
+  const auto& input = std::get<Input>(program.nodes[0].operation);
+  return generate_values(generator, program.nodes[0].shape.get_element_count(), input.minimum, input.maximum);
+}
+
+}  // namespace twinfer::model::testing

@@ -1,0 +1,62 @@
+#include "model/version.h"
+
+#include "model/container.h"
+#include "model/manifest_codec.h"
+
+namespace twinfer::model {
+namespace {
+
+constexpr Format kDescriptionFormat{"version description", "TWINVERS"};
+
+ModelVersionId compute_version_id(std::string_view description) {
+  const Digest digest = compute_digest({view_as_bytes(description)});
+  ModelVersionId id;
+  std::copy_n(digest.begin(), id.bytes.size(), id.bytes.begin());
+  return id;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const ModelVersion>> create_version(const Manifest& manifest,
+                                                           const std::array<Digest, 2>& share_digests) {
+  TWINFER_RETURN_IF_ERROR(validate_manifest(manifest));
+  wire::VersionDescription message;
+  *message.mutable_manifest() = encode_manifest(manifest);
+  for (const Digest& digest : share_digests) {
+    message.add_share_digests(digest.data(), digest.size());
+  }
+  return parse_version(encode_header(kDescriptionFormat, message.SerializeAsString()));
+}
+
+Result<std::shared_ptr<const ModelVersion>> parse_version(std::string description) {
+  if (description.size() > kMaxDescriptionBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the version description has {} bytes, above the limit of {}",
+                      description.size(), kMaxDescriptionBytes);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kDescriptionFormat, view_as_bytes(description)));
+  wire::VersionDescription message;
+  TWINFER_RETURN_IF_ERROR(parse_strictly(container.header, message));
+  const auto has_digest_size = [](const std::string& digest) { return digest.size() == sizeof(Digest); };
+  if (!container.body.empty() || message.share_digests_size() != 2 ||
+      !std::ranges::all_of(message.share_digests(), has_digest_size)) {
+    return make_error(ErrorCode::kInvalidArgument, "the version description does not end with two 32-byte digests");
+  }
+  ModelVersion version;
+  TWINFER_ASSIGN_OR_RETURN(version.manifest, decode_manifest(message.manifest()));
+  for (int party = 0; party < 2; ++party) {
+    std::ranges::copy(message.share_digests(party), version.share_digests[party].begin());
+  }
+  version.id = compute_version_id(description);
+  version.description = std::move(description);
+  return std::make_shared<const ModelVersion>(std::move(version));
+}
+
+Result<std::shared_ptr<const ModelVersion>> parse_version(std::string description, ModelVersionId expected_id) {
+  if (const ModelVersionId id = compute_version_id(description); id != expected_id) {
+    return make_error(ErrorCode::kInvalidArgument, "the description belongs to version {}, expected {}", id.to_hex(),
+                      expected_id.to_hex());
+  }
+  return parse_version(std::move(description));
+}
+
+}  // namespace twinfer::model
