@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -61,16 +60,20 @@ class ModelStore {
     wire::SignedRecord signed_record;
   };
 
-  template <typename Completion>
-  void enqueue_operation(Completion on_done, Callback<void(Completion)> start);
+  // `start(on_done)` either returns an error, or calls `on_done` itself or through run_on_disk().
+  template <typename Completion, typename Start>
+  void enqueue_operation(Completion on_done, Start start);
   template <typename Work, typename Completion>
   void run_on_disk(Work work, Completion on_done);
   void start_next_operation();
 
+  static Result<Contents> read_contents(ModelDisk& disk, Party party);
   void load_contents();
   void adopt_contents(Contents contents);
   void adopt_record(StoredRecord stored);
   Status check_upload_allowed(ModelVersionId version_id, size_t byte_count) const;
+  Status check_upload_begun(ModelVersionId version_id) const;
+  bool report_if_stored(ModelVersionId version_id, ProgressCallback& on_done) const;
   bool is_retired(ModelVersionId version_id) const;
 
   EventLoop& loop_;
@@ -82,7 +85,6 @@ class ModelStore {
   ModelStoreLimits limits_;
 
   bool is_loaded_ = false;
-  Status load_status_;
   bool is_disk_busy_ = false;
   std::deque<Task> operations_;
   std::map<ModelVersionId, size_t> share_byte_counts_;

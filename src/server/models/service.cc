@@ -1,0 +1,138 @@
+#include "server/models/service.h"
+
+namespace twinfer::server {
+namespace {
+
+// A vendor that does not read its responses is disconnected.
+constexpr size_t kMaxQueuedResponseBytes = size_t{1} << 20;
+
+void encode_error(const Error& error, wire::Error& message) {
+  message.set_code(static_cast<uint32_t>(error.code));
+  message.set_message(error.message);
+}
+
+wire::VendorResponse make_response(const Error& error) {
+  wire::VendorResponse response;
+  encode_error(error, *response.mutable_error());
+  return response;
+}
+
+void set_value(wire::VendorResponse& response, const Result<wire::UploadProgress>& progress) {
+  *response.mutable_progress() = *progress;
+}
+void set_value(wire::VendorResponse& response, const Result<wire::ModelInventory>& inventory) {
+  *response.mutable_inventory() = *inventory;
+}
+void set_value(wire::VendorResponse& response, const Status& /*status*/) { response.set_is_record_durable(true); }
+
+Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog& catalog,
+                                                              const wire::ModelQuery& query) {
+  const std::string& name = query.model_name();
+  TWINFER_RETURN_IF_ERROR(model::validate_model_name(name));
+  if (query.version_id().empty()) {
+    if (auto model = catalog.find_active_version(name)) {
+      return model;
+    }
+    return make_error(ErrorCode::kNotFound, "model '{}' has no active version on this server", name);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(query.version_id()));
+  if (auto model = catalog.find_version(version_id); model && model->version->manifest.name == name) {
+    return model;
+  }
+  return make_error(ErrorCode::kNotFound, "model '{}' has no version {} on this server", name, version_id.to_hex());
+}
+
+}  // namespace
+
+void ModelService::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  if (connection->get_peer().role != identity::Role::kVendor) {
+    connection->send_message(make_response(
+        make_error(ErrorCode::kPermissionDenied, "{} is not a vendor", connection->get_peer().to_string())));
+    return;
+  }
+  if (vendors_.size() >= kMaxConnectionCount) {
+    connection->send_message(make_response(make_error(
+        ErrorCode::kResourceExhausted, "the server already has {} vendor connections", kMaxConnectionCount)));
+    return;
+  }
+  const uint64_t vendor_id = next_vendor_id_++;
+  connection->start_receiving(
+      {.max_payload_bytes = model::kUploadChunkBytes},
+      {.on_message = [this, vendor_id](transport::Message message) { handle_message(vendor_id, std::move(message)); },
+       .on_closed = [this, vendor_id](const Error& /*error*/) { vendors_.erase(vendor_id); }});
+  vendors_[vendor_id].connection = std::move(connection);
+  restart_idle_timer(vendor_id);
+}
+
+void ModelService::handle_message(uint64_t vendor_id, transport::Message message) {
+  // One request at a time bounds the memory of a connection and keeps its responses in order.
+  vendors_.at(vendor_id).connection->set_receiving_paused(true);
+  const auto request = message.parse_header<wire::VendorRequest>();
+  const Status status =
+      request.is_ok() ? start_request(vendor_id, *request, std::move(message.payload)) : request.get_error();
+  if (!status.is_ok()) {
+    send_response(vendor_id, make_response(status.get_error()));
+  }
+}
+
+Status ModelService::start_request(uint64_t vendor_id, const wire::VendorRequest& request, Buffer payload) {
+  auto on_done = vendors_.at(vendor_id).lifetime.bind_callback([this, vendor_id](const auto& result) {
+    wire::VendorResponse response;
+    if (result.is_ok()) {
+      set_value(response, result);
+    } else {
+      response = make_response(result.get_error());
+    }
+    send_response(vendor_id, response);
+  });
+  if (request.has_begin_upload()) {
+    TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
+    store_.begin_upload(version_id, request.begin_upload().byte_count(), on_done);
+  } else if (request.has_upload_chunk()) {
+    TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.upload_chunk().version_id()));
+    store_.write_chunk(version_id, request.upload_chunk().byte_count(), std::move(payload), on_done);
+  } else if (request.has_finish_upload()) {
+    TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.finish_upload().version_id()));
+    store_.finish_upload(version_id, on_done);
+  } else if (request.has_apply_record()) {
+    store_.apply_record(request.apply_record(), on_done);
+  } else if (request.has_get_inventory()) {
+    store_.request_inventory(on_done);
+  } else {
+    return make_error(ErrorCode::kProtocolViolation, "the vendor request has an unknown kind");
+  }
+  return {};
+}
+
+void ModelService::send_response(uint64_t vendor_id, const wire::VendorResponse& response) {
+  transport::Connection& connection = *vendors_.at(vendor_id).connection;
+  if (connection.get_queued_byte_count() > kMaxQueuedResponseBytes) {
+    vendors_.erase(vendor_id);
+    return;
+  }
+  connection.send_message(response);
+  connection.set_receiving_paused(false);
+  restart_idle_timer(vendor_id);
+}
+
+void ModelService::restart_idle_timer(uint64_t vendor_id) {
+  Lifetime& timer = vendors_.at(vendor_id).idle_timer;
+  timer.cancel_callbacks();
+  loop_.post_after(kIdleTimeout, timer.bind_callback([this, vendor_id] { vendors_.erase(vendor_id); }));
+}
+
+ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::ModelQuery& query) {
+  ModelQueryResponse response;
+  *response.answer.mutable_query() = query;
+  response.answer.set_activation_sequence(catalog.find_activation(query.model_name()).value_or(Activation{}).sequence);
+  if (const auto model = find_queried_model(catalog, query); model.is_ok()) {
+    const std::shared_ptr<const model::ModelVersion>& version = (*model)->version;
+    response.answer.set_version_id(version->id.to_bytes());
+    response.description = {version, model::view_as_bytes(version->description)};
+  } else {
+    encode_error(model.get_error(), *response.answer.mutable_error());
+  }
+  return response;
+}
+
+}  // namespace twinfer::server

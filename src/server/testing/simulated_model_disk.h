@@ -1,0 +1,53 @@
+// A ModelDisk in memory, with power loss and write failures.
+#pragma once
+
+#include "model/digest.h"
+#include "server/models/disk.h"
+
+namespace twinfer::server::testing {
+
+class SimulatedModelDisk final : public ModelDisk {
+ public:
+  Result<std::map<std::string, size_t>> list_files() override {
+    std::map<std::string, size_t> sizes;
+    for (const auto& [name, contents] : files) {
+      sizes[name] = contents.size();
+    }
+    return sizes;
+  }
+  Result<std::string> read_file(const std::string& name) override {
+    if (!files.contains(name)) {
+      return make_error(ErrorCode::kNotFound, "{} does not exist", name);
+    }
+    return files[name];
+  }
+  Status write_at(const std::string& name, size_t offset, Bytes bytes) override {
+    if (is_full) {
+      return make_error(ErrorCode::kIoFailure, "the disk is full");
+    }
+    if (offset > files[name].size()) {
+      return make_error(ErrorCode::kFailedPrecondition, "offset {} is past the end of {}", offset, name);
+    }
+    files[name].replace(offset, bytes.size(), model::view_as_text(bytes));
+    return {};
+  }
+  Status commit_file(const std::string& name, const std::string& final_name) override {
+    TWINFER_ASSIGN_OR_RETURN(files[final_name], read_file(name));
+    files.erase(name);
+    durable_files[final_name] = files[final_name];
+    return {};
+  }
+  Status remove_file(const std::string& name) override {
+    files.erase(name);
+    return {};
+  }
+
+  // Undoes every write and removal that was not committed.
+  void lose_power() { files = durable_files; }
+
+  std::map<std::string, std::string> files;
+  std::map<std::string, std::string> durable_files;
+  bool is_full = false;
+};
+
+}  // namespace twinfer::server::testing
