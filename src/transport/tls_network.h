@@ -12,7 +12,7 @@ namespace twinfer::transport {
 struct TlsOptions {
   // Covers name resolution, the TCP handshake and the TLS handshake.
   Duration handshake_timeout = std::chrono::seconds(5);
-  // The limit on the open connections of one Listener.
+  // Per Listener. One organisation gets at most a quarter. Handshakes in progress have a separate, equal limit.
   size_t max_connection_count = 4096;
 };
 

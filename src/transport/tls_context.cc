@@ -1,0 +1,138 @@
+#include "transport/tls_context.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <system_error>
+
+#include "transport/network.h"
+
+namespace twinfer::transport {
+namespace {
+
+// The bytes per read and write system call. See journal/transport.md.
+constexpr size_t kSocketBufferBytes = 128 << 10;
+
+// In ALPN wire format: a length byte, then the name.
+const std::string& get_protocol_list() {
+  static const std::string kName = fmt::format("twinfer/{}", kProtocolVersion);
+  static const std::string kList = static_cast<char>(kName.size()) + kName;
+  return kList;
+}
+
+int select_protocol(SSL*, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
+                    unsigned offered_size, void*) {
+  const std::string& supported = get_protocol_list();
+  const int outcome = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size,
+                                            reinterpret_cast<const uint8_t*>(supported.data()), supported.size(),
+                                            offered, offered_size);
+  return outcome == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_ALERT_FATAL;
+}
+
+int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
+  identity::CertificateChain chain;
+  const auto* presented = X509_STORE_CTX_get0_untrusted(store_context);  // Begins with the peer's certificate.
+  for (int index = 0; index < sk_X509_num(presented); ++index) {
+    X509* certificate = sk_X509_value(presented, index);
+    X509_up_ref(certificate);
+    chain.emplace_back(certificate, X509_free);
+  }
+  auto* session = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
+  auto& verification = *static_cast<PeerVerification*>(SSL_get_app_data(session));
+  auto peer = static_cast<const identity::TrustStore*>(trust_store)->authenticate_chain(chain);
+  if (peer.is_ok() && verification.expected_peer && *peer != *verification.expected_peer) {
+    peer = make_error(ErrorCode::kPermissionDenied, "the peer is {}, expected {}", peer->to_string(),
+                      verification.expected_peer->to_string());
+  }
+  verification.result = peer;
+  X509_STORE_CTX_set_error(store_context, peer.is_ok() ? X509_V_OK : X509_V_ERR_CERT_REJECTED);
+  return peer.is_ok() ? 1 : 0;
+}
+
+Error make_version_error() {
+  return make_error(ErrorCode::kFailedPrecondition, "the peer does not support protocol version {}", kProtocolVersion);
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const identity::Credentials& credentials,
+                                                                     const identity::TrustStore& trust_store) {
+  const identity::CertificateChain& chain = credentials.get_chain();
+  if (const auto own_identity = trust_store.authenticate_chain(chain); !own_identity.is_ok()) {
+    return add_context(own_identity.get_error(), "the local credentials do not belong to this cluster");
+  }
+  const auto result = std::make_shared<TlsContext>();
+  result->trust_store_ = trust_store;
+  result->context_ = identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = result->context_.get();
+  TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
+  TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
+  SSL_CTX_set_read_ahead(context, 1);
+  SSL_CTX_set_default_read_buffer_len(context, kSocketBufferBytes);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
+  const std::string& protocols = get_protocol_list();
+  TWINFER_CHECK(
+      SSL_CTX_set_alpn_protos(context, reinterpret_cast<const uint8_t*>(protocols.data()), protocols.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+
+  bool is_usable = SSL_CTX_use_certificate(context, chain.front().get()) == 1 &&
+                   SSL_CTX_use_PrivateKey(context, credentials.get_private_key().get()) == 1;
+  for (size_t index = 1; is_usable && index < chain.size(); ++index) {
+    is_usable = SSL_CTX_add1_chain_cert(context, chain[index].get()) == 1;
+  }
+  if (!is_usable) {
+    return make_error(ErrorCode::kInvalidArgument, "TLS cannot use the credentials: {}",
+                      identity::take_openssl_error());
+  }
+  return std::shared_ptr<const TlsContext>(result);
+}
+
+TlsSession TlsContext::create_session(int socket_descriptor, PeerVerification& verification) const {
+  TlsSession session = identity::adopt_pointer(SSL_new(context_.get()), SSL_free);
+  BIO* output_buffer = BIO_new(BIO_f_buffer());
+  TWINFER_CHECK(output_buffer != nullptr && BIO_set_write_buffer_size(output_buffer, kSocketBufferBytes) == 1);
+  SSL_set_bio(session.get(), BIO_new_socket(socket_descriptor, BIO_NOCLOSE),
+              BIO_push(output_buffer, BIO_new_socket(socket_descriptor, BIO_NOCLOSE)));
+  SSL_set_app_data(session.get(), &verification);
+  if (verification.expected_peer) {
+    SSL_set_connect_state(session.get());
+  } else {
+    SSL_set_accept_state(session.get());
+  }
+  return session;
+}
+
+Status check_protocol_version(const SSL* session) {
+  const uint8_t* name = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(session, &name, &size);
+  if (std::string_view(reinterpret_cast<const char*>(name), size) != get_protocol_list().substr(1)) {
+    return make_version_error();
+  }
+  return {};
+}
+
+Error take_tls_error(int ssl_error) {
+  const int system_error = errno;
+  const int reason = ERR_GET_REASON(ERR_peek_error());
+  const std::string description = identity::take_openssl_error();
+  if (ssl_error == SSL_ERROR_ZERO_RETURN || (ssl_error == SSL_ERROR_SYSCALL && system_error == 0)) {
+    return make_error(ErrorCode::kUnavailable, "the peer closed the connection");
+  }
+  if (ssl_error == SSL_ERROR_SYSCALL) {
+    return {ErrorCode::kUnavailable, std::generic_category().message(system_error)};
+  }
+  if (reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
+    return make_error(ErrorCode::kPermissionDenied, "the peer rejected the local certificate; its log names the cause");
+  }
+  if (reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
+    return make_version_error();
+  }
+  return make_error(ErrorCode::kProtocolViolation, "TLS failure: {}", description);
+}
+
+}  // namespace twinfer::transport

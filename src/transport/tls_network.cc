@@ -1,0 +1,290 @@
+#include "transport/tls_network.h"
+
+#include <spdlog/spdlog.h>
+
+#include <asio/executor_work_guard.hpp>
+#include <asio/post.hpp>
+#include <asio/use_future.hpp>
+#include <csignal>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "transport/tls_stream.h"
+
+namespace twinfer::transport {
+
+struct IoThreads::State {
+  std::deque<IoThread> io_threads;
+  std::vector<asio::executor_work_guard<asio::io_context::executor_type>> work_guards;
+  std::vector<std::thread> threads;
+  std::atomic<size_t> selection_count = 0;
+
+  IoThread& select_thread() { return io_threads[selection_count++ % io_threads.size()]; }
+};
+
+IoThreads::IoThreads(size_t thread_count) : state_(std::make_unique<State>()) {
+  TWINFER_CHECK(thread_count > 0);
+  for (size_t index = 0; index < thread_count; ++index) {
+    IoThread& thread = state_->io_threads.emplace_back();
+    state_->work_guards.push_back(asio::make_work_guard(thread.context));
+    state_->threads.emplace_back([&thread] {
+      sigset_t signals;
+      sigemptyset(&signals);
+      sigaddset(&signals, SIGPIPE);  // OpenSSL writes without MSG_NOSIGNAL.
+      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+      pthread_setname_np(pthread_self(), "twinfer-io");
+      thread.context.run();
+    });
+  }
+}
+
+IoThreads::~IoThreads() {
+  for (IoThread& thread : state_->io_threads) {
+    asio::post(thread.context, [&thread] {
+      thread.is_stopping = true;
+      for (const auto& stream : std::vector(thread.streams.begin(), thread.streams.end())) {
+        stream->close_gracefully();
+      }
+    });
+  }
+  state_->work_guards.clear();
+  for (std::thread& thread : state_->threads) {
+    thread.join();
+  }
+}
+
+namespace {
+
+using asio::ip::tcp;
+using identity::Identity;
+
+template <typename Function>
+void post_to_stream(const std::weak_ptr<TlsStream>& weak_stream, Function function) {
+  if (auto stream = weak_stream.lock()) {
+    asio::io_context& context = stream->get_thread().context;
+    asio::post(context, [stream = std::move(stream), function = std::move(function)]() mutable { function(*stream); });
+  }
+}
+
+class TlsConnection final : public Connection {
+ public:
+  // On the stream's thread.
+  TlsConnection(EventLoop& loop, TlsStream& stream, Identity peer)
+      : stream_(stream.weak_from_this()), peer_(std::move(peer)) {
+    mailbox_ = std::make_shared<Mailbox>(
+        loop, [stream = stream_] { post_to_stream(stream, std::mem_fn(&TlsStream::read_messages)); });
+    stream.set_mailbox(mailbox_);
+  }
+  ~TlsConnection() override {
+    mailbox_->set_callbacks(nullptr);
+    post_to_stream(stream_, std::mem_fn(&TlsStream::close_gracefully));
+  }
+
+  const Identity& get_peer() const override { return peer_; }
+  void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) override {
+    mailbox_->set_callbacks(std::make_shared<ConnectionCallbacks>(std::move(callbacks)));
+    post_to_stream(stream_, [limits](TlsStream& stream) { stream.start_reading(limits); });
+  }
+  void set_receiving_paused(bool is_paused) override { mailbox_->set_paused(is_paused); }
+  void send_serialized(std::string header, Payload payload) override {
+    TWINFER_CHECK(header.size() <= UINT32_MAX && payload.get_bytes().size() <= UINT32_MAX);
+    mailbox_->add_queued_bytes(header.size() + payload.get_bytes().size());
+    post_to_stream(stream_, [header = std::move(header), payload = std::move(payload)](TlsStream& stream) mutable {
+      stream.queue_message(std::move(header), std::move(payload));
+    });
+  }
+  size_t get_queued_byte_count() const override { return mailbox_->get_queued_byte_count(); }
+
+ private:
+  std::weak_ptr<TlsStream> stream_;
+  Identity peer_;
+  std::shared_ptr<Mailbox> mailbox_;
+};
+
+// Counts open sockets by a key. Thread-safe.
+class SocketCounter : public std::enable_shared_from_this<SocketCounter> {
+ public:
+  // Returns a token that counts until its destruction, or null if `key` already has `limit` tokens.
+  std::shared_ptr<void> acquire_token(const std::string& key, size_t limit) {
+    const std::lock_guard lock(mutex_);
+    if (counts_[key] >= limit) {
+      return nullptr;
+    }
+    ++counts_[key];
+    return {this, [self = shared_from_this(), key](void*) {
+              const std::lock_guard release_lock(self->mutex_);
+              --self->counts_[key];
+            }};
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, size_t> counts_;
+};
+
+struct NetworkSettings {
+  EventLoop& loop;
+  IoThreads::State& threads;
+  std::shared_ptr<const TlsContext> context;
+  TlsOptions options;
+};
+
+// Lives on one I/O thread.
+class Acceptor : public std::enable_shared_from_this<Acceptor> {
+ public:
+  Acceptor(NetworkSettings settings, tcp::acceptor socket, std::function<void(std::unique_ptr<Connection>)> on_accepted)
+      : settings_(std::move(settings)),
+        socket_(std::move(socket)),
+        retry_timer_(socket_.get_executor()),
+        on_accepted_(std::move(on_accepted)) {}
+
+  void accept_next_socket() {
+    IoThread& thread = settings_.threads.select_thread();
+    socket_.async_accept(thread.context,
+                         [self = shared_from_this(), &thread](std::error_code error, tcp::socket socket) {
+                           if (!self->socket_.is_open()) {
+                             return;
+                           }
+                           if (!error) {
+                             self->start_handshake(thread, std::move(socket));
+                             self->accept_next_socket();
+                             return;
+                           }
+                           spdlog::warn("cannot accept a connection: {}", error.message());
+                           self->retry_timer_.expires_after(std::chrono::milliseconds(500));
+                           self->retry_timer_.async_wait([self](std::error_code) { self->accept_next_socket(); });
+                         });
+  }
+  void close_socket() {
+    socket_.close();
+    retry_timer_.cancel();
+  }
+
+ private:
+  // Unauthenticated sockets have their own limit, and one organisation gets a quarter of the connections, so that
+  // neither can use up the connections of the others.
+  TlsStream::AdmissionCheck create_admission_check(std::shared_ptr<void> handshake_token) const {
+    return [counter = counter_, limit = settings_.options.max_connection_count,
+            tokens = std::vector{std::move(handshake_token)}](const Identity& peer) mutable -> Status {
+      const size_t organisation_limit = (limit + 3) / 4;
+      tokens = {counter->acquire_token("connections", limit),
+                counter->acquire_token("organisation " + peer.organisation, organisation_limit)};
+      if (!tokens[0] || !tokens[1]) {
+        return make_error(ErrorCode::kResourceExhausted, "{} exceeds the limit of {} connections, {} per organisation",
+                          peer.to_string(), limit, organisation_limit);
+      }
+      return {};
+    };
+  }
+
+  void start_handshake(IoThread& thread, tcp::socket socket) {
+    auto token = counter_->acquire_token("handshakes", settings_.options.max_connection_count);
+    if (!token) {
+      return;
+    }
+    auto on_handshake = [&loop = settings_.loop, on_accepted = on_accepted_](TlsStream& stream, Result<Identity> peer) {
+      if (peer.is_ok()) {
+        loop.post([on_accepted, connection = std::make_unique<TlsConnection>(loop, stream, *peer)]() mutable {
+          on_accepted(std::move(connection));
+        });
+        return;
+      }
+      const ErrorCode code = peer.get_error().code;
+      const bool is_refusal = code == ErrorCode::kPermissionDenied || code == ErrorCode::kResourceExhausted;
+      spdlog::log(is_refusal ? spdlog::level::warn : spdlog::level::debug, "an incoming handshake failed: {}",
+                  peer.get_error().message);
+    };
+    auto stream = std::make_shared<TlsStream>(thread, settings_.context, settings_.options.handshake_timeout,
+                                              std::move(on_handshake));
+    asio::post(thread.context, [stream = std::move(stream), socket = std::move(socket),
+                                admit_peer = create_admission_check(std::move(token))]() mutable {
+      stream->accept_socket(std::move(socket), std::move(admit_peer));
+    });
+  }
+
+  NetworkSettings settings_;
+  tcp::acceptor socket_;
+  asio::steady_timer retry_timer_;
+  std::function<void(std::unique_ptr<Connection>)> on_accepted_;
+  std::shared_ptr<SocketCounter> counter_ = std::make_shared<SocketCounter>();
+};
+
+class TlsListener final : public Listener {
+ public:
+  TlsListener(const NetworkSettings& settings, tcp::acceptor socket, Address address, AcceptCallback on_accepted)
+      : address_(std::move(address)), executor_(socket.get_executor()), on_accepted_(std::move(on_accepted)) {
+    acceptor_ = std::make_shared<Acceptor>(settings, std::move(socket),
+                                           lifetime_.bind_callback([this](std::unique_ptr<Connection> connection) {
+                                             on_accepted_(std::move(connection));
+                                           }));
+    asio::post(executor_, [acceptor = acceptor_] { acceptor->accept_next_socket(); });
+  }
+  // Waits, so that the port is free on return.
+  ~TlsListener() override {
+    asio::post(executor_, asio::use_future([this] { acceptor_->close_socket(); })).get();
+  }
+
+  Address get_address() const override { return address_; }
+
+ private:
+  Address address_;
+  asio::any_io_executor executor_;
+  AcceptCallback on_accepted_;
+  std::shared_ptr<Acceptor> acceptor_;
+  Lifetime lifetime_;
+};
+
+class TlsNetwork final : public Network {
+ public:
+  explicit TlsNetwork(NetworkSettings settings) : settings_(std::move(settings)) {}
+
+  Result<std::unique_ptr<Listener>> listen_at(const Address& address, AcceptCallback on_accepted) override {
+    asio::io_context& context = settings_.threads.select_thread().context;
+    try {
+      const auto results =
+          tcp::resolver(context).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
+      tcp::acceptor socket(context, *results.begin());
+      const Address bound_address{address.host, socket.local_endpoint().port()};
+      return std::unique_ptr<Listener>(
+          std::make_unique<TlsListener>(settings_, std::move(socket), bound_address, std::move(on_accepted)));
+    } catch (const std::system_error& error) {
+      return make_error(ErrorCode::kUnavailable, "cannot listen at {}: {}", address.to_string(),
+                        error.code().message());
+    }
+  }
+
+  void connect_to(const Endpoint& endpoint, ConnectCallback on_done) override {
+    auto on_handshake = [&loop = settings_.loop, endpoint, on_done = lifetime_.bind_callback(std::move(on_done))](
+                            TlsStream& stream, Result<Identity> peer) mutable {
+      using Outcome = Result<std::unique_ptr<Connection>>;
+      Outcome outcome =
+          peer.is_ok() ? Outcome(std::make_unique<TlsConnection>(loop, stream, *peer))
+                       : add_context(peer.get_error(), fmt::format("cannot connect to {} at {}", endpoint.identity.name,
+                                                                   endpoint.address.to_string()));
+      loop.post(
+          [on_done = std::move(on_done), outcome = std::move(outcome)]() mutable { on_done(std::move(outcome)); });
+    };
+    IoThread& thread = settings_.threads.select_thread();
+    auto stream = std::make_shared<TlsStream>(thread, settings_.context, settings_.options.handshake_timeout,
+                                              std::move(on_handshake));
+    asio::post(thread.context, [stream = std::move(stream), endpoint] { stream->connect_to(endpoint); });
+  }
+
+ private:
+  NetworkSettings settings_;
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, IoThreads& threads,
+                                                    const identity::Credentials& credentials,
+                                                    const identity::TrustStore& trust_store,
+                                                    const TlsOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(auto context, TlsContext::create_context(credentials, trust_store));
+  return std::unique_ptr<Network>(
+      std::make_unique<TlsNetwork>(NetworkSettings{loop, threads.get_state(), std::move(context), options}));
+}
+
+}  // namespace twinfer::transport

@@ -1,0 +1,347 @@
+#include "transport/tls_stream.h"
+
+#include <netinet/tcp.h>
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+
+#include <asio/connect.hpp>
+#include <asio/post.hpp>
+#include <bit>
+
+namespace twinfer::transport {
+namespace {
+
+using asio::ip::tcp;
+
+static_assert(std::endian::native == std::endian::little);
+constexpr size_t kPrefixBytes = 8;
+// The bytes that one connection transfers before the other connections of its thread get their turn.
+constexpr size_t kTurnBytes = 512 << 10;
+constexpr uint8_t kAcceptedByte = 1;
+
+void set_socket_options(int descriptor) {
+  struct Option {
+    int level, name, value;
+  };
+  for (const Option& option : {Option{IPPROTO_TCP, TCP_NODELAY, 1},
+                               {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10},
+                               {SOL_SOCKET, SO_KEEPALIVE, 1},
+                               {IPPROTO_TCP, TCP_KEEPIDLE, 15},
+                               {IPPROTO_TCP, TCP_KEEPINTVL, 5},
+                               {IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000}}) {
+    setsockopt(descriptor, option.level, option.name, &option.value, sizeof(option.value));
+  }
+}
+
+}  // namespace
+
+TlsStream::TlsStream(IoThread& thread, std::shared_ptr<const TlsContext> context, Duration handshake_timeout,
+                     HandshakeCallback on_handshake)
+    : thread_(thread),
+      context_(std::move(context)),
+      handshake_timeout_(handshake_timeout),
+      on_handshake_(std::move(on_handshake)),
+      socket_(thread.context),
+      resolver_(thread.context),
+      timer_(thread.context) {}
+
+void TlsStream::register_stream() {
+  thread_.streams.insert(shared_from_this());
+  start_timer(thread_.is_stopping ? Duration::zero() : handshake_timeout_, "the handshake");
+}
+
+void TlsStream::start_timer(Duration timeout, const char* operation) {
+  timer_.expires_after(timeout);
+  timer_.async_wait([self = shared_from_this(), phase = phase_, timeout, operation](std::error_code error) {
+    if (!error && self->phase_ == phase) {
+      self->close_socket(
+          make_error(ErrorCode::kDeadlineExceeded, "{} timed out after {} s", operation, to_seconds(timeout)));
+    }
+  });
+}
+
+void TlsStream::connect_to(const Endpoint& endpoint) {
+  register_stream();
+  verification_.expected_peer = endpoint.identity;
+  std::error_code parse_error;
+  const auto numeric_address = asio::ip::make_address(endpoint.address.host, parse_error);
+  if (!parse_error) {  // Does not queue behind a slow name resolution.
+    connect_socket({{numeric_address, endpoint.address.port}});
+    return;
+  }
+  resolver_.async_resolve(
+      endpoint.address.host, std::to_string(endpoint.address.port),
+      [self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
+        if (error) {
+          self->close_socket({ErrorCode::kUnavailable, error.message()});
+        } else if (self->phase_ == Phase::kHandshake) {
+          self->connect_socket({results.begin(), results.end()});
+        }
+      });
+}
+
+void TlsStream::connect_socket(const std::vector<tcp::endpoint>& addresses) {
+  asio::async_connect(socket_, addresses, [self = shared_from_this()](std::error_code error, const tcp::endpoint&) {
+    if (error) {
+      self->close_socket({ErrorCode::kUnavailable, error.message()});
+    } else if (self->phase_ == Phase::kHandshake) {
+      self->start_tls();
+    }
+  });
+}
+
+void TlsStream::accept_socket(tcp::socket socket, AdmissionCheck admit_peer) {
+  register_stream();
+  socket_ = std::move(socket);
+  admit_peer_ = std::move(admit_peer);
+  wait_for_socket(tcp::socket::wait_read, &TlsStream::start_tls);  // A silent peer costs no TLS buffers.
+}
+
+void TlsStream::start_tls() {
+  socket_.non_blocking(true);
+  set_socket_options(socket_.native_handle());
+  session_ = context_->create_session(socket_.native_handle(), verification_);
+  continue_handshake();
+}
+
+void TlsStream::continue_handshake() {
+  int result = SSL_do_handshake(session_.get());
+  if (result == 1 && verification_.expected_peer) {
+    uint8_t accepted_byte = 0;
+    result = SSL_read(session_.get(), &accepted_byte, 1);
+  }
+  const int ssl_error = SSL_get_error(session_.get(), result);
+  if (ssl_error == SSL_ERROR_NONE) {
+    finish_handshake();
+  } else if (ssl_error == SSL_ERROR_WANT_READ) {
+    wait_for_socket(tcp::socket::wait_read, &TlsStream::continue_handshake);
+  } else if (ssl_error == SSL_ERROR_WANT_WRITE) {
+    wait_for_socket(tcp::socket::wait_write, &TlsStream::continue_handshake);
+  } else {
+    fail_handshake(ssl_error);
+  }
+}
+
+void TlsStream::fail_handshake(int ssl_error) {
+  const Error tls_error = take_tls_error(ssl_error);
+  const auto& peer = verification_.result;
+  close_socket(peer && !peer->is_ok() ? peer->get_error() : tls_error);
+}
+
+void TlsStream::finish_handshake() {
+  // Client certificates are required and sessions are never resumed, so each handshake verifies a certificate.
+  if (!verification_.result || !verification_.result->is_ok()) {
+    close_socket(make_error(ErrorCode::kPermissionDenied, "the peer was not authenticated"));
+    return;
+  }
+  const identity::Identity peer = **verification_.result;
+  Status status = check_protocol_version(session_.get());
+  if (status.is_ok() && admit_peer_) {
+    status = admit_peer_(peer);
+  }
+  if (!status.is_ok()) {
+    close_socket(status.get_error());
+    return;
+  }
+  phase_ = Phase::kOpen;
+  timer_.cancel();
+  std::exchange(on_handshake_, nullptr)(*this, peer);
+  if (admit_peer_) {
+    if (SSL_write(session_.get(), &kAcceptedByte, 1) != 1) {  // The output buffer is empty, so this cannot block.
+      handle_write_failure(false);
+    }
+    write_messages();
+  }
+}
+
+void TlsStream::start_reading(MessageLimits limits) {
+  limits_ = limits;
+  read_messages();
+}
+
+void TlsStream::read_messages() {
+  read_budget_bytes_ = kTurnBytes;
+  while (phase_ == Phase::kOpen && !is_read_waiting_ && !mailbox_->is_full() && read_message()) {
+    mailbox_->post_event(std::exchange(incoming_, {}));
+  }
+}
+
+bool TlsStream::read_message() {
+  if (next_part_ == Part::kSizes) {
+    if (!read_part(incoming_sizes_.data(), kPrefixBytes)) {
+      return false;
+    }
+    if (const Status status = limits_.check_sizes(incoming_sizes_[0], incoming_sizes_[1]); !status.is_ok()) {
+      close_socket(status.get_error());
+      return false;
+    }
+    incoming_ = {std::string(incoming_sizes_[0], '\0'), Buffer(incoming_sizes_[1])};
+    next_part_ = Part::kHeader;
+  }
+  if (next_part_ == Part::kHeader) {
+    if (!read_part(incoming_.header.data(), incoming_.header.size())) {
+      return false;
+    }
+    next_part_ = Part::kPayload;
+  }
+  if (!read_part(incoming_.payload.data(), incoming_.payload.size())) {
+    return false;
+  }
+  next_part_ = Part::kSizes;
+  return true;
+}
+
+bool TlsStream::read_part(void* part, size_t size) {
+  while (part_offset_ < size) {
+    if (read_budget_bytes_ == 0) {
+      yield_thread(tcp::socket::wait_read, &TlsStream::read_messages);
+      return false;
+    }
+    size_t byte_count = 0;
+    if (SSL_read_ex(session_.get(), static_cast<uint8_t*>(part) + part_offset_, size - part_offset_, &byte_count) !=
+        1) {
+      if (const int ssl_error = SSL_get_error(session_.get(), 0); ssl_error == SSL_ERROR_WANT_READ) {
+        wait_for_socket(tcp::socket::wait_read, &TlsStream::read_messages);
+      } else {
+        close_socket(take_tls_error(ssl_error));
+      }
+      return false;
+    }
+    part_offset_ += byte_count;
+    read_budget_bytes_ -= std::min(read_budget_bytes_, byte_count);
+  }
+  part_offset_ = 0;
+  return true;
+}
+
+void TlsStream::queue_message(std::string header, Payload payload) {
+  if (phase_ != Phase::kOpen || has_write_failed_) {
+    return;
+  }
+  const std::array sizes = {static_cast<uint32_t>(header.size()), static_cast<uint32_t>(payload.get_bytes().size())};
+  header.insert(0, reinterpret_cast<const char*>(sizes.data()), kPrefixBytes);
+  outgoing_.push_back({std::move(header), std::move(payload)});
+  yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);  // Messages already posted share one system call.
+}
+
+void TlsStream::write_messages() {
+  const size_t message_count = outgoing_.size();
+  size_t budget_bytes = kTurnBytes;
+  while (!outgoing_.empty() && write_front_message(budget_bytes)) {
+    mailbox_->remove_queued_bytes(outgoing_.front().written_byte_count - kPrefixBytes);
+    outgoing_.pop_front();
+  }
+  if (has_write_failed_) {
+    return;
+  }
+  if (outgoing_.empty()) {
+    BIO* output = SSL_get_wbio(session_.get());
+    if (BIO_flush(output) != 1) {
+      handle_write_failure(BIO_should_retry(output) != 0);
+    } else if (phase_ == Phase::kClosing) {
+      shutdown(socket_.native_handle(), SHUT_WR);
+    }
+  }
+  if (outgoing_.size() < message_count) {
+    mailbox_->post_sent_notification();
+  }
+}
+
+// A blocked SSL_write_ex() is repeated with the same arguments, as OpenSSL requires.
+bool TlsStream::write_front_message(size_t& budget_bytes) {
+  OutgoingMessage& message = outgoing_.front();
+  const Bytes header(reinterpret_cast<const uint8_t*>(message.prefixed_header.data()), message.prefixed_header.size());
+  const Bytes payload = message.payload.get_bytes();
+  while (message.written_byte_count < header.size() + payload.size()) {
+    if (budget_bytes == 0) {
+      yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);
+      return false;
+    }
+    const size_t offset = message.written_byte_count;
+    const Bytes remainder = offset < header.size() ? header.subspan(offset) : payload.subspan(offset - header.size());
+    size_t byte_count = 0;
+    if (SSL_write_ex(session_.get(), remainder.data(), std::min(remainder.size(), kTurnBytes), &byte_count) != 1) {
+      handle_write_failure(SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_WRITE);
+      return false;
+    }
+    message.written_byte_count += byte_count;
+    budget_bytes -= std::min(budget_bytes, byte_count);
+  }
+  return true;
+}
+
+// The reader reports the failure, after the messages that the peer sent before it closed.
+void TlsStream::handle_write_failure(bool is_retryable) {
+  if (is_retryable) {
+    wait_for_socket(tcp::socket::wait_write, &TlsStream::write_messages);
+    return;
+  }
+  ERR_clear_error();
+  has_write_failed_ = true;
+  outgoing_.clear();
+  shutdown(socket_.native_handle(), SHUT_RDWR);
+}
+
+void TlsStream::close_gracefully() {
+  if (phase_ == Phase::kHandshake) {
+    close_socket(make_error(ErrorCode::kUnavailable, "the network is stopping"));
+  } else if (phase_ == Phase::kOpen) {
+    phase_ = Phase::kClosing;
+    start_timer(Connection::kLingerTimeout, "closing");
+    yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);
+    yield_thread(tcp::socket::wait_read, &TlsStream::discard_input);
+  }
+}
+
+// Closing a socket with unread input would reset the connection and could discard the last messages sent.
+void TlsStream::discard_input() {
+  const ssize_t byte_count = recv(socket_.native_handle(), nullptr, kTurnBytes, MSG_TRUNC);
+  if (byte_count > 0 || (byte_count < 0 && errno == EAGAIN)) {
+    wait_for_socket(tcp::socket::wait_read, &TlsStream::discard_input);
+  } else {
+    close_socket(make_error(ErrorCode::kUnavailable, "the connection is closed"));
+  }
+}
+
+bool& TlsStream::get_waiting_flag(asio::socket_base::wait_type direction) {
+  return direction == tcp::socket::wait_read ? is_read_waiting_ : is_write_waiting_;
+}
+
+void TlsStream::run_step(asio::socket_base::wait_type direction, Step step) {
+  get_waiting_flag(direction) = false;
+  if (phase_ == Phase::kClosing && direction == tcp::socket::wait_read) {
+    discard_input();
+  } else if (phase_ != Phase::kClosed) {
+    (this->*step)();
+  }
+}
+
+void TlsStream::wait_for_socket(asio::socket_base::wait_type direction, Step step) {
+  if (!std::exchange(get_waiting_flag(direction), true)) {
+    socket_.async_wait(
+        direction, [self = shared_from_this(), direction, step](std::error_code) { self->run_step(direction, step); });
+  }
+}
+
+void TlsStream::yield_thread(asio::socket_base::wait_type direction, Step step) {
+  if (!std::exchange(get_waiting_flag(direction), true)) {
+    asio::post(thread_.context, [self = shared_from_this(), direction, step] { self->run_step(direction, step); });
+  }
+}
+
+void TlsStream::close_socket(const Error& error) {
+  const Phase previous_phase = std::exchange(phase_, Phase::kClosed);
+  if (previous_phase == Phase::kHandshake) {
+    std::exchange(on_handshake_, nullptr)(*this, error);
+  } else if (previous_phase == Phase::kOpen) {
+    mailbox_->post_event(error);
+  }
+  std::error_code ignored;
+  socket_.close(ignored);
+  resolver_.cancel();
+  timer_.cancel();
+  admit_peer_ = nullptr;
+  thread_.streams.erase(shared_from_this());
+}
+
+}  // namespace twinfer::transport

@@ -1,0 +1,108 @@
+// One TLS connection, confined to one I/O thread. OpenSSL calls the non-blocking socket itself; Asio only waits.
+//
+// After the handshake the accepting side sends one byte, because a TLS 1.3 client otherwise finishes before its
+// certificate is checked. A message is its header size and payload size (4 bytes each, little-endian), the header and
+// the payload.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <asio/steady_timer.hpp>
+#include <deque>
+#include <set>
+
+#include "transport/mailbox.h"
+#include "transport/tls_context.h"
+
+namespace twinfer::transport {
+
+class TlsStream;
+
+// Owns its open streams. Other threads hold only weak pointers to them.
+struct IoThread {
+  asio::io_context context{1};
+  std::set<std::shared_ptr<TlsStream>> streams;
+  bool is_stopping = false;
+};
+
+class TlsStream : public std::enable_shared_from_this<TlsStream> {
+ public:
+  using HandshakeCallback = Callback<void(TlsStream&, Result<identity::Identity>)>;
+  using AdmissionCheck = Callback<Status(const identity::Identity&)>;
+
+  TlsStream(IoThread& thread, std::shared_ptr<const TlsContext> context, Duration handshake_timeout,
+            HandshakeCallback on_handshake);
+
+  void connect_to(const Endpoint& endpoint);
+  // `admit_peer` is kept until the socket closes.
+  void accept_socket(asio::ip::tcp::socket socket, AdmissionCheck admit_peer);
+
+  // Must be called by a successful handshake's callback.
+  void set_mailbox(std::shared_ptr<Mailbox> mailbox) { mailbox_ = std::move(mailbox); }
+  void start_reading(MessageLimits limits);
+  void read_messages();
+  void queue_message(std::string header, Payload payload);
+  // Sends the queue, then waits for the peer's close, within Connection::kLingerTimeout.
+  void close_gracefully();
+
+  IoThread& get_thread() const { return thread_; }
+
+ private:
+  enum class Phase { kHandshake, kOpen, kClosing, kClosed };
+  using Step = void (TlsStream::*)();
+  struct OutgoingMessage {
+    std::string prefixed_header;
+    Payload payload;
+    size_t written_byte_count = 0;
+  };
+
+  void register_stream();
+  void start_timer(Duration timeout, const char* operation);
+  void connect_socket(const std::vector<asio::ip::tcp::endpoint>& addresses);
+  void start_tls();
+  void continue_handshake();
+  void fail_handshake(int ssl_error);
+  void finish_handshake();
+
+  // Returns whether `part`, the next bytes of the input, is complete.
+  bool read_part(void* part, size_t size);
+  bool read_message();
+  void write_messages();
+  bool write_front_message(size_t& budget_bytes);
+  void handle_write_failure(bool is_retryable);
+  void discard_input();
+
+  // Runs `step` when the socket is ready, or after the thread's other work. At most one step waits per direction.
+  void wait_for_socket(asio::socket_base::wait_type direction, Step step);
+  void yield_thread(asio::socket_base::wait_type direction, Step step);
+  void run_step(asio::socket_base::wait_type direction, Step step);
+  bool& get_waiting_flag(asio::socket_base::wait_type direction);
+  void close_socket(const Error& error);
+
+  IoThread& thread_;
+  std::shared_ptr<const TlsContext> context_;
+  Duration handshake_timeout_;
+  HandshakeCallback on_handshake_;
+  AdmissionCheck admit_peer_;
+  asio::ip::tcp::socket socket_;
+  asio::ip::tcp::resolver resolver_;
+  asio::steady_timer timer_;
+  PeerVerification verification_;
+  TlsSession session_{nullptr, nullptr};
+  std::shared_ptr<Mailbox> mailbox_;
+  Phase phase_ = Phase::kHandshake;
+
+  MessageLimits limits_;
+  enum class Part { kSizes, kHeader, kPayload } next_part_ = Part::kSizes;
+  std::array<uint32_t, 2> incoming_sizes_{};
+  Message incoming_;
+  size_t part_offset_ = 0;
+  size_t read_budget_bytes_ = 0;
+  bool is_read_waiting_ = false;
+
+  std::deque<OutgoingMessage> outgoing_;
+  bool is_write_waiting_ = false;
+  bool has_write_failed_ = false;
+};
+
+}  // namespace twinfer::transport
