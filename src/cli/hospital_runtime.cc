@@ -1,0 +1,58 @@
+#include "cli/hospital_runtime.h"
+
+#include "cli/scan_output.h"
+
+namespace twinfer::cli {
+
+Result<client::Client*> HospitalRuntime::add_client(const identity::CredentialFiles& credential_files,
+                                                    const client::ClientOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials, identity::Credentials::load_files(credential_files));
+  TWINFER_ASSIGN_OR_RETURN(auto network,
+                           transport::create_tls_network(loop_, io_threads_, credentials, cluster_.trust_store));
+  TWINFER_ASSIGN_OR_RETURN(auto client,
+                           client::Client::create(loop_, *network, get_system_random(), cluster_.pairs, options));
+  networks_.push_back(std::move(network));
+  return clients_.emplace_back(std::move(client)).get();
+}
+
+void add_hospital_options(CLI::App& command, HospitalOptions& options) {
+  command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
+  CLI::Option* certificate =
+      command.add_option("--certificate", options.credentials.certificate,
+                         "The hospital's certificate (default: the credentials in the cluster file)");
+  CLI::Option* private_key =
+      command.add_option("--private-key", options.credentials.private_key, "The certificate's private key");
+  certificate->needs(private_key);
+  private_key->needs(certificate);
+  command.add_option("--deadline-s", options.deadline_s, "A scan that cannot finish within this time is refused")
+      ->check(CLI::Range(0.001, 600.0))
+      ->capture_default_str();
+  command.add_flag("--json", options.prints_json, "Print JSON");
+}
+
+Result<std::vector<identity::CredentialFiles>> select_credentials(const HospitalOptions& options,
+                                                                  const config::ClusterConfig& cluster) {
+  if (!options.credentials.certificate.empty()) {
+    return std::vector{options.credentials};
+  }
+  if (cluster.hospital_credentials.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} lists no hospital credentials; pass --certificate and --private-key",
+                      options.cluster_path.string());
+  }
+  return cluster.hospital_credentials;
+}
+
+nlohmann::ordered_json describe_response(const std::string& scan, const model::Manifest& manifest,
+                                         const client::Response& response, Duration latency) {
+  nlohmann::ordered_json description =
+      response.result.is_ok()
+          ? describe_success(scan, manifest, response.result->logits_fixed_point)
+          : describe_failure(scan, response.result.get_error(), response.status == client::RequestStatus::kRefused);
+  description["request_id"] = response.request_id.to_hex();
+  description["model_version"] = response.version_id.to_hex();
+  description["latency_s"] = to_seconds(latency);
+  return description;
+}
+
+}  // namespace twinfer::cli

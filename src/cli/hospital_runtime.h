@@ -1,0 +1,55 @@
+// What `infer` and `load` have in common: the event loop, the TLS clients and the description of a response.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/system_event_loop.h"
+#include "client/client.h"
+#include "config/cluster_config.h"
+#include "transport/tls_network.h"
+
+namespace twinfer::cli {
+
+class HospitalRuntime {
+ public:
+  HospitalRuntime(config::ClusterConfig cluster, size_t io_thread_count)
+      : cluster_(std::move(cluster)), io_threads_(io_thread_count) {}
+
+  const config::ClusterConfig& get_cluster() const { return cluster_; }
+  SystemEventLoop& get_loop() { return loop_; }
+
+  // The client lives as long as the runtime.
+  Result<client::Client*> add_client(const identity::CredentialFiles& credential_files,
+                                     const client::ClientOptions& options);
+
+ private:
+  const config::ClusterConfig cluster_;
+  SystemEventLoop loop_;
+  transport::IoThreads io_threads_;
+  std::vector<std::unique_ptr<transport::Network>> networks_;
+  std::vector<std::unique_ptr<client::Client>> clients_;
+};
+
+struct HospitalOptions {
+  std::filesystem::path cluster_path;
+  identity::CredentialFiles credentials;
+  double deadline_s = 0;
+  bool prints_json = false;
+};
+
+// Adds --cluster, --certificate, --private-key, --deadline-s and --json. `options` holds the defaults.
+void add_hospital_options(CLI::App& command, HospitalOptions& options);
+
+// The credentials on the command line, or else those in the cluster file. At least one.
+Result<std::vector<identity::CredentialFiles>> select_credentials(const HospitalOptions& options,
+                                                                  const config::ClusterConfig& cluster);
+
+// The keys of describe_success() or describe_failure(), and `request_id`, `model_version` and `latency_s`.
+nlohmann::ordered_json describe_response(const std::string& scan, const model::Manifest& manifest,
+                                         const client::Response& response, Duration latency);
+
+}  // namespace twinfer::cli

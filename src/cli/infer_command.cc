@@ -1,0 +1,164 @@
+// twinfer infer: classifies image files on a cluster, and prints the results in the order of the files.
+#include <map>
+
+#include "base/worker_pool.h"
+#include "cli/command.h"
+#include "cli/hospital_runtime.h"
+#include "cli/progress_bar.h"
+#include "cli/scan_output.h"
+#include "imaging/preprocessing.h"
+
+namespace twinfer::cli {
+namespace {
+
+// A pair needs about 16 scans in flight to fill a 1 Gbit/s link with a 30 ms round trip.
+constexpr size_t kScansPerPair = 16;
+constexpr size_t kMaxDefaultConcurrency = 256;
+constexpr size_t kMaxDecoderThreadCount = 8;
+
+struct InferOptions {
+  HospitalOptions hospital = {.deadline_s = 60};
+  std::vector<std::filesystem::path> paths;
+  std::string model_name;
+  std::string version;
+  size_t concurrency = 0;
+};
+
+// Keeps up to `concurrency` scans between decoding and their response.
+class InferRun {
+ public:
+  InferRun(const InferOptions& options, SystemEventLoop& loop, client::Client& client,
+           std::vector<std::filesystem::path> scans, size_t concurrency)
+      : options_(options),
+        loop_(loop),
+        client_(client),
+        scans_(std::move(scans)),
+        concurrency_(concurrency),
+        progress_(scans_.size()),
+        decoders_(std::min(get_available_core_count(), kMaxDecoderThreadCount)) {}
+
+  Status classify_scans(std::optional<ModelVersionId> version_id) {
+    Status status;
+    client_.resolve_model(options_.model_name, version_id, [&](client::VersionResult version) {
+      if (version.is_ok()) {
+        version_ = *version;
+        start_scans();
+      } else {
+        status = version.get_error();
+        loop_.request_stop();
+      }
+    });
+    loop_.run_until_stopped();
+    if (error_count_ > 0) {
+      return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result; the first error: {}", error_count_,
+                        scans_.size(), first_error_message_);
+    }
+    return status;
+  }
+
+ private:
+  void start_scans() {
+    progress_.show_progress(finished_count_, error_count_);
+    if (finished_count_ == scans_.size()) {
+      loop_.request_stop();
+    }
+    for (; started_count_ < std::min(scans_.size(), finished_count_ + concurrency_); ++started_count_) {
+      const size_t index = started_count_;
+      run_in_background(
+          decoders_, index, loop_,
+          [path = scans_[index], version = version_] { return load_scan(path, version->manifest); },
+          [this, index](Result<RingArray> input) { submit_scan(index, std::move(input)); });
+    }
+  }
+
+  void submit_scan(size_t index, Result<RingArray> input) {
+    const std::string scan = scans_[index].string();
+    if (!input.is_ok() || outage_) {
+      const client::Response response = {
+          .request_id = RequestId::generate(get_system_random()),
+          .version_id = version_->id,
+          .status = input.is_ok() ? client::RequestStatus::kRefused : client::RequestStatus::kFailed,
+          .result = input.is_ok() ? *outage_ : input.get_error()};
+      finish_scan(index, describe_response(scan, version_->manifest, response, Duration::zero()));
+      return;
+    }
+    const Duration deadline = from_seconds(options_.hospital.deadline_s);
+    client_.submit_request(
+        {.version = version_, .input = *std::move(input), .deadline = deadline},
+        [this, index, scan, start_time = loop_.get_time()](const client::Response& response) {
+          if (response.attempt_count == 0) {
+            outage_ = response.result.get_error();
+          }
+          finish_scan(index, describe_response(scan, version_->manifest, response, loop_.get_time() - start_time));
+        });
+  }
+
+  void finish_scan(size_t index, nlohmann::ordered_json result) {
+    ++finished_count_;
+    if (result.contains("error") && error_count_++ == 0) {
+      first_error_message_ = result["error"];
+    }
+    unprinted_results_.emplace(index, std::move(result));
+    progress_.erase_line();
+    while (auto next_result = unprinted_results_.extract(printed_count_)) {
+      print_scan_result(next_result.mapped(), options_.hospital.prints_json);
+      ++printed_count_;
+    }
+    std::fflush(stdout);
+    start_scans();
+  }
+
+  const InferOptions& options_;
+  SystemEventLoop& loop_;
+  client::Client& client_;
+  const std::vector<std::filesystem::path> scans_;
+  const size_t concurrency_;
+  std::shared_ptr<const model::ModelVersion> version_;
+  // Set once no pair was ready for a whole deadline. The remaining scans are then refused at once.
+  std::optional<Error> outage_;
+  size_t started_count_ = 0;
+  size_t finished_count_ = 0;
+  size_t printed_count_ = 0;
+  size_t error_count_ = 0;
+  std::string first_error_message_;
+  std::map<size_t, nlohmann::ordered_json> unprinted_results_;
+  ProgressBar progress_;
+  WorkerPool decoders_;
+};
+
+Status run_infer(const InferOptions& options) {
+  std::optional<ModelVersionId> version_id;
+  if (!options.version.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(version_id, ModelVersionId::parse_hex(options.version));
+  }
+  TWINFER_ASSIGN_OR_RETURN(auto scans, imaging::list_scans(options.paths));
+  TWINFER_ASSIGN_OR_RETURN(auto cluster, config::load_cluster_config(options.hospital.cluster_path));
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials, select_credentials(options.hospital, cluster));
+  const size_t concurrency = options.concurrency != 0
+                                 ? options.concurrency
+                                 : std::min(kScansPerPair * cluster.pairs.size(), kMaxDefaultConcurrency);
+  HospitalRuntime runtime(std::move(cluster), 1);
+  // `concurrency` already bounds the load, so only the deadline and the servers' retry delays limit retries.
+  const client::ClientOptions client_options = {.max_request_count = concurrency,
+                                                .max_attempt_count = 100,
+                                                .max_retry_token_count = std::numeric_limits<double>::infinity()};
+  TWINFER_ASSIGN_OR_RETURN(client::Client * client, runtime.add_client(credentials.front(), client_options));
+  return InferRun(options, runtime.get_loop(), *client, std::move(scans), concurrency).classify_scans(version_id);
+}
+
+}  // namespace
+
+void add_infer_command(CLI::App& parent) {
+  auto options = std::make_shared<InferOptions>();
+  CLI::App& command = *parent.add_subcommand("infer", "Classify scans on a cluster");
+  command.add_option("scans", options->paths, "PNG or JPEG files, or directories of them")->required();
+  command.add_option("--model", options->model_name, "The model's name")->required();
+  command.add_option("--version", options->version, "The model version (default: the active one)");
+  add_hospital_options(command, options->hospital);
+  command.add_option("--concurrency", options->concurrency, "Scans in flight (default: 16 per pair, at most 256)")
+      ->check(CLI::Range(1, 4096));
+  command.footer("Example:\n  twinfer infer scans/ --cluster cluster/cluster.toml --model chest");
+  set_action(command, [options] { return run_infer(*options); });
+}
+
+}  // namespace twinfer::cli

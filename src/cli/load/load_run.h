@@ -1,0 +1,42 @@
+// The timed part of `twinfer load`: submits each request at its scheduled time, whatever became of earlier ones.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cli/hospital_runtime.h"
+#include "cli/load/load_report.h"
+#include "cli/progress_bar.h"
+
+namespace twinfer::cli {
+
+class LoadRun {
+ public:
+  // `requests` is sorted by time.
+  LoadRun(HospitalRuntime& runtime, LoadModels& models, std::vector<ScheduledRequest> requests, Duration deadline);
+
+  // Creates the clients and resolves their models, before the clock starts. Hospital h uses
+  // credentials[h % credentials.size()].
+  Status connect_clients(const std::vector<identity::CredentialFiles>& credentials);
+  // Returns when every request is answered, or when the clients' timeouts have all passed.
+  std::vector<RequestRecord> run_requests();
+
+ private:
+  double get_elapsed_s() const { return to_seconds(runtime_.get_loop().get_time() - start_time_); }
+  void submit_due_requests();
+  void submit_request(RequestRecord& record, const client::VersionResult& version);
+  void finish_request(RequestRecord& record, client::Response response);
+
+  HospitalRuntime& runtime_;
+  LoadModels& models_;
+  const Duration deadline_;
+  std::vector<RequestRecord> records_;
+  std::map<uint32_t, client::Client*> clients_;  // By hospital.
+  TimePoint start_time_;
+  size_t submitted_count_ = 0;
+  size_t finished_count_ = 0;
+  size_t error_count_ = 0;
+  std::optional<ProgressBar> progress_;
+};
+
+}  // namespace twinfer::cli

@@ -1,0 +1,100 @@
+#include "cli/load/workload.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <sstream>
+
+namespace twinfer::cli {
+namespace {
+
+Result<uint32_t> parse_index(const nlohmann::json& line, const char* key) {
+  const nlohmann::json& value = line[key];
+  if (!value.is_number_unsigned() || value > UINT32_MAX) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected an integer from 0 to {}", key, value.dump(),
+                      UINT32_MAX);
+  }
+  return value.get<uint32_t>();
+}
+
+Result<ScheduledRequest> parse_request(const nlohmann::json& line) {
+  const nlohmann::json& time_s = line["time_s"];
+  if (!time_s.is_number() || time_s < 0 || time_s > kMaxLoadDurationS) {
+    return make_error(ErrorCode::kInvalidArgument, "time_s is {}, expected a number from 0 to {}", time_s.dump(),
+                      kMaxLoadDurationS);
+  }
+  if (!line["model"].is_string()) {
+    return make_error(ErrorCode::kInvalidArgument, "model is {}, expected a string", line["model"].dump());
+  }
+  ScheduledRequest request = {.time_s = time_s, .model = line["model"]};
+  TWINFER_ASSIGN_OR_RETURN(request.hospital, parse_index(line, "hospital"));
+  TWINFER_ASSIGN_OR_RETURN(request.scan_index, parse_index(line, "scan_index"));
+  return request;
+}
+
+Error make_size_error() {
+  return make_error(ErrorCode::kInvalidArgument, "the workload is above the limit of {} requests",
+                    kMaxLoadRequestCount);
+}
+
+}  // namespace
+
+Result<std::vector<ScheduledRequest>> generate_workload(const std::string& model, double rate_scans_per_s,
+                                                        double duration_s, uint64_t seed) {
+  if (!(rate_scans_per_s * duration_s <= kMaxLoadRequestCount)) {
+    return make_size_error();
+  }
+  std::vector<double> weights;
+  for (size_t rank = 1; rank <= kHospitalCount; ++rank) {
+    weights.push_back(1.0 / rank);
+  }
+  std::mt19937_64 generator(seed);
+  std::discrete_distribution<uint32_t> hospitals(weights.begin(), weights.end());
+  std::exponential_distribution<double> gaps_s(rate_scans_per_s);
+  std::vector<ScheduledRequest> requests;
+  double time_s = gaps_s(generator);
+  while (time_s < duration_s) {
+    requests.push_back({time_s, hospitals(generator), static_cast<uint32_t>(requests.size()), model});
+    time_s += gaps_s(generator);
+  }
+  return requests;
+}
+
+Result<std::vector<ScheduledRequest>> parse_trace(std::string_view text) {
+  std::vector<ScheduledRequest> requests;
+  std::istringstream lines{std::string(text)};
+  size_t line_number = 0;
+  for (std::string line_text; std::getline(lines, line_text);) {
+    ++line_number;
+    const auto line = nlohmann::json::parse(line_text, nullptr, /*allow_exceptions=*/false);
+    if (!std::ranges::all_of(std::array{"time_s", "hospital", "scan_index", "model"},
+                             [&](const char* key) { return line.contains(key); })) {
+      continue;
+    }
+    Result<ScheduledRequest> request = parse_request(line);
+    if (!request.is_ok()) {
+      return add_context(request.get_error(), fmt::format("trace line {}", line_number));
+    }
+    if (requests.size() == kMaxLoadRequestCount) {
+      return make_size_error();
+    }
+    requests.push_back(*std::move(request));
+  }
+  if (requests.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the trace has no line with time_s, hospital, scan_index and model");
+  }
+  std::ranges::stable_sort(requests, {}, &ScheduledRequest::time_s);
+  return requests;
+}
+
+RingArray mark_scan(const model::Program& program, std::span<const uint32_t> scan, uint32_t scan_index) {
+  const auto& range = std::get<model::Input>(program.nodes[0].operation);
+  const size_t channel_count = program.nodes[0].shape.channel_count;
+  RingArray input = RingArray::copy_from(scan);
+  for (size_t index = 0; index < std::min(input.size(), kMarkPixelCount * channel_count); ++index) {
+    input[index] = (scan_index >> (index / channel_count) & 1) != 0 ? range.maximum : range.minimum;
+  }
+  return input;
+}
+
+}  // namespace twinfer::cli

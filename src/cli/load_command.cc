@@ -1,0 +1,134 @@
+// twinfer load: an open-loop load generator that checks every result against the reference.
+#include <fstream>
+#include <system_error>
+
+#include "base/file.h"
+#include "base/worker_pool.h"
+#include "cli/command.h"
+#include "cli/load/load_run.h"
+#include "cli/scan_output.h"
+#include "imaging/preprocessing.h"
+
+namespace twinfer::cli {
+namespace {
+
+constexpr size_t kMaxTraceBytes = size_t{4} << 30;
+constexpr size_t kMaxIoThreadCount = 4;
+
+struct LoadOptions {
+  HospitalOptions hospital = {.deadline_s = 10};
+  std::filesystem::path scan_directory;
+  std::vector<std::filesystem::path> model_paths;
+  std::filesystem::path history_path;
+  std::filesystem::path trace_path;
+  std::string model_name;
+  double rate_scans_per_s = 0;
+  double duration_s = 0;
+  uint64_t seed = 0;
+};
+
+Result<std::vector<ScheduledRequest>> create_workload(const LoadOptions& options) {
+  if (!options.trace_path.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string trace, read_file(options.trace_path, kMaxTraceBytes));
+    return parse_trace(trace);
+  }
+  if (options.model_name.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "expected --model with --rate and --duration-s, or --trace");
+  }
+  return generate_workload(options.model_name, options.rate_scans_per_s, options.duration_s, options.seed);
+}
+
+struct Measurement {
+  double start_unix_time_s = 0;
+  std::vector<RequestRecord> records;
+};
+
+Result<Measurement> measure_requests(const LoadOptions& options, config::ClusterConfig cluster, LoadModels& models,
+                                     std::vector<ScheduledRequest> requests) {
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials, select_credentials(options.hospital, cluster));
+  HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
+  const size_t request_count = requests.size();
+  LoadRun run(runtime, models, std::move(requests), from_seconds(options.hospital.deadline_s));
+  TWINFER_RETURN_IF_ERROR(run.connect_clients(credentials));
+  fmt::print(stderr, "submitting {} requests\n", request_count);
+  return Measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), run.run_requests()};
+}
+
+Status check_history_file(const LoadOptions& options, const std::ofstream& history) {
+  if (!history) {
+    return make_error(ErrorCode::kIoFailure, "cannot write {}: {}", options.history_path.string(),
+                      std::generic_category().message(errno));
+  }
+  return {};
+}
+
+void print_summary(const nlohmann::ordered_json& summary, bool prints_json) {
+  if (prints_json) {
+    fmt::print("{}\n", format_json_line(summary));
+    return;
+  }
+  for (const auto& entry : summary.items()) {
+    const nlohmann::ordered_json& value = entry.value();
+    fmt::print("{:<24}{}\n", entry.key(),
+               value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.dump());
+  }
+}
+
+Status run_load(const LoadOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(auto requests, create_workload(options));
+  TWINFER_ASSIGN_OR_RETURN(auto cluster, config::load_cluster_config(options.hospital.cluster_path));
+  TWINFER_ASSIGN_OR_RETURN(const auto scans, imaging::list_scans({options.scan_directory}));
+  TWINFER_ASSIGN_OR_RETURN(LoadModels models, LoadModels::load_files(options.model_paths, scans, requests));
+  // A path that cannot be written is reported before the run, and an earlier history survives until after it.
+  if (!options.history_path.empty()) {
+    TWINFER_RETURN_IF_ERROR(check_history_file(options, std::ofstream(options.history_path, std::ios::app)));
+  }
+
+  TWINFER_ASSIGN_OR_RETURN(Measurement measurement,
+                           measure_requests(options, std::move(cluster), models, std::move(requests)));
+  fmt::print(stderr, "verifying the results against the reference\n");
+  verify_results(measurement.records);
+  const nlohmann::ordered_json summary = summarize_records(measurement.records, options.duration_s);
+  print_summary(summary, options.hospital.prints_json);
+
+  if (!options.history_path.empty()) {
+    std::ofstream history(options.history_path);
+    for (const RequestRecord& record : measurement.records) {
+      const std::string scan = scans[record.scheduled.scan_index % scans.size()].string();
+      history << format_json_line(describe_record(record, scan, measurement.start_unix_time_s)) << '\n';
+    }
+    history.close();
+    TWINFER_RETURN_IF_ERROR(check_history_file(options, history));
+  }
+  if (summary["mismatch_count"] != 0 || summary["unanswered_count"] != 0) {
+    return make_error(ErrorCode::kDataLoss, "{} results differ from the reference, and {} requests have no answer",
+                      summary["mismatch_count"].dump(), summary["unanswered_count"].dump());
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_load_command(CLI::App& parent) {
+  auto options = std::make_shared<LoadOptions>();
+  CLI::App& command = *parent.add_subcommand("load", "Measure a cluster under open-loop load, and verify every result");
+  add_hospital_options(command, options->hospital);
+  command.add_option("--scans", options->scan_directory, "A directory of PNG or JPEG files")->required();
+  command.add_option("--verify", options->model_paths, "The .twm file of each version that may answer")->required();
+  command.add_option("--history", options->history_path, "Write one line of JSON per request to this file");
+  CLI::Option* model = command.add_option("--model", options->model_name, "The model's name");
+  CLI::Option* rate = command.add_option("--rate", options->rate_scans_per_s, "Mean scans per second")
+                          ->check(CLI::Range(0.001, 100'000.0));
+  CLI::Option* duration = command.add_option("--duration-s", options->duration_s, "The period of the arrivals")
+                              ->check(CLI::Range(0.001, kMaxLoadDurationS));
+  CLI::Option* seed = command.add_option("--seed", options->seed, "Seeds the arrivals")->capture_default_str();
+  model->needs(rate, duration);
+  command.add_option("--trace", options->trace_path, "JSON Lines with time_s, hospital, scan_index and model")
+      ->excludes(model, rate, duration, seed);
+  command.footer(
+      "Example:\n  twinfer load --cluster cluster/cluster.toml --scans scans/ --verify chest.twm \\\n"
+      "      --model chest --rate 4 --duration-s 120");
+  set_action(command, [options] { return run_load(*options); });
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,78 @@
+#include "client/attempt.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace twinfer::client {
+namespace {
+
+static_assert(std::endian::native == std::endian::little, "shares are little-endian on the wire");
+
+constexpr int64_t kMaxDeadlineMs = 600'000;
+
+uint32_t load_word(Bytes bytes, size_t index) {
+  uint32_t word = 0;
+  std::memcpy(&word, bytes.data() + index * sizeof(word), sizeof(word));
+  return word;
+}
+
+// Each share alone is uniform modulo 2^32.
+std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource& random) {
+  std::array<Buffer, 2> shares = {Buffer(input.size_bytes()), Buffer(input.size_bytes())};
+  random.fill_bytes(shares[0]);
+  for (size_t index = 0; index < input.size(); ++index) {
+    const uint32_t difference = input[index] - load_word(shares[0], index);
+    std::memcpy(shares[1].data() + index * sizeof(difference), &difference, sizeof(difference));
+  }
+  return shares;
+}
+
+}  // namespace
+
+Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
+                 std::span<const uint32_t> input, Duration deadline, wire::PriorityClass priority_class)
+    : channel_(channel),
+      version_(version),
+      id_(AttemptId::generate(random)),
+      output_sum_(RingArray::create_zeroed(model::get_output_element_count(version.manifest.program))) {
+  wire::Attempt header;
+  header.set_attempt_id(id_.to_bytes());
+  header.set_version_id(version.id.to_bytes());
+  header.set_deadline_ms(
+      std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(deadline).count(), 1, kMaxDeadlineMs));
+  header.set_priority_class(priority_class);
+  channel.open_attempt(id_, header, split_input(input, random));
+}
+
+Attempt::~Attempt() { channel_.close_attempt(id_, !has_output_share_[0] || !has_output_share_[1]); }
+
+Result<std::optional<AttemptResult>> Attempt::add_output_share(Party party, const wire::OutputShare& header,
+                                                               Bytes payload) {
+  is_accepted_ = true;
+  if (std::exchange(has_output_share_[get_party_index(party)], true)) {
+    return make_error(ErrorCode::kProtocolViolation, "the output share arrived twice");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(header.version_id()));
+  if (version_id != version_.id) {
+    return make_error(ErrorCode::kProtocolViolation, "the output share has model version {}, expected {}",
+                      version_id.to_hex(), version_.id.to_hex());
+  }
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(header.bundle_id()));
+  if (bundle_id_ && bundle_id != *bundle_id_) {
+    return make_error(ErrorCode::kProtocolViolation, "the output share has bundle {}, expected {}", bundle_id.to_hex(),
+                      bundle_id_->to_hex());
+  }
+  if (payload.size() != output_sum_.size() * sizeof(uint32_t)) {
+    return make_error(ErrorCode::kProtocolViolation, "the output share has {} bytes, expected {}", payload.size(),
+                      output_sum_.size() * sizeof(uint32_t));
+  }
+  for (size_t index = 0; index < output_sum_.size(); ++index) {
+    output_sum_[index] += load_word(payload, index);
+  }
+  if (!std::exchange(bundle_id_, bundle_id)) {
+    return std::optional<AttemptResult>();
+  }
+  return std::optional(AttemptResult{bundle_id, model::decode_outputs(version_.manifest.program, output_sum_)});
+}
+
+}  // namespace twinfer::client

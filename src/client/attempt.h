@@ -1,0 +1,47 @@
+// One submission of a scan to one pair: fresh input shares out, two output shares back.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/pair_channel.h"
+#include "model/version.h"
+
+namespace twinfer::client {
+
+struct AttemptResult {
+  BundleId bundle_id;
+  std::vector<int64_t> logits_fixed_point;
+};
+
+class Attempt {
+ public:
+  // Splits `input` and sends the shares. `channel` and `version` outlive the attempt.
+  Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
+          std::span<const uint32_t> input, Duration deadline, wire::PriorityClass priority_class);
+  // Cancels the attempt at the servers, unless it has a result.
+  ~Attempt();
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+
+  AttemptId get_id() const { return id_; }
+  PairChannel& get_channel() const { return channel_; }
+  bool is_accepted() const { return is_accepted_; }
+  void mark_accepted() { is_accepted_ = true; }
+
+  // Returns the result once both shares have arrived. Fails unless their sizes, versions and bundle ids match.
+  Result<std::optional<AttemptResult>> add_output_share(Party party, const wire::OutputShare& header, Bytes payload);
+
+ private:
+  PairChannel& channel_;
+  const model::ModelVersion& version_;
+  const AttemptId id_;
+  bool is_accepted_ = false;
+  std::optional<BundleId> bundle_id_;
+  std::array<bool, 2> has_output_share_{};
+  RingArray output_sum_;
+};
+
+}  // namespace twinfer::client

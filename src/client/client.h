@@ -1,0 +1,130 @@
+// One hospital identity's view of the service: submit a scan, and get its logits or an explicit error.
+//
+// Every method is called, and every callback runs, on the event loop's thread. A callback never runs inside a call to
+// the Client or after its destruction, and may call or destroy it.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "client/attempt.h"
+#include "client/model_resolver.h"
+#include "client/pair_pool.h"
+
+namespace twinfer::client {
+
+struct ClientOptions {
+  // Unanswered requests. More are refused at once.
+  size_t max_request_count = 1024;
+  uint32_t max_attempt_count = 5;
+  // A retry after a refusal takes one token, so that retries cannot multiply an overload. Each request adds
+  // `retry_tokens_per_request`. A retry after a failure takes none.
+  double max_retry_token_count = 32;
+  double retry_tokens_per_request = 0.25;
+  // How long past the deadline an accepted attempt may run while its servers stay responsive.
+  Duration completion_timeout = std::chrono::seconds(120);
+};
+
+struct Request {
+  // From resolve_model(). Every attempt uses this version.
+  std::shared_ptr<const model::ModelVersion> version;
+  // From model::quantize_pixels() or model::quantize_onnx_tensor().
+  RingArray input;
+  // From the submission. A pair refuses a scan that it cannot finish by then, and no attempt starts later.
+  Duration deadline = std::chrono::seconds(10);
+  wire::PriorityClass priority_class = wire::PRIORITY_CLASS_ROUTINE;
+  // Generated if absent. Never leaves this process.
+  std::optional<RequestId> id;
+};
+
+enum class RequestStatus {
+  kSucceeded,
+  kFailed,
+  kRefused,  // The service had no capacity, and accepted no attempt.
+};
+
+struct Response {
+  RequestId request_id;
+  ModelVersionId version_id;
+  RequestStatus status = RequestStatus::kFailed;
+  Result<AttemptResult> result;  // An error unless the status is kSucceeded.
+  uint32_t attempt_count = 0;
+  std::optional<PairId> pair_id;  // Of the last attempt.
+};
+
+using ResponseCallback = Callback<void(Response)>;
+
+class Client final : private PairChannel::Observer {
+ public:
+  // Starts to connect. Fails if one operator runs both servers of a pair. The references outlive the client.
+  static Result<std::unique_ptr<Client>> create(EventLoop& loop, transport::Network& network, RandomSource& random,
+                                                std::vector<config::PairEntry> pairs,
+                                                const ClientOptions& options = {});
+
+  // Applies a reloaded cluster file.
+  Status set_pairs(std::vector<config::PairEntry> pairs) { return pool_.set_pairs(std::move(pairs)); }
+  const PairPool& get_pair_pool() const { return pool_; }
+
+  // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
+  // that follows activations.
+  void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done) {
+    resolver_.resolve_model(name, version_id, std::move(on_done));
+  }
+
+  // Calls `on_done` exactly once.
+  void submit_request(Request request, ResponseCallback on_done);
+  size_t get_request_count() const { return requests_.size(); }
+
+ private:
+  // Counts submissions, so that the oldest request is served first.
+  using RequestIndex = uint64_t;
+
+  struct PendingRequest {
+    RequestIndex index = 0;
+    RequestId id;
+    Request request;
+    ResponseCallback on_done;
+    TimePoint deadline;
+    std::unique_ptr<Attempt> attempt;
+    uint32_t attempt_count = 0;
+    bool was_accepted = false;
+    std::optional<PairId> last_pair_id;
+    std::optional<Error> last_error;
+    std::map<PairId, TimePoint> earliest_retry_times;
+  };
+
+  Client(EventLoop& loop, transport::Network& network, RandomSource& random, const ClientOptions& options);
+
+  void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
+                       Buffer payload) override;
+  void handle_disconnection(PairChannel& channel, const Error& error) override;
+  void handle_update(PendingRequest& pending, Party party, const wire::AttemptUpdate& update, Bytes payload);
+  void handle_refusal(PendingRequest& pending, const Error& error, Duration retry_delay);
+
+  void run_periodic_checks();
+  void advance_requests();
+  void advance_request(PendingRequest& pending);
+  PairChannel* select_pair(const PendingRequest& pending);
+  void start_attempt(PendingRequest& pending, PairChannel& channel);
+  void close_attempt(PendingRequest& pending);
+  // Ends the open attempt, and excludes its pair until `earliest_retry_time`.
+  void retry_request(PendingRequest& pending, const Error& error, TimePoint earliest_retry_time);
+  void finish_request(PendingRequest& pending, Result<AttemptResult> result);
+
+  EventLoop& loop_;
+  RandomSource& random_;
+  const ClientOptions options_;
+  PairPool pool_;
+  ModelResolver resolver_;
+  std::map<RequestIndex, PendingRequest> requests_;
+  std::map<AttemptId, RequestIndex> attempt_owners_;
+  RequestIndex next_request_index_ = 0;
+  double retry_token_count_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::client

@@ -1,0 +1,185 @@
+#include "client/pair_channel.h"
+
+#include <algorithm>
+
+namespace twinfer::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array kParties = {Party::kLeader, Party::kFollower};
+constexpr transport::MessageLimits kMessageLimits = {.max_payload_bytes = size_t{64} << 20};
+constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
+constexpr Duration kMinReconnectDelay = 100ms;
+constexpr uint32_t kMaxReconnectDoublingCount = 4;
+// About one round trip between regions: a report that arrives sooner after an attempt was sent does not include it.
+constexpr Duration kReportLag = 30ms;
+
+}  // namespace
+
+Error decode_error(const wire::Error& error) {
+  const bool is_known = error.code() >= 1 && error.code() <= static_cast<uint32_t>(ErrorCode::kIoFailure);
+  return {is_known ? static_cast<ErrorCode>(error.code()) : ErrorCode::kProtocolViolation, error.message()};
+}
+
+PairChannel::PairChannel(EventLoop& loop, transport::Network& network, RandomSource& random, config::PairEntry pair,
+                         Observer& observer)
+    : loop_(loop),
+      network_(network),
+      random_(random),
+      pair_(std::move(pair)),
+      observer_(observer),
+      last_ready_time_(loop.get_time()) {
+  for (const Party party : kParties) {
+    connect_link(party);
+  }
+}
+
+void PairChannel::maintain_connections() {
+  const TimePoint now = loop_.get_time();
+  for (const Party party : kParties) {
+    const Link& link = get_link(party);
+    if (link.connection && now - link.last_message_time >= kDisconnectTimeout) {
+      fail_link(party, make_error(ErrorCode::kUnavailable, "no message for {} s", to_seconds(kDisconnectTimeout)));
+    } else if (!link.connection && !link.is_connecting && now >= link.reconnect_time) {
+      connect_link(party);
+    }
+  }
+  if (is_ready()) {
+    last_ready_time_ = now;
+  }
+}
+
+bool PairChannel::is_ready() const {
+  return std::ranges::none_of(links_, [&](const Link& link) { return find_unready_reason(link).has_value(); });
+}
+
+bool PairChannel::is_reachable(Party party) const { return get_link(party).load && !is_silent(get_link(party)); }
+
+bool PairChannel::is_stalled() const {
+  return std::ranges::any_of(
+      links_, [&](const Link& link) { return !link.load || link.load->is_partner_silent() || is_silent(link); });
+}
+
+bool PairChannel::has_failed() const { return links_[0].last_error || links_[1].last_error; }
+
+bool PairChannel::is_handshaking() const {
+  return !has_failed() && (links_[0].is_connecting || links_[1].is_connecting);
+}
+
+Error PairChannel::describe_unavailability() const {
+  const bool blames_leader = links_[0].last_error || (!links_[1].last_error && find_unready_reason(links_[0]));
+  const size_t party_index = blames_leader ? 0 : 1;
+  const Link& link = links_[party_index];
+  return link.last_error.value_or(make_error(ErrorCode::kUnavailable, "{} is not ready: {}",
+                                             pair_.servers[party_index].identity.name,
+                                             find_unready_reason(link).value_or("")));
+}
+
+size_t PairChannel::estimate_scan_count() const {
+  const Link& leader = get_link(Party::kLeader);
+  const size_t reported_count =
+      leader.load ? size_t{leader.load->queued_scan_count()} + leader.load->running_scan_count() : 0;
+  return reported_count + std::ranges::count_if(attempt_start_times_, [&](const auto& attempt) {
+           return attempt.second + kReportLag > leader.load_time;
+         });
+}
+
+bool PairChannel::has_spare_bundle(ModelVersionId version_id) const {
+  const std::optional<wire::LoadReport>& load = get_link(Party::kLeader).load;
+  const std::string encoded_id = version_id.to_bytes();
+  return load && std::ranges::any_of(load->versions(), [&](const wire::VersionLoad& version) {
+           return version.version_id() == encoded_id && version.bundle_count() > load->queued_scan_count();
+         });
+}
+
+void PairChannel::open_attempt(AttemptId attempt_id, const wire::Attempt& attempt, std::array<Buffer, 2> shares) {
+  attempt_start_times_.emplace(attempt_id, loop_.get_time());
+  wire::ClientRequest request;
+  *request.mutable_attempt() = attempt;
+  for (const Party party : kParties) {
+    send_request(party, request, std::move(shares[get_party_index(party)]));
+  }
+}
+
+void PairChannel::close_attempt(AttemptId attempt_id, bool should_cancel) {
+  TWINFER_CHECK(attempt_start_times_.erase(attempt_id) == 1);
+  if (should_cancel) {
+    wire::ClientRequest request;
+    request.set_cancelled_attempt_id(attempt_id.to_bytes());
+    for (const Party party : kParties) {
+      send_request(party, request);
+    }
+  }
+}
+
+void PairChannel::send_request(Party party, const wire::ClientRequest& request, transport::Payload payload) {
+  if (const auto& connection = get_link(party).connection) {
+    connection->send_message(request, std::move(payload));
+  }
+}
+
+std::optional<std::string_view> PairChannel::find_unready_reason(const Link& link) const {
+  if (!link.load || is_silent(link)) {
+    return "no response";
+  }
+  if (!link.load->is_ready() || link.load->is_partner_silent()) {
+    return link.load->unready_reason();
+  }
+  if (link.connection->get_queued_byte_count() > kMaxQueuedBytes) {
+    return "the send queue is full";
+  }
+  return std::nullopt;
+}
+
+void PairChannel::connect_link(Party party) {
+  get_link(party).is_connecting = true;
+  network_.connect_to(pair_.servers[get_party_index(party)],
+                      lifetime_.bind_callback([this, party](Result<std::unique_ptr<transport::Connection>> connection) {
+                        handle_connection(party, std::move(connection));
+                      }));
+}
+
+void PairChannel::handle_connection(Party party, Result<std::unique_ptr<transport::Connection>> connection) {
+  Link& link = get_link(party);
+  link.is_connecting = false;
+  if (!connection.is_ok()) {
+    fail_link(party, connection.get_error());
+    return;
+  }
+  link.connection = *std::move(connection);
+  link.last_message_time = loop_.get_time();
+  link.connection->start_receiving(
+      kMessageLimits,
+      {.on_message = [this, party](transport::Message message) { handle_message(party, std::move(message)); },
+       .on_closed = [this, party](const Error& error) { fail_link(party, error); }});
+}
+
+void PairChannel::handle_message(Party party, transport::Message message) {
+  const Result<wire::ClientResponse> response = message.parse_header<wire::ClientResponse>();
+  if (!response.is_ok() || response->has_connection_error()) {
+    fail_link(party, response.is_ok() ? decode_error(response->connection_error()) : response.get_error());
+    return;
+  }
+  Link& link = get_link(party);
+  link.last_message_time = loop_.get_time();
+  if (response->has_load()) {
+    link.load = response->load();
+    link.load_time = link.last_message_time;
+    link.failure_count = 0;
+    link.last_error.reset();
+  }
+  observer_.handle_response(*this, party, *response, std::move(message.payload));
+}
+
+void PairChannel::fail_link(Party party, const Error& error) {
+  const Error cause = add_context(error, pair_.servers[get_party_index(party)].identity.name);
+  Link& link = get_link(party);
+  const Duration backoff = kMinReconnectDelay * (1U << std::min(link.failure_count, kMaxReconnectDoublingCount));
+  link = {.reconnect_time = loop_.get_time() + from_seconds(to_seconds(backoff) * (0.5 + random_.generate_fraction())),
+          .failure_count = link.failure_count + 1,
+          .last_error = cause};
+  observer_.handle_disconnection(*this, cause);
+}
+
+}  // namespace twinfer::client

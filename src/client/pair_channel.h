@@ -1,0 +1,108 @@
+// A client's connections to the two servers of one pair, and what it knows about the pair's health and load.
+#pragma once
+
+#include <array>
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/event_loop.h"
+#include "base/ids.h"
+#include "client.pb.h"
+#include "config/cluster_config.h"
+#include "transport/network.h"
+
+namespace twinfer::client {
+
+using PairId = uint32_t;
+
+class PairChannel {
+ public:
+  // A server reports its load at least every 500 ms.
+  static constexpr Duration kStallTimeout = std::chrono::milliseconds(1200);
+  static constexpr Duration kDisconnectTimeout = std::chrono::seconds(10);
+
+  // Must not destroy the channel during a call.
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+
+    // Every message except a connection error. The channel has already applied a load report.
+    virtual void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
+                                 Buffer payload) = 0;
+    // No open attempt of `channel` can finish.
+    virtual void handle_disconnection(PairChannel& channel, const Error& error) = 0;
+  };
+
+  // Starts to connect.
+  PairChannel(EventLoop& loop, transport::Network& network, RandomSource& random, config::PairEntry pair,
+              Observer& observer);
+
+  const config::PairEntry& get_pair() const { return pair_; }
+  // Closes a connection that is silent for kDisconnectTimeout, and reconnects with backoff. Called periodically.
+  void maintain_connections();
+
+  // Both servers are responsive and take attempts.
+  bool is_ready() const;
+  // The server is connected and responsive, whether or not it has a partner.
+  bool is_reachable(Party party) const;
+  // A server or its partner is silent, so open attempts make no progress.
+  bool is_stalled() const;
+  // A server has refused or closed its connection, and has not answered since.
+  bool has_failed() const;
+  // Neither server has failed, and a first connection attempt is still running.
+  bool is_handshaking() const;
+  Duration get_unready_duration() const { return loop_.get_time() - last_ready_time_; }
+  // Requires !is_ready().
+  Error describe_unavailability() const;
+
+  // The scans that the pair holds: its last report, plus the attempts that the report cannot include yet.
+  size_t estimate_scan_count() const;
+  // The pair has more bundles for the version than scans that wait for one.
+  bool has_spare_bundle(ModelVersionId version_id) const;
+
+  // Sends each server its share. Requires is_ready().
+  void open_attempt(AttemptId attempt_id, const wire::Attempt& attempt, std::array<Buffer, 2> shares);
+  // Called once per open attempt. `should_cancel` tells the servers to free its shares.
+  void close_attempt(AttemptId attempt_id, bool should_cancel);
+  size_t get_attempt_count() const { return attempt_start_times_.size(); }
+
+  // Discards the request if the server is not connected.
+  void send_request(Party party, const wire::ClientRequest& request, transport::Payload payload = {});
+
+ private:
+  struct Link {
+    std::unique_ptr<transport::Connection> connection;
+    bool is_connecting = false;
+    TimePoint reconnect_time;
+    uint32_t failure_count = 0;
+    std::optional<Error> last_error;
+    std::optional<wire::LoadReport> load;
+    TimePoint load_time;
+    TimePoint last_message_time;
+  };
+
+  Link& get_link(Party party) { return links_[get_party_index(party)]; }
+  const Link& get_link(Party party) const { return links_[get_party_index(party)]; }
+  bool is_silent(const Link& link) const { return loop_.get_time() - link.last_message_time >= kStallTimeout; }
+  std::optional<std::string_view> find_unready_reason(const Link& link) const;
+  void connect_link(Party party);
+  void handle_connection(Party party, Result<std::unique_ptr<transport::Connection>> connection);
+  void handle_message(Party party, transport::Message message);
+  void fail_link(Party party, const Error& error);
+
+  EventLoop& loop_;
+  transport::Network& network_;
+  RandomSource& random_;
+  const config::PairEntry pair_;
+  Observer& observer_;
+  std::array<Link, 2> links_;
+  std::map<AttemptId, TimePoint> attempt_start_times_;
+  TimePoint last_ready_time_;
+  Lifetime lifetime_;
+};
+
+// An unknown code becomes kProtocolViolation.
+Error decode_error(const wire::Error& error);
+
+}  // namespace twinfer::client

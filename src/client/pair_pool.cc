@@ -1,0 +1,156 @@
+#include "client/pair_pool.h"
+
+#include <algorithm>
+
+namespace twinfer::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Longer than a handshake between regions. A pair whose connection fails is replaced sooner.
+constexpr Duration kUnreadyReplacementDelay = 1500ms;
+constexpr Duration kFailedReplacementDelay = 250ms;
+constexpr Duration kExchangeInterval = 1s;
+constexpr Duration kShrinkDelay = 10s;
+constexpr Duration kShrinkInterval = 500ms;
+
+}  // namespace
+
+PairPool::PairPool(EventLoop& loop, transport::Network& network, RandomSource& random, PairChannel::Observer& observer)
+    : loop_(loop), network_(network), random_(random), observer_(observer) {}
+
+Status PairPool::set_pairs(std::vector<config::PairEntry> pairs) {
+  std::map<PairId, config::PairEntry> pairs_by_id;
+  for (config::PairEntry& pair : pairs) {
+    const std::string& organisation = pair.servers[0].identity.organisation;
+    if (organisation == pair.servers[1].identity.organisation) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "operator {} runs both servers of pair {}, and would see the scans", organisation, pair.id);
+    }
+    pairs_by_id.emplace(pair.id, std::move(pair));
+  }
+  if (pairs_by_id.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the cluster has no pairs");
+  }
+  pairs_ = std::move(pairs_by_id);
+  for (const PairChannel* channel : get_channels()) {
+    const auto pair = pairs_.find(channel->get_pair().id);
+    if (pair == pairs_.end() || pair->second.servers != channel->get_pair().servers) {
+      retire_channel(channel->get_pair().id);
+    }
+  }
+  return {};
+}
+
+void PairPool::update_channels(size_t request_count) {
+  const TimePoint now = loop_.get_time();
+  for (PairChannel* channel : get_channels()) {
+    channel->maintain_connections();
+  }
+  std::erase_if(retired_channels_, [](const auto& channel) { return channel->get_attempt_count() == 0; });
+  for (const auto& channel : retired_channels_) {
+    channel->maintain_connections();
+  }
+  replace_unready_channels();
+
+  const size_t target_count = std::min(pairs_.size(), kMinPairCount + request_count / kRequestsPerExtraPair);
+  if (channels_.size() <= target_count) {
+    next_shrink_time_ = now + kShrinkDelay;
+  }
+  while (channels_.size() < target_count) {
+    open_random_channel();
+  }
+
+  const bool should_exchange =
+      std::exchange(is_overloaded_, false) && now >= next_exchange_time_ && channels_.size() < pairs_.size();
+  if (!should_exchange && now < next_shrink_time_) {
+    return;
+  }
+  if (const PairChannel* channel = find_most_loaded_idle_channel()) {
+    if (should_exchange) {
+      open_random_channel();
+      next_exchange_time_ = now + kExchangeInterval;
+    } else {
+      next_shrink_time_ = now + kShrinkInterval;
+    }
+    retire_channel(channel->get_pair().id);
+  }
+}
+
+PairChannel* PairPool::select_pair(ModelVersionId version_id, const std::function<bool(PairId)>& is_eligible) {
+  std::vector<PairChannel*> candidates = get_channels();
+  std::erase_if(candidates, [&](const PairChannel* channel) {
+    return !channel->is_ready() || !is_eligible(channel->get_pair().id);
+  });
+  if (candidates.size() < 2) {
+    return candidates.empty() ? nullptr : candidates.front();
+  }
+  std::swap(candidates.back(), candidates[random_.generate_uint64() % candidates.size()]);
+  PairChannel* first = candidates.back();
+  PairChannel* second = candidates[random_.generate_uint64() % (candidates.size() - 1)];
+  const auto get_cost = [&](const PairChannel* channel) {
+    return std::pair(!channel->has_spare_bundle(version_id), channel->estimate_scan_count());
+  };
+  return get_cost(second) < get_cost(first) ? second : first;
+}
+
+std::vector<PairChannel*> PairPool::get_channels() const {
+  std::vector<PairChannel*> channels;
+  channels.reserve(channels_.size());
+  for (const auto& [pair_id, channel] : channels_) {
+    channels.push_back(channel.get());
+  }
+  return channels;
+}
+
+Error PairPool::describe_unavailability() const {
+  std::optional<Error> cause = last_unavailability_;
+  for (const PairChannel* channel : get_channels()) {
+    if (!channel->is_ready() && (channel->has_failed() || !cause)) {
+      cause = channel->describe_unavailability();
+    }
+  }
+  return make_error(ErrorCode::kUnavailable, "no pair is available{}", cause ? ": " + cause->message : "");
+}
+
+void PairPool::open_random_channel() {
+  std::vector<const config::PairEntry*> candidates;
+  for (const auto& [pair_id, pair] : pairs_) {
+    if (!channels_.contains(pair_id)) {
+      candidates.push_back(&pair);
+    }
+  }
+  const config::PairEntry& pair = *candidates[random_.generate_uint64() % candidates.size()];
+  channels_.emplace(pair.id, std::make_unique<PairChannel>(loop_, network_, random_, pair, observer_));
+}
+
+void PairPool::retire_channel(PairId pair_id) {
+  retired_channels_.push_back(std::move(channels_.extract(pair_id).mapped()));
+}
+
+void PairPool::replace_unready_channels() {
+  if (channels_.size() == pairs_.size()) {
+    return;
+  }
+  for (const PairChannel* channel : get_channels()) {
+    const Duration delay = channel->has_failed() ? kFailedReplacementDelay : kUnreadyReplacementDelay;
+    if (channel->get_unready_duration() >= delay && !channel->is_handshaking()) {
+      last_unavailability_ = channel->describe_unavailability();
+      open_random_channel();
+      retire_channel(channel->get_pair().id);
+    }
+  }
+}
+
+PairChannel* PairPool::find_most_loaded_idle_channel() const {
+  PairChannel* selected = nullptr;
+  for (PairChannel* channel : get_channels()) {
+    if (channel->is_ready() && channel->get_attempt_count() == 0 &&
+        (selected == nullptr || channel->estimate_scan_count() > selected->estimate_scan_count())) {
+      selected = channel;
+    }
+  }
+  return selected;
+}
+
+}  // namespace twinfer::client

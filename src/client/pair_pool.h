@@ -1,0 +1,60 @@
+// The pairs to which a client is connected, and the choice among them.
+//
+// The pool is a random subset of the fleet whose size follows the client's own demand, so a client's connections do
+// not grow with the fleet, and one busy client can still reach every pair. Pairs that are unready or overloaded are
+// exchanged for others.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "client/pair_channel.h"
+
+namespace twinfer::client {
+
+class PairPool {
+ public:
+  // The pool holds kMinPairCount pairs, and one more per kRequestsPerExtraPair unanswered requests.
+  static constexpr size_t kMinPairCount = 4;
+  static constexpr size_t kRequestsPerExtraPair = 2;
+
+  PairPool(EventLoop& loop, transport::Network& network, RandomSource& random, PairChannel::Observer& observer);
+
+  // Replaces the fleet. Attempts on a removed pair run to their end.
+  Status set_pairs(std::vector<config::PairEntry> pairs);
+  size_t get_fleet_size() const { return pairs_.size(); }
+
+  // Checks the channels' timeouts, and opens and closes channels. Called periodically, never from an Observer.
+  void update_channels(size_t request_count);
+  // Makes update_channels() exchange the most loaded pair on which this client has no attempt.
+  void report_overload() { is_overloaded_ = true; }
+
+  // The less loaded of two random ready pairs for which `is_eligible` holds, or null.
+  PairChannel* select_pair(ModelVersionId version_id, const std::function<bool(PairId)>& is_eligible);
+  // The channels that may take new work, ready or not.
+  std::vector<PairChannel*> get_channels() const;
+  // Why no pair is ready.
+  Error describe_unavailability() const;
+
+ private:
+  void open_random_channel();
+  void retire_channel(PairId pair_id);
+  void replace_unready_channels();
+  PairChannel* find_most_loaded_idle_channel() const;
+
+  EventLoop& loop_;
+  transport::Network& network_;
+  RandomSource& random_;
+  PairChannel::Observer& observer_;
+  std::map<PairId, config::PairEntry> pairs_;
+  std::map<PairId, std::unique_ptr<PairChannel>> channels_;
+  std::vector<std::unique_ptr<PairChannel>> retired_channels_;  // Closed once their attempts have ended.
+  std::optional<Error> last_unavailability_;
+  bool is_overloaded_ = false;
+  TimePoint next_exchange_time_;
+  TimePoint next_shrink_time_;
+};
+
+}  // namespace twinfer::client
