@@ -20,5 +20,7 @@ void set_action(CLI::App& command, std::function<Status()> action);
 // twinfer model ...
 
 // twinfer ...
+void add_infer_command(CLI::App& parent);
+void add_load_command(CLI::App& parent);
 
 }  // namespace twinfer::cli

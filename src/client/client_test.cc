@@ -1,0 +1,265 @@
+#include "client/client.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/seeded_random.h"
+#include "base/testing/simulated_event_loop.h"
+#include "client/testing/fake_pair.h"
+#include "model/testing/test_models.h"
+
+namespace twinfer::client {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::FakePair;
+using ::testing::HasSubstr;
+
+wire::AttemptRefused make_refusal(ErrorCode code, uint32_t retry_delay_ms) {
+  wire::AttemptRefused refusal;
+  refusal.mutable_error()->set_code(static_cast<uint32_t>(code));
+  refusal.mutable_error()->set_message("injected refusal");
+  refusal.set_retry_delay_ms(retry_delay_ms);
+  return refusal;
+}
+
+class ClientTest : public ::testing::Test {
+ protected:
+  void start_fleet(uint32_t pair_count, const ClientOptions& options = {}) {
+    models_.push_back(testing::create_fake_model(1));
+    models_.push_back(testing::create_fake_model(2));
+    for (uint32_t id = 0; id < pair_count; ++id) {
+      entries_.push_back(pairs_.emplace_back(std::make_unique<FakePair>(loop_, internet_, id, models_))->get_entry());
+    }
+    client_ = *Client::create(loop_, *network_, random_, entries_, options);
+    loop_.run_for(200ms);
+  }
+
+  // Checks that the request is answered at most once, and that a result equals the reference.
+  void submit_scan(Duration deadline = 10s) {
+    const testing::FakeModel& model = models_[0];
+    RingArray input = model::testing::generate_input(model.version->manifest.program, submitted_count_++);
+    const std::vector<int64_t> expected = *model.evaluator.evaluate_scan(input);
+    client_->submit_request({model.version, std::move(input), deadline}, [this, expected](Response response) {
+      EXPECT_TRUE(answered_ids_.insert(response.request_id).second);
+      if (response.result.is_ok()) {
+        EXPECT_EQ(response.result->logits_fixed_point, expected);
+      }
+      responses_.push_back(std::move(response));
+    });
+  }
+
+  // Returns the last response.
+  const Response& wait_for_responses(Duration timeout) {
+    TWINFER_CHECK(loop_.run_until([&] { return responses_.size() == submitted_count_; }, timeout));
+    return responses_.back();
+  }
+
+  size_t count_responses(RequestStatus status) const {
+    return std::ranges::count(responses_, status, &Response::status);
+  }
+
+  VersionResult resolve_model(const std::string& name) {
+    std::optional<VersionResult> result;
+    client_->resolve_model(name, std::nullopt, [&](VersionResult version) { result = std::move(version); });
+    loop_.run_until([&] { return result.has_value(); }, 10s);
+    return result.value_or(make_error(ErrorCode::kDataLoss, "resolve_model did not call back"));
+  }
+
+  // Submits one scan to a fleet of two pairs, and returns the index of the pair that accepted it.
+  size_t start_first_attempt() {
+    start_fleet(2);
+    submit_scan();
+    loop_.run_for(100ms);
+    return pairs_[0]->attempts.empty() ? 1 : 0;
+  }
+
+  void expect_failover(size_t first_index, Duration timeout) {
+    const Response& response = wait_for_responses(timeout);
+    EXPECT_EQ(response.status, RequestStatus::kSucceeded);
+    EXPECT_EQ(response.attempt_count, 2);
+    EXPECT_EQ(response.pair_id, 1 - first_index);
+  }
+
+  twinfer::testing::SimulatedEventLoop loop_;
+  twinfer::testing::SeededRandom random_{1};
+  transport::testing::SimulatedInternet internet_{loop_};
+  std::unique_ptr<transport::Network> network_ =
+      internet_.create_network("client", {identity::Role::kHospital, "hospital", "client"});
+  std::vector<testing::FakeModel> models_;
+  std::vector<std::unique_ptr<FakePair>> pairs_;
+  std::vector<config::PairEntry> entries_;
+  std::unique_ptr<Client> client_;
+  size_t submitted_count_ = 0;
+  std::set<RequestId> answered_ids_;
+  std::vector<Response> responses_;
+};
+
+TEST_F(ClientTest, RefusesAPairOfOneOperator) {
+  start_fleet(1);
+  entries_[0].servers[1].identity.organisation = "operator0";
+  EXPECT_THAT(Client::create(loop_, *network_, random_, entries_).get_error().message, HasSubstr("both servers"));
+}
+
+TEST_F(ClientTest, FollowsActivationsAndIgnoresStaleServers) {
+  start_fleet(2);
+  EXPECT_EQ((*resolve_model("tiny"))->id, models_[0].version->id);
+  pairs_[1]->activation_sequence = 2;
+  loop_.run_for(5s);
+  for (int poll_index = 0; poll_index < 10; ++poll_index) {
+    EXPECT_EQ((*resolve_model("tiny"))->id, models_[1].version->id);
+    loop_.run_for(ModelResolver::kPollInterval);
+  }
+  EXPECT_EQ(resolve_model("unknown").get_error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(ClientTest, RejectsAManifestOfAnotherVersion) {
+  start_fleet(1);
+  pairs_[0]->forged_description = models_[1].version->description;
+  EXPECT_FALSE(resolve_model("tiny").is_ok());
+}
+
+TEST_F(ClientTest, FailsOverWithNewSharesAndTheSameVersionWhenAPartnerIsSilent) {
+  const size_t first_index = start_first_attempt();
+  pairs_[first_index]->is_partner_silent = true;
+  expect_failover(first_index, 1200ms);
+  const auto& [first_id, first] = *pairs_[first_index]->attempts.begin();
+  const auto& [second_id, second] = *pairs_[1 - first_index]->attempts.begin();
+  EXPECT_NE(first_id, second_id);
+  EXPECT_NE(first.shares[0], second.shares[0]);
+  EXPECT_NE(first.shares[1], second.shares[1]);
+  EXPECT_EQ(first.header.version_id(), second.header.version_id());
+  EXPECT_TRUE(pairs_[first_index]->cancelled_attempt_ids.contains(first_id));
+}
+
+TEST_F(ClientTest, FailsOverWhenAServerDisconnects) {
+  const size_t first_index = start_first_attempt();
+  pairs_[first_index].reset();
+  expect_failover(first_index, 1050ms);
+}
+
+TEST_F(ClientTest, FailsOverWhenAServerIsSilentAndIgnoresItsLateOutput) {
+  const size_t first_index = start_first_attempt();
+  const std::string host = entries_[first_index].servers[1].address.host;
+  internet_.set_isolated(host, true);
+  expect_failover(first_index, 2300ms);
+  internet_.set_isolated(host, false);
+  loop_.run_for(5s);
+  EXPECT_EQ(responses_.size(), 1);
+}
+
+TEST_F(ClientTest, WaitsThroughAPauseOfTheOnlyPair) {
+  start_fleet(1);
+  submit_scan();
+  internet_.set_isolated("pair0-party1", true);
+  loop_.run_for(3s);
+  internet_.set_isolated("pair0-party1", false);
+  EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
+  EXPECT_EQ(responses_[0].attempt_count, 1);
+}
+
+TEST_F(ClientTest, RejectsOutputSharesThatDoNotMatch) {
+  start_fleet(1);
+  const std::vector<std::function<void(wire::OutputShare&, Buffer&)>> corruptions = {
+      [](auto& header, auto&) { header.set_bundle_id(std::string(16, 'x')); },
+      [](auto& header, auto&) { header.set_version_id(std::string(16, 'x')); },
+      [](auto& header, auto&) { header.clear_bundle_id(); }, [](auto&, auto& payload) { payload = Buffer(); }};
+  for (const auto& corruption : corruptions) {
+    pairs_[0]->corrupt_follower_output = corruption;
+    submit_scan();
+    EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kFailed);
+  }
+}
+
+TEST_F(ClientTest, HonoursTheRetryDelay) {
+  start_fleet(1);
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 700);
+  submit_scan();
+  loop_.run_for(690ms);
+  EXPECT_EQ(pairs_[0]->attempts.size(), 1);
+  pairs_[0]->refusal.reset();
+  EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
+}
+
+TEST_F(ClientTest, RetryBudgetBoundsAttemptsUnderOverload) {
+  start_fleet(1);
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
+  for (int index = 0; index < 400; ++index) {
+    submit_scan();
+    loop_.run_for(10ms);
+  }
+  wait_for_responses(1s);
+  EXPECT_EQ(count_responses(RequestStatus::kRefused), 400);
+  EXPECT_LE(pairs_[0]->attempts.size(), 400 + 400 / 4 + 32);
+}
+
+TEST_F(ClientTest, TriesEachPairOnceForAMissingVersion) {
+  start_fleet(2);
+  pairs_[0]->refusal = pairs_[1]->refusal = make_refusal(ErrorCode::kNotFound, 0);
+  submit_scan();
+  EXPECT_EQ(wait_for_responses(50ms).status, RequestStatus::kFailed);
+  EXPECT_EQ(responses_[0].attempt_count, 2);
+}
+
+TEST_F(ClientTest, AnswersWhenServersDoNot) {
+  start_fleet(1, {.max_request_count = 1});
+  pairs_[0]->drops_attempts = true;
+  submit_scan(2s);
+  submit_scan(2s);
+  EXPECT_THAT(wait_for_responses(4s).result.get_error().message, HasSubstr("did not accept"));
+  EXPECT_THAT(responses_[0].result.get_error().message, HasSubstr("limit of 1"));
+  pairs_[0].reset();
+  loop_.run_for(1s);
+  submit_scan(2s);
+  EXPECT_THAT(wait_for_responses(3s).result.get_error().message, HasSubstr("pair0-party0"));
+  EXPECT_EQ(count_responses(RequestStatus::kRefused), 3);
+}
+
+TEST_F(ClientTest, PrefersTheLessLoadedPair) {
+  start_fleet(2);
+  pairs_[0]->background_scan_count = 10;
+  loop_.run_for(200ms);
+  for (int index = 0; index < 30; ++index) {
+    submit_scan();
+  }
+  wait_for_responses(2s);
+  EXPECT_EQ(pairs_[0]->attempts.size(), 10);
+  EXPECT_EQ(pairs_[1]->attempts.size(), 20);
+}
+
+TEST_F(ClientTest, ConnectionCountFollowsDemand) {
+  start_fleet(256);
+  const auto count_channels = [&] { return client_->get_pair_pool().get_channels().size(); };
+  EXPECT_EQ(count_channels(), PairPool::kMinPairCount);
+  for (int index = 0; index < 3000; ++index) {
+    submit_scan();
+    loop_.run_for(1500us);
+  }
+  wait_for_responses(2s);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 3000);
+  EXPECT_EQ(count_channels(), 256);
+  loop_.run_for(150s);
+  EXPECT_EQ(count_channels(), PairPool::kMinPairCount);
+}
+
+TEST_F(ClientTest, FindsTheSurvivingPairs) {
+  start_fleet(16);
+  for (const PairChannel* channel : client_->get_pair_pool().get_channels()) {
+    pairs_[channel->get_pair().id].reset();
+  }
+  submit_scan();
+  EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
+}
+
+TEST_F(ClientTest, FinishesAttemptsOnARemovedPair) {
+  const size_t first_index = start_first_attempt();
+  ASSERT_TRUE(client_->set_pairs({entries_[1 - first_index]}).is_ok());
+  for (int index = 0; index < 5; ++index) {
+    submit_scan();
+  }
+  wait_for_responses(2s);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 6);
+  EXPECT_EQ(pairs_[first_index]->attempts.size(), 1);
+}
+
+}  // namespace
+}  // namespace twinfer::client

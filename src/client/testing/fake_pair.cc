@@ -1,0 +1,127 @@
+#include "client/testing/fake_pair.h"
+
+#include <algorithm>
+
+#include "model/testing/test_models.h"
+
+namespace twinfer::client::testing {
+
+FakeModel create_fake_model(uint64_t seed) {
+  const model::CompiledModel compiled = model::testing::build_tiny_model(seed);
+  return {*model::create_version(compiled.manifest, {model::Digest{static_cast<uint8_t>(seed)}}),
+          *model::Evaluator::create(compiled.manifest.program, compiled.parameters)};
+}
+
+FakePair::FakePair(EventLoop& loop, transport::testing::SimulatedInternet& internet, uint32_t id,
+                   const std::vector<FakeModel>& models)
+    : loop_(loop), models_(models), entry_{.id = id} {
+  for (size_t party_index = 0; party_index < 2; ++party_index) {
+    const std::string name = fmt::format("pair{}-party{}", id, party_index);
+    config::Endpoint& server = entry_.servers[party_index];
+    server = {{name, 1}, {identity::Role::kServer, fmt::format("operator{}", party_index), name}};
+    networks_[party_index] = internet.create_network(name, server.identity);
+    listeners_[party_index] = *networks_[party_index]->listen_at(server.address, [this, party_index](auto connection) {
+      accept_connection(party_index, std::move(connection));
+    });
+  }
+  report_load_periodically();
+}
+
+void FakePair::accept_connection(size_t party_index, std::unique_ptr<transport::Connection> new_connection) {
+  transport::Connection& connection = *connections_.emplace_back(std::move(new_connection));
+  const auto handle_message = [this, party_index, &connection](const transport::Message& message) {
+    const wire::ClientRequest request = *message.parse_header<wire::ClientRequest>();
+    if (request.has_attempt()) {
+      handle_share(party_index, connection, request.attempt(), message.payload);
+    } else if (request.has_model_query()) {
+      answer_query(connection, request.model_query());
+    } else {
+      cancelled_attempt_ids.insert(request.cancelled_attempt_id());
+    }
+  };
+  connection.start_receiving({.max_payload_bytes = 1 << 20},
+                             {.on_message = handle_message, .on_closed = [](const Error&) {}});
+  send_load_report(connection);
+}
+
+void FakePair::send_load_report(transport::Connection& connection) const {
+  wire::ClientResponse response;
+  response.mutable_load()->set_is_ready(!is_partner_silent);
+  response.mutable_load()->set_is_partner_silent(is_partner_silent);
+  response.mutable_load()->set_running_scan_count(running_scan_count_ + background_scan_count);
+  connection.send_message(response);
+}
+
+void FakePair::report_load_periodically() {
+  for (const auto& connection : connections_) {
+    send_load_report(*connection);
+  }
+  loop_.post_after(std::chrono::milliseconds(100), lifetime_.bind_callback([this] { report_load_periodically(); }));
+}
+
+void FakePair::answer_query(transport::Connection& connection, const wire::ModelQuery& query) const {
+  const model::ModelVersion& version = *models_[activation_sequence - 1].version;
+  wire::ClientResponse response;
+  wire::ModelAnswer& answer = *response.mutable_model_answer();
+  *answer.mutable_query() = query;
+  answer.set_version_id(version.id.to_bytes());
+  answer.set_activation_sequence(activation_sequence);
+  if (query.model_name() != version.manifest.name) {
+    answer.mutable_error()->set_code(static_cast<uint32_t>(ErrorCode::kNotFound));
+  }
+  connection.send_message(response,
+                          Buffer::copy_from(model::view_as_bytes(forged_description.value_or(version.description))));
+}
+
+void FakePair::handle_share(size_t party_index, transport::Connection& connection, const wire::Attempt& header,
+                            Bytes payload) {
+  ReceivedAttempt& attempt = attempts[header.attempt_id()];
+  attempt.header = header;
+  attempt.time = loop_.get_time();
+  attempt.connections[party_index] = &connection;
+  attempt.shares[party_index].resize(payload.size() / sizeof(uint32_t));
+  std::memcpy(attempt.shares[party_index].data(), payload.data(), payload.size());
+  if (attempt.connections[1 - party_index] == nullptr || drops_attempts) {
+    return;
+  }
+  wire::ClientResponse response;
+  response.mutable_update()->set_attempt_id(header.attempt_id());
+  if (refusal) {
+    *response.mutable_update()->mutable_refused() = *refusal;
+  } else {
+    response.mutable_update()->mutable_accepted();
+    ++running_scan_count_;
+    loop_.post_after(service_time, lifetime_.bind_callback([this, &attempt] { send_outputs(attempt); }));
+  }
+  for (transport::Connection* receiver : attempt.connections) {
+    receiver->send_message(response);
+  }
+}
+
+void FakePair::send_outputs(const ReceivedAttempt& attempt) {
+  --running_scan_count_;
+  std::vector<uint32_t> input(attempt.shares[0].size());
+  std::ranges::transform(attempt.shares[0], attempt.shares[1], input.begin(), std::plus());
+  const auto model = std::ranges::find(models_, attempt.header.version_id(),
+                                       [](const FakeModel& candidate) { return candidate.version->id.to_bytes(); });
+  const std::vector<int64_t> logits = *model->evaluator.evaluate_scan(input);
+  for (size_t party_index = 0; party_index < 2; ++party_index) {
+    Buffer payload(logits.size() * sizeof(uint32_t));
+    for (size_t index = 0; index < logits.size(); ++index) {
+      const uint32_t mask = attempt.shares[0][index];
+      const uint32_t share = party_index == 0 ? mask : static_cast<uint32_t>(logits[index]) - mask;
+      std::memcpy(&payload[index * sizeof(share)], &share, sizeof(share));
+    }
+    wire::ClientResponse response;
+    response.mutable_update()->set_attempt_id(attempt.header.attempt_id());
+    wire::OutputShare& output = *response.mutable_update()->mutable_output();
+    output.set_version_id(attempt.header.version_id());
+    output.set_bundle_id(attempt.header.attempt_id());
+    if (party_index == 1 && corrupt_follower_output) {
+      corrupt_follower_output(output, payload);
+    }
+    attempt.connections[party_index]->send_message(response, std::move(payload));
+  }
+}
+
+}  // namespace twinfer::client::testing

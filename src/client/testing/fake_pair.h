@@ -1,0 +1,71 @@
+// Two servers that speak proto/client.proto and evaluate in the clear, with injectable faults.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "client.pb.h"
+#include "config/cluster_config.h"
+#include "model/evaluator.h"
+#include "model/version.h"
+#include "transport/testing/simulated_network.h"
+
+namespace twinfer::client::testing {
+
+struct FakeModel {
+  std::shared_ptr<const model::ModelVersion> version;
+  model::Evaluator evaluator;
+};
+
+// A version of the model "tiny".
+FakeModel create_fake_model(uint64_t seed);
+
+class FakePair {
+ public:
+  struct ReceivedAttempt {
+    wire::Attempt header;
+    TimePoint time;
+    std::array<std::vector<uint32_t>, 2> shares;
+    std::array<transport::Connection*, 2> connections{};
+  };
+
+  // `models` outlives the pair. The last one that `activation_sequence` counts is active.
+  FakePair(EventLoop& loop, transport::testing::SimulatedInternet& internet, uint32_t id,
+           const std::vector<FakeModel>& models);
+
+  const config::PairEntry& get_entry() const { return entry_; }
+
+  Duration service_time = std::chrono::seconds(1);
+  uint64_t activation_sequence = 1;
+  uint32_t background_scan_count = 0;
+  bool is_partner_silent = false;
+  bool drops_attempts = false;
+  std::optional<wire::AttemptRefused> refusal;
+  std::function<void(wire::OutputShare&, Buffer&)> corrupt_follower_output;
+  std::optional<std::string> forged_description;
+
+  std::map<std::string, ReceivedAttempt> attempts;
+  std::set<std::string> cancelled_attempt_ids;
+
+ private:
+  void accept_connection(size_t party_index, std::unique_ptr<transport::Connection> connection);
+  void send_load_report(transport::Connection& connection) const;
+  void report_load_periodically();
+  void answer_query(transport::Connection& connection, const wire::ModelQuery& query) const;
+  void handle_share(size_t party_index, transport::Connection& connection, const wire::Attempt& header, Bytes payload);
+  void send_outputs(const ReceivedAttempt& attempt);
+
+  EventLoop& loop_;
+  const std::vector<FakeModel>& models_;
+  config::PairEntry entry_;
+  std::array<std::unique_ptr<transport::Network>, 2> networks_;
+  std::array<std::unique_ptr<transport::Listener>, 2> listeners_;
+  std::vector<std::unique_ptr<transport::Connection>> connections_;
+  uint32_t running_scan_count_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::client::testing

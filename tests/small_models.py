@@ -1,0 +1,41 @@
+"""Seeded images and a linear ONNX model for tests of the hospital commands."""
+
+import numpy as np
+import onnx
+from onnx import TensorProto, helper, numpy_helper
+from PIL import Image
+
+IMAGE_SIZE = 16
+LOGIT_COUNT = 8
+
+
+def generate_image(width, height, mode="L", seed=0):
+    """Noise on a horizontal gradient, in the mode "L" or "RGB"."""
+    noise = np.random.default_rng(seed).integers(0, 128, (height, width, len(mode)))
+    pixels = (noise + np.linspace(0, 128, width)[:, None]).astype(np.uint8)
+    return Image.fromarray(pixels if mode == "RGB" else pixels[:, :, 0])
+
+
+def write_scans(directory, count):
+    directory.mkdir()
+    for seed in range(count):
+        generate_image(IMAGE_SIZE, IMAGE_SIZE, seed=seed).save(directory / f"{seed:03}.png")
+    return directory
+
+
+def compile_linear_model(run_twinfer, directory, name, channel_count=1, seed=0):
+    """Returns the path of a .twm file whose logits are a random linear map of the pixels."""
+    weights = np.random.default_rng(seed).uniform(-0.1, 0.1, (channel_count * IMAGE_SIZE**2, LOGIT_COUNT))
+    graph = helper.make_graph(
+        [helper.make_node("Flatten", ["image"], ["flat"]), helper.make_node("Gemm", ["flat", "weights"], ["logits"])],
+        name,
+        [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, channel_count, IMAGE_SIZE, IMAGE_SIZE])],
+        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, LOGIT_COUNT])],
+        [numpy_helper.from_array(weights.astype(np.float32), "weights")],
+    )
+    onnx_path = directory / f"{name}-{seed}.onnx"
+    onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), onnx_path)
+    calibration = write_scans(directory / f"calibration-{name}-{seed}", 16)
+    model_path = onnx_path.with_suffix(".twm")
+    run_twinfer("model", "compile", onnx_path, "--name", name, "--calibration", calibration, "--output", model_path)
+    return model_path

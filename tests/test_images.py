@@ -1,0 +1,151 @@
+"""Image decoding and resizing against Pillow, through `twinfer reference`.
+
+The model is a random linear map, so equal logits imply equal pixels.
+"""
+
+import json
+import struct
+import zlib
+
+import numpy as np
+import pytest
+from PIL import Image, ImageOps
+
+from small_models import IMAGE_SIZE, compile_linear_model, generate_image
+
+EXIF_ORIENTATION_TAG = 0x0112
+
+
+@pytest.fixture(scope="module", params=["L", "RGB"])
+def model_mode(request):
+    return request.param
+
+
+@pytest.fixture(scope="module")
+def run_reference(run_twinfer, tmp_path_factory, model_mode):
+    model = compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "linear", channel_count=len(model_mode))
+
+    def classify_scans(*paths):
+        output = run_twinfer("reference", model, *paths, "--json", check=False).stdout
+        return [json.loads(line) for line in output.splitlines()]
+
+    return classify_scans
+
+
+@pytest.fixture
+def assert_same_pixels(run_reference, tmp_path, model_mode):
+    """Checks `path` against Pillow's conversion and resize of `expected_image`, by default its own decoding."""
+
+    def compare_logits(path, expected_image=None):
+        expected_image = expected_image or ImageOps.exif_transpose(Image.open(path))
+        expected_path = tmp_path / "expected.png"
+        resized = expected_image.convert(model_mode).resize((IMAGE_SIZE, IMAGE_SIZE), Image.Resampling.BILINEAR)
+        Image.fromarray(np.asarray(resized)).save(expected_path)
+        actual, expected = run_reference(path, expected_path)
+        assert actual["status"] == "succeeded", actual
+        assert actual["logits_fixed_point"] == expected["logits_fixed_point"]
+
+    return compare_logits
+
+
+def encode_png(width, height, data, is_interlaced=False):
+    """An 8-bit gray PNG with the filtered rows `data`."""
+    header = struct.pack(">IIBBBBB", width, height, 8, 0, 0, 0, is_interlaced)
+    chunks = [b"IHDR" + header, b"IDAT" + zlib.compress(data), b"IEND"]
+    return b"\x89PNG\r\n\x1a\n" + b"".join(
+        struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk)) for chunk in chunks
+    )
+
+
+def test_one_gray_level_changes_the_logits(run_reference, tmp_path):
+    image = generate_image(IMAGE_SIZE, IMAGE_SIZE)
+    image.save(tmp_path / "a.png")
+    image.putpixel((3, 5), image.getpixel((3, 5)) ^ 1)
+    image.save(tmp_path / "b.png")
+    first, second = run_reference(tmp_path)
+    assert first["logits_fixed_point"] != second["logits_fixed_point"]
+
+
+@pytest.mark.parametrize("size", [(1, 1), (7, 90), (33, 31), (928, 656), (3000, 3000)])
+def test_resize_equals_pillow(assert_same_pixels, tmp_path, size):
+    generate_image(*size).save(tmp_path / "scan.png", compress_level=1)
+    assert_same_pixels(tmp_path / "scan.png")
+
+
+@pytest.mark.parametrize(
+    ("image_format", "mode", "options"),
+    [
+        *[("PNG", mode, {}) for mode in ["1", "L", "LA", "P", "RGB", "RGBA"]],
+        ("PNG", "P", {"bits": 4, "transparency": 0}),
+        *[("JPEG", mode, {"progressive": flag}) for mode in ["L", "RGB", "CMYK"] for flag in [False, True]],
+    ],
+)
+def test_pixel_formats_with_any_extension(assert_same_pixels, tmp_path, image_format, mode, options):
+    generate_image(75, 50, "RGB").convert(mode).save(tmp_path / "scan.dat", image_format, **options)
+    assert_same_pixels(tmp_path / "scan.dat")
+
+
+@pytest.mark.parametrize("bit_depth", [8, 10, 12, 14, 16])
+def test_16_bit_png_is_scaled_by_its_used_bits(assert_same_pixels, tmp_path, bit_depth):
+    image = generate_image(75, 50)
+    Image.fromarray(np.round(np.asarray(image) / 255 * (2**bit_depth - 1)).astype(np.uint16)).save(tmp_path / "a.png")
+    assert_same_pixels(tmp_path / "a.png", image)
+
+
+def test_dark_image_stays_dark_in_16_bits(assert_same_pixels, tmp_path):
+    pixels = np.asarray(generate_image(75, 50)) // 8
+    Image.fromarray(pixels.astype(np.uint16) * 257).save(tmp_path / "scan.png")
+    assert_same_pixels(tmp_path / "scan.png", Image.fromarray(pixels))
+
+
+def test_interlaced_png(assert_same_pixels, tmp_path):
+    image = generate_image(75, 50)
+    adam7_passes = [(0, 0, 8, 8), (0, 4, 8, 8), (4, 0, 8, 4), (0, 2, 4, 4), (2, 0, 4, 2), (0, 1, 2, 2), (1, 0, 2, 1)]
+    rows = [
+        b"\0" + row.tobytes()
+        for top, left, row_step, column_step in adam7_passes
+        for row in np.asarray(image)[top::row_step, left::column_step]
+    ]
+    (tmp_path / "scan.png").write_bytes(encode_png(75, 50, b"".join(rows), is_interlaced=True))
+    assert_same_pixels(tmp_path / "scan.png", image)
+
+
+@pytest.mark.parametrize("extension", ["jpg", "png"])
+@pytest.mark.parametrize("orientation", range(1, 9))
+def test_exif_orientation(assert_same_pixels, tmp_path, orientation, extension):
+    exif = Image.Exif()
+    exif[EXIF_ORIENTATION_TAG] = orientation
+    generate_image(75, 50, "RGB").save(tmp_path / f"scan.{extension}", exif=exif)
+    assert_same_pixels(tmp_path / f"scan.{extension}")
+
+
+def test_full_size_radiographs(assert_same_pixels, shared_data):
+    paths = sorted((shared_data / "scans/full_size").glob("*.jpg"))
+    assert paths
+    for path in paths:
+        assert_same_pixels(path)
+
+
+def test_a_bad_file_fails_alone(run_reference, tmp_path):
+    (tmp_path / "nested").mkdir()
+    for name in ["nested/valid.png", "nested/valid.jpg", ".hidden.png"]:
+        generate_image(200, 200).save(tmp_path / name)
+    png, jpeg = (tmp_path / "nested/valid.png").read_bytes(), (tmp_path / "nested/valid.jpg").read_bytes()
+    size_offset = jpeg.index(b"\xff\xc0") + 5
+    bad_files = {
+        "corrupt.jpg": (jpeg[:2000] + b"\xff\xd9", "cannot decode JPEG"),
+        "corrupt.png": (png[:2000] + b"corrupt" + png[2007:], "cannot decode PNG"),
+        "empty.png": (b"", "empty"),
+        "huge.jpg": (jpeg[:size_offset] + b"\xf0\x00\xf0\x00" + jpeg[size_offset + 4 :], "above the limit"),
+        "huge.png": (encode_png(2_000_000, 2_000_000, b""), "above the limit"),
+        "text.png": (b"not an image", "unsupported file format"),
+        "truncated.jpg": (jpeg[:-200], "truncated"),
+        "truncated.png": (png[:-200], "truncated"),
+    }
+    for name, (contents, _) in bad_files.items():
+        (tmp_path / name).write_bytes(contents)
+    results = {result["scan"].removeprefix(f"{tmp_path}/"): result for result in run_reference(tmp_path)}
+    assert list(results) == sorted([*bad_files, "nested/valid.jpg", "nested/valid.png"])
+    assert results["nested/valid.png"]["status"] == results["nested/valid.jpg"]["status"] == "succeeded"
+    for name, (_, expected_message) in bad_files.items():
+        assert expected_message in results[name]["error"].rpartition(name)[2]

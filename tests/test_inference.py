@@ -1,0 +1,130 @@
+"""`twinfer infer` and `twinfer load` on local clusters."""
+
+import json
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import onnxruntime
+import pytest
+from PIL import Image
+
+from small_models import compile_linear_model, write_scans
+
+
+def parse_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def get_logits(results):
+    return [(result["scan"], result["logits_fixed_point"]) for result in results]
+
+
+def publish_model(run_twinfer, cluster, model):
+    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
+    return json.loads(output)["model_version"]
+
+
+def run_load(run_twinfer, cluster, scans, history, *arguments):
+    """Returns the summary and the history."""
+    result = run_twinfer(
+        "load", "--cluster", cluster.file, "--scans", scans, "--history", history, "--json", *arguments
+    )
+    return json.loads(result.stdout), parse_lines(history.read_text())
+
+
+@pytest.fixture(scope="module")
+def scans(tmp_path_factory):
+    return write_scans(tmp_path_factory.mktemp("input") / "scans", 50)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    with start_cluster(pairs=2) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, cluster, tmp_path_factory):
+    path = compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "linear")
+    publish_model(run_twinfer, cluster, path)
+    return path
+
+
+def test_infer_equals_reference_and_reports_a_bad_file(run_twinfer, cluster, model, scans, tmp_path):
+    arguments = ["--cluster", cluster.file, "--model", "linear", "--json"]
+    result = run_twinfer("infer", tmp_path / "missing.png", scans, *arguments, check=False)
+    failure, *results = parse_lines(result.stdout)
+    assert result.returncode == 1
+    assert failure["status"] == "failed"
+    assert "1 of 51 scans" in result.stderr
+    assert get_logits(results) == get_logits(parse_lines(run_twinfer("reference", model, scans, "--json").stdout))
+    assert len({result["request_id"] for result in results}) == 50
+
+
+def test_infer_names_an_unknown_model(run_twinfer, cluster, scans):
+    result = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "absent", check=False)
+    assert result.returncode == 1
+    assert "absent" in result.stderr
+
+
+def test_load_verifies_distinct_inputs_and_replays_its_history(run_twinfer, cluster, model, scans, tmp_path):
+    arguments = ["--verify", model, "--model", "linear", "--rate", 20, "--duration-s", 4]
+    summary, history = run_load(run_twinfer, cluster, scans, tmp_path / "first.jsonl", *arguments)
+    assert summary["succeeded_count"] == summary["submitted_count"] == len(history) > 50
+    assert summary["latency_p99_s"] >= summary["latency_p50_s"] > 0
+    assert len({tuple(line["logits_fixed_point"]) for line in history}) == len(history)
+    assert len({line["bundle_id"] for line in history}) == len(history)
+    assert {line["pair"] for line in history} == {0, 1}
+
+    trace = tmp_path / "trace.jsonl"
+    trace.write_text('{"event": "start"}\nnot JSON\n' + "\r\n".join(map(json.dumps, reversed(history[:10]))))
+    _, replay = run_load(run_twinfer, cluster, scans, tmp_path / "second.jsonl", "--verify", model, "--trace", trace)
+    assert get_logits(replay) == get_logits(history[:10])
+
+
+def test_load_survives_an_activation_and_a_server_crash(run_twinfer, start_cluster, scans, tmp_path):
+    models = [compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (1, 2)]
+    arguments = ["--verify", *models, "--model", "linear", "--rate", 10, "--duration-s", 12]
+    with start_cluster(pairs=2) as cluster, ThreadPoolExecutor() as executor:
+        versions = [publish_model(run_twinfer, cluster, models[0])]
+        load = executor.submit(run_load, run_twinfer, cluster, scans, tmp_path / "history.jsonl", *arguments)
+        time.sleep(4)
+        versions.append(publish_model(run_twinfer, cluster, models[1]))
+        os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
+        summary, history = load.result()
+        pinned = run_twinfer(
+            "infer",
+            scans / "000.png",
+            "--cluster",
+            cluster.file,
+            "--model",
+            "linear",
+            "--version",
+            versions[0],
+            "--json",
+        )
+    assert summary["succeeded_count"] == summary["submitted_count"]
+    assert [history[0]["model_version"], history[-1]["model_version"]] == versions
+    assert json.loads(pinned.stdout)["model_version"] == versions[0]
+
+
+def test_resnet18_on_all_test_scans(run_twinfer, start_cluster, shared_data, tmp_path):
+    onnx_path, scans, model = shared_data / "models/chest_resnet18.onnx", shared_data / "scans", tmp_path / "chest.twm"
+    compile_arguments = ["--name", "chest", "--calibration", scans / "calibration", "--output-activation", "softmax"]
+    run_twinfer("model", "compile", onnx_path, *compile_arguments, "--output", model)
+    with start_cluster() as cluster:
+        publish_model(run_twinfer, cluster, model)
+        arguments = ["--cluster", cluster.file, "--model", "chest", "--json"]
+        results = parse_lines(run_twinfer("infer", scans / "test", *arguments, timeout_s=1800).stdout)
+    expected = parse_lines(run_twinfer("reference", model, scans / "test", "--json").stdout)
+    assert len(results) == 310
+    assert get_logits(results) == get_logits(expected)
+
+    session = onnxruntime.InferenceSession(onnx_path)
+    for result in results:
+        pixels = np.asarray(Image.open(result["scan"]).convert("L"), np.float32)[None, None] / 255
+        exponentials = np.exp(session.run(None, {"image": pixels})[0][0])
+        assert list(result["scores"].values()) == pytest.approx(exponentials / exponentials.sum(), abs=0.01)
