@@ -1,0 +1,24 @@
+# Image preprocessing
+
+**Problem.** The reference, the client and calibration must turn a file into the same tensor on every CPU, or results
+differ although the protocol is exact. The tensor should also be the one that the vendor trained on.
+
+**Resize.** Options considered:
+
+1. Floating-point filtering at the file's full bit depth. It is the most precise, but the order of additions must be
+   frozen for all SIMD widths, and an 8-bit file and its 16-bit copy give different tensors.
+2. Reduce to 8 bits, then use Pillow's fixed-point arithmetic (22-bit coefficients, rounding after each pass).
+
+We chose 2, and did not build 1. Integer sums do not depend on their order. Training pipelines use Pillow, so tests can
+demand equality with it rather than a tolerance. The cost is at most half a gray level of 255 on deep images. The
+coefficients use doubles, so the module is compiled with `-ffp-contract=off`. JPEG's reduced-size decoding would be
+faster on large files, but gives other pixels than Pillow, so it is not used.
+
+**16-bit PNG.** Pillow's `convert("L")` clips 16-bit values at 255, which makes a radiograph white. Dividing by 257 makes
+unscaled 12-bit data nearly black (at most 16 of 255). Both give a confident wrong score with no error. Stretching from
+minimum to maximum makes a 16-bit copy differ from its 8-bit original. We take the narrowest of 8, 10, 12, 14 and 16
+bits that holds every sample, except that multiples of 257 are a scaled 8-bit image. The remaining risk is a true
+16-bit image whose brightest pixel is below a quarter of white: it is brightened.
+
+**JPEG warnings.** libjpeg treats truncation and bad entropy data as warnings, and fills in gray. We make each warning an
+error, except for an unknown JFIF version, unusual scan parameters, and stray bytes in the header.
