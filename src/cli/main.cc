@@ -22,6 +22,8 @@ int main(int argument_count, char** arguments) {
 
   CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
   model.require_subcommand(1);
+  add_infer_command(application);
+  add_load_command(application);
 
   application.footer(
       "Environment:\n  TWINFER_INSTRUCTION_SET  The best instruction set to use: avx512 (default), avx2 or portable");
