@@ -1,1 +1,2 @@
-twinfer_add_module(server LIBRARIES twinfer_config twinfer_pipeline twinfer_transport TEST_LIBRARIES twinfer_dealer_testing)
+find_package(prometheus-cpp CONFIG REQUIRED)
+twinfer_add_module(server LIBRARIES twinfer_dealer twinfer_pipeline prometheus-cpp::core TEST_LIBRARIES twinfer_dealer_testing)

@@ -48,8 +48,8 @@ class Ledger {
   virtual ~Ledger() = default;
 
   // Appends all of `records` or none, in one transaction. After a successful return they survive a power loss.
-  // A record that equals a stored one is skipped. Fails with kFailedPrecondition if a record differs from the stored one
-  // at its position, leaves a gap in its session, consumes a recorded bundle id or opens a recorded weight mask id.
+  // A record that equals a stored one is skipped. Fails with kFailedPrecondition if a record differs from the stored
+  // one at its position, leaves a gap in its session, consumes a recorded bundle id or opens a recorded weight mask id.
   // Fails with kIoFailure if the disk does; a later call may succeed. `records` may be empty.
   virtual Status append_records(const std::vector<LedgerRecord>& records) = 0;
 

@@ -1,0 +1,58 @@
+#include "server/attempt.h"
+
+#include "server/wire_format.h"
+
+namespace twinfer::server {
+
+Attempt::~Attempt() {
+  if (is_answered_) {
+    return;
+  }
+  const Error error = make_error(ErrorCode::kUnavailable, "the session between the pair's servers ended");
+  if (acceptance_time_) {
+    wire::AttemptUpdate update;
+    *update.mutable_failed() = encode_error(error);
+    send_update(std::move(update), server_.metrics.failed_attempts);
+  } else {
+    send_refusal(error);
+  }
+}
+
+void Attempt::send_refusal(const Error& error, Duration retry_delay) {
+  wire::AttemptUpdate update;
+  *update.mutable_refused()->mutable_error() = encode_error(error);
+  update.mutable_refused()->set_retry_delay_ms(static_cast<uint32_t>(retry_delay / std::chrono::milliseconds(1)));
+  send_update(std::move(update), server_.metrics.refused_attempts);
+}
+
+RingArray Attempt::send_acceptance() {
+  acceptance_time_ = server_.loop.get_time();
+  server_.metrics.queue_seconds.Observe(to_seconds(*acceptance_time_ - request_.arrival_time));
+  client_->release_queue_quota();
+  wire::AttemptUpdate update;
+  update.mutable_accepted();
+  send_update(std::move(update), server_.metrics.accepted_attempts);
+  return std::move(input_share_);
+}
+
+void Attempt::send_output(BundleId bundle_id, const RingArray& output_share) {
+  TWINFER_CHECK(acceptance_time_.has_value());
+  server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
+  wire::AttemptUpdate update;
+  update.mutable_output()->set_version_id(request_.version_id.to_bytes());
+  update.mutable_output()->set_bundle_id(bundle_id.to_bytes());
+  const Bytes bytes(reinterpret_cast<const uint8_t*>(output_share.data()), output_share.size() * sizeof(uint32_t));
+  send_update(std::move(update), server_.metrics.succeeded_attempts, Buffer::copy_from(bytes));
+}
+
+void Attempt::send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload) {
+  if (is_answered_) {
+    return;
+  }
+  is_answered_ = !update.has_accepted();
+  counter.Increment();
+  update.set_attempt_id(request_.id.to_bytes());
+  client_->send_update(update, std::move(payload));
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,69 @@
+// One attempt on one server, from the arrival of its share to its answer.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/buffer.h"
+#include "client.pb.h"
+#include "server/context.h"
+
+namespace twinfer::server {
+
+// Where an attempt's answers go.
+class AttemptClient {
+ public:
+  virtual ~AttemptClient() = default;
+
+  virtual void send_update(const wire::AttemptUpdate& update, Buffer payload) = 0;
+  // True if the client has cancelled the attempt or disconnected.
+  virtual bool is_abandoned() const = 0;
+  // The attempt no longer counts against its hospital's queue.
+  virtual void release_queue_quota() = 0;
+};
+
+struct AttemptRequest {
+  AttemptId id;
+  ModelVersionId version_id;
+  std::string hospital_name;
+  wire::PriorityClass priority_class = wire::PRIORITY_CLASS_ROUTINE;
+  TimePoint arrival_time;
+  TimePoint deadline;
+};
+
+inline constexpr Duration kDefaultRetryDelay = std::chrono::milliseconds(500);
+
+// Sends exactly one final answer: if it has sent none at its destruction, a refusal or, after acceptance, a failure.
+class Attempt {
+ public:
+  Attempt(ServerContext& server, AttemptRequest request, RingArray input_share, std::unique_ptr<AttemptClient> client)
+      : server_(server),
+        request_(std::move(request)),
+        input_share_(std::move(input_share)),
+        client_(std::move(client)) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt();
+
+  const AttemptRequest& get_request() const { return request_; }
+  bool is_abandoned() const { return client_->is_abandoned(); }
+  bool is_answered() const { return is_answered_; }
+
+  // A `retry_delay` of zero says that no retry can succeed. The share stays valid.
+  void send_refusal(const Error& error, Duration retry_delay = kDefaultRetryDelay);
+  // Returns the input share.
+  RingArray send_acceptance();
+  void send_output(BundleId bundle_id, const RingArray& output_share);
+
+ private:
+  void send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload = {});
+
+  ServerContext& server_;
+  AttemptRequest request_;
+  RingArray input_share_;
+  std::unique_ptr<AttemptClient> client_;
+  std::optional<TimePoint> acceptance_time_;
+  bool is_answered_ = false;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,34 @@
+#include "server/batch_runner.h"
+
+namespace twinfer::server {
+
+Status BatchRunner::announce_batch(Batch batch) {
+  const BatchId id = batch.id;
+  if (batches_.contains(id)) {
+    return make_error(ErrorCode::kProtocolViolation, "batch {} is in use", static_cast<uint64_t>(id));
+  }
+  TWINFER_RETURN_IF_ERROR(engine_.announce_batch(id, std::vector(batch.scans.size(), batch.weight_mask_id)));
+  scan_count_ += batch.scans.size();
+  batches_.emplace(id, std::move(batch));
+  return {};
+}
+
+Status BatchRunner::start_batch(BatchId id, Task on_finished) {
+  Batch& batch = batches_.at(id);
+  std::vector<pipeline::ScanInput> inputs;
+  inputs.reserve(batch.scans.size());
+  for (AdmittedScan& scan : batch.scans) {
+    inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
+  }
+  auto on_complete = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index]);
+    }
+    scan_count_ -= batch.scans.size();
+    batches_.erase(id);
+    on_finished();
+  };
+  return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));
+}
+
+}  // namespace twinfer::server

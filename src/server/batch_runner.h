@@ -1,0 +1,45 @@
+// The batches of one session, from their admission to their output shares.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "pipeline/engine.h"
+#include "server/attempt.h"
+
+namespace twinfer::server {
+
+inline constexpr size_t kMaxBatchScanCount = 256;
+
+struct AdmittedScan {
+  std::unique_ptr<Attempt> attempt;
+  BundleId bundle_id;
+  protocol::BundleHalf bundle;
+};
+
+struct Batch {
+  BatchId id{};
+  uint64_t priority = 0;
+  WeightMaskId weight_mask_id;
+  std::vector<AdmittedScan> scans;
+};
+
+class BatchRunner {
+ public:
+  explicit BatchRunner(pipeline::Engine& engine) : engine_(engine) {}
+
+  // Makes the partner's frames for `batch` valid. Sends nothing.
+  Status announce_batch(Batch batch);
+  // Requires that the batch's record is committed. `on_finished` follows the output shares.
+  Status start_batch(BatchId id, Task on_finished);
+
+  size_t get_scan_count() const { return scan_count_; }
+
+ private:
+  pipeline::Engine& engine_;
+  std::map<BatchId, Batch> batches_;
+  size_t scan_count_ = 0;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,250 @@
+#include "server/client_service.h"
+
+#include <bit>
+
+#include "server/models/service.h"
+#include "server/wire_format.h"
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+static_assert(std::endian::native == std::endian::little, "shares are copied to and from the wire as they are");
+
+constexpr uint32_t kMaxDeadlineMs = 600'000;
+constexpr size_t kMaxHeaderBytes = 1024;
+constexpr size_t kMaxSendQueueBytes = size_t{16} << 20;
+// Bounds the number of queued attempts with small inputs.
+constexpr size_t kMinChargedBytes = size_t{64} << 10;
+// Once half of the queue's memory is used, a hospital can queue only this many attempts.
+constexpr size_t kGuaranteedQueueLength = 4;
+constexpr Duration kReportPollInterval = 25ms;
+constexpr Duration kChangedReportInterval = 100ms;
+constexpr Duration kUnchangedReportInterval = 400ms;
+
+}  // namespace
+
+class ClientService::Responder final : public AttemptClient {
+ public:
+  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, Hospital& hospital, size_t charged_bytes)
+      : service_(service),
+        client_id_(client_id),
+        attempt_id_(attempt_id),
+        hospital_(&hospital),
+        charged_bytes_(charged_bytes) {
+    ++hospital.queued_count;
+    service_.queued_bytes_ += charged_bytes_;
+  }
+  Responder(const Responder&) = delete;
+  Responder& operator=(const Responder&) = delete;
+  ~Responder() override {
+    Responder::release_queue_quota();
+    if (Client* client = find_client()) {
+      client->open_attempts.erase(attempt_id_);
+    }
+  }
+
+  void send_update(const wire::AttemptUpdate& update, Buffer payload) override {
+    if (const Client* client = find_client()) {
+      wire::ClientResponse response;
+      *response.mutable_update() = update;
+      client->connection->send_message(response, std::move(payload));
+    }
+  }
+  bool is_abandoned() const override {
+    const Client* client = find_client();
+    return client == nullptr || client->open_attempts.at(attempt_id_);
+  }
+  void release_queue_quota() override {
+    if (Hospital* hospital = std::exchange(hospital_, nullptr)) {
+      --hospital->queued_count;
+      service_.queued_bytes_ -= charged_bytes_;
+    }
+  }
+
+ private:
+  Client* find_client() const {
+    const auto client = service_.clients_.find(client_id_);
+    return client == service_.clients_.end() ? nullptr : &client->second;
+  }
+
+  ClientService& service_;
+  uint64_t client_id_;
+  AttemptId attempt_id_;
+  Hospital* hospital_;
+  size_t charged_bytes_;
+};
+
+void send_connection_error(transport::Connection& connection, const Error& error) {
+  wire::ClientResponse response;
+  *response.mutable_connection_error() = encode_error(error);
+  connection.send_message(response);
+}
+
+ClientService::ClientService(ServerContext& server, Callbacks callbacks)
+    : server_(server), callbacks_(std::move(callbacks)) {
+  server_.loop.post(lifetime_.bind_callback([this] { broadcast_load(); }));
+}
+
+void ClientService::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  Hospital& hospital = hospitals_[connection->get_peer().organisation];
+  if (hospital.connection_count == kMaxConnectionsPerHospital) {
+    send_connection_error(*connection, make_error(ErrorCode::kResourceExhausted, "{} has the maximum of {} connections",
+                                                  connection->get_peer().organisation, kMaxConnectionsPerHospital));
+    return;
+  }
+  ++hospital.connection_count;
+  const uint64_t client_id = next_client_id_++;
+  auto on_message = [this, client_id](const transport::Message& message) {
+    if (const Status status = handle_message(client_id, message); !status.is_ok()) {
+      send_connection_error(*clients_.at(client_id).connection, status.get_error());
+      close_client(client_id);
+    }
+  };
+  connection->start_receiving({.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxInputBytes},
+                              {.on_message = on_message,
+                               .on_closed = [this, client_id](const Error& /*error*/) { close_client(client_id); },
+                               .on_sent = nullptr});
+  wire::ClientResponse response;
+  *response.mutable_load() = callbacks_.report_load();
+  connection->send_message(response);
+  // Unless the last broadcast is still current, the next poll sends the state to every client.
+  if (response.load().is_ready() != sent_report_.is_ready()) {
+    report_time_ = server_.loop.get_time() - kUnchangedReportInterval;
+  }
+  clients_[client_id].connection = std::move(connection);
+}
+
+void ClientService::close_client(uint64_t client_id) {
+  --hospitals_.at(clients_.at(client_id).connection->get_peer().organisation).connection_count;
+  clients_.erase(client_id);
+}
+
+bool ClientService::has_unsent_messages() const {
+  return std::ranges::any_of(clients_,
+                             [](const auto& entry) { return entry.second.connection->get_queued_byte_count() > 0; });
+}
+
+Status ClientService::handle_message(uint64_t client_id, const transport::Message& message) {
+  Client& client = clients_.at(client_id);
+  if (client.connection->get_queued_byte_count() > kMaxSendQueueBytes) {
+    return make_error(ErrorCode::kResourceExhausted, "more than {} bytes of responses are unread", kMaxSendQueueBytes);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto request, message.parse_header<wire::ClientRequest>());
+  if (request.has_attempt()) {
+    return handle_attempt(client_id, request.attempt(), message.payload);
+  }
+  if (request.has_cancelled_attempt_id()) {
+    TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(request.cancelled_attempt_id()));
+    if (const auto attempt = client.open_attempts.find(attempt_id); attempt != client.open_attempts.end()) {
+      attempt->second = true;
+    }
+    return {};
+  }
+  if (request.has_model_query()) {
+    ModelQueryResponse result = answer_model_query(server_.catalog, request.model_query());
+    wire::ClientResponse response;
+    *response.mutable_model_answer() = std::move(result.answer);
+    client.connection->send_message(response, std::move(result.description));
+    return {};
+  }
+  return make_error(ErrorCode::kProtocolViolation, "the request has no known kind");
+}
+
+Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& message, Bytes payload) {
+  Client& client = clients_.at(client_id);
+  TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(message.attempt_id()));
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(message.version_id()));
+  // A refusal could not say which of the two attempts it answers.
+  if (!client.open_attempts.emplace(attempt_id, false).second) {
+    return make_error(ErrorCode::kProtocolViolation, "attempt id {} is in use on this connection", attempt_id.to_hex());
+  }
+  const std::string& hospital_name = client.connection->get_peer().organisation;
+  Hospital& hospital = hospitals_.at(hospital_name);
+  const size_t charged_bytes = std::max(payload.size(), kMinChargedBytes);
+  const Status quota = check_queue_quota(hospital, charged_bytes);
+
+  RingArray input_share(payload.size() / sizeof(uint32_t));
+  std::copy_n(payload.begin(), input_share.size() * sizeof(uint32_t), reinterpret_cast<uint8_t*>(input_share.data()));
+  const TimePoint now = server_.loop.get_time();
+  auto attempt = std::make_unique<Attempt>(
+      server_,
+      AttemptRequest{.id = attempt_id,
+                     .version_id = version_id,
+                     .hospital_name = hospital_name,
+                     .priority_class = message.priority_class(),
+                     .arrival_time = now,
+                     .deadline = now + std::chrono::milliseconds(message.deadline_ms())},
+      std::move(input_share), std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes));
+
+  const std::shared_ptr<const ServedModel> model = server_.catalog.find_version(version_id);
+  if (model == nullptr) {
+    attempt->send_refusal(make_error(ErrorCode::kNotFound, "{} does not serve model version {}",
+                                     server_.config.node.identity.name, version_id.to_hex()));
+  } else if (const Status validity = check_attempt(message, *model, payload.size()); !validity.is_ok()) {
+    attempt->send_refusal(validity.get_error(), {});
+  } else if (!quota.is_ok()) {
+    attempt->send_refusal(quota.get_error());
+  } else {
+    callbacks_.on_attempt(std::move(attempt));
+  }
+  return {};
+}
+
+Status ClientService::check_attempt(const wire::Attempt& message, const ServedModel& model,
+                                    size_t payload_bytes) const {
+  const size_t expected_bytes = model::get_input_shape(model.version->manifest).get_element_count() * sizeof(uint32_t);
+  if (payload_bytes != expected_bytes) {
+    return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes, expected {}", payload_bytes,
+                      expected_bytes);
+  }
+  if (payload_bytes > server_.get_queue_memory_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input share has {} bytes; the memory limit allows a queue of {}", payload_bytes,
+                      server_.get_queue_memory_bytes());
+  }
+  if (message.deadline_ms() == 0 || message.deadline_ms() > kMaxDeadlineMs) {
+    return make_error(ErrorCode::kInvalidArgument, "deadline_ms is {}, expected 1 to {}", message.deadline_ms(),
+                      kMaxDeadlineMs);
+  }
+  return {};
+}
+
+Status ClientService::check_queue_quota(const Hospital& hospital, size_t charged_bytes) const {
+  if (hospital.queued_count >= server_.config.max_queued_scans_per_hospital) {
+    return make_error(ErrorCode::kResourceExhausted, "the hospital's queue is full with {} scans",
+                      hospital.queued_count);
+  }
+  const size_t limit_bytes =
+      server_.get_queue_memory_bytes() / (hospital.queued_count < kGuaranteedQueueLength ? 1 : 2);
+  if (queued_bytes_ + charged_bytes > limit_bytes) {
+    return make_error(ErrorCode::kResourceExhausted, "the server's queue is full with {} bytes", queued_bytes_);
+  }
+  return {};
+}
+
+void ClientService::broadcast_load() {
+  server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
+  wire::ClientResponse response;
+  const wire::LoadReport& report = *response.mutable_load() = callbacks_.report_load();
+  const Duration age = server_.loop.get_time() - report_time_;
+  const bool is_due = report.is_ready() != sent_report_.is_ready() ||
+                      report.is_partner_silent() != sent_report_.is_partner_silent() ||
+                      age >= kUnchangedReportInterval ||
+                      (age >= kChangedReportInterval && report.SerializeAsString() != sent_report_.SerializeAsString());
+  if (!is_due) {
+    return;
+  }
+  const std::string header = response.SerializeAsString();
+  for (const auto& [client_id, client] : clients_) {
+    // Reports do not pile up for a client that has stopped reading.
+    if (client.connection->get_queued_byte_count() < kMinChargedBytes) {
+      client.connection->send_serialized(header, {});
+    }
+  }
+  sent_report_ = report;
+  report_time_ = server_.loop.get_time();
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,62 @@
+#include "server/concurrency_limiter.h"
+
+#include <algorithm>
+
+namespace twinfer::server {
+namespace {
+
+constexpr double kInitialLimit = 16;
+constexpr double kMinLimit = 2;
+// The rest of the latency target is for the queue and the client.
+constexpr double kEvaluationShare = 0.75;
+// A model that is too slow for the target even alone may take this multiple of its unloaded latency.
+constexpr double kSlowdownFactor = 1.5;
+constexpr double kGain = 0.2;
+
+}  // namespace
+
+ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target, size_t max_scan_count)
+    : loop_(loop),
+      latency_target_(latency_target),
+      max_limit_(static_cast<double>(max_scan_count)),
+      limit_(std::min(kInitialLimit, max_limit_)),
+      update_time_(loop.get_time()) {}
+
+Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
+  const auto latency = latencies_.find(version_id);
+  return latency == latencies_.end() ? Duration::zero() : latency->second.mean * 11 / 10;
+}
+
+ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
+  advance_time();
+  running_count_ += scan_count;
+  return {version_id, scan_count, update_time_, scan_seconds_};
+}
+
+void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
+  advance_time();
+  running_count_ -= ticket.scan_count;
+  const Duration elapsed = std::max(update_time_ - ticket.start_time, Duration(1));
+  Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed}).first->second;
+  latency.minimum = std::min(latency.minimum, elapsed);
+  latency.mean += (elapsed - latency.mean) / 4;
+
+  // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
+  const double elapsed_s = to_seconds(elapsed);
+  const double target_s =
+      std::max(kEvaluationShare * to_seconds(latency_target_), kSlowdownFactor * to_seconds(latency.minimum));
+  const double mean_running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s;
+  const double fitting_count = mean_running_count * target_s / elapsed_s;
+  // A fast batch on a pair that is not full says nothing against the limit.
+  if (elapsed_s > target_s ? fitting_count < limit_ : fitting_count > limit_) {
+    limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
+  }
+}
+
+void ConcurrencyLimiter::advance_time() {
+  const TimePoint now = loop_.get_time();
+  scan_seconds_ += static_cast<double>(running_count_) * to_seconds(now - update_time_);
+  update_time_ = now;
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,48 @@
+// Limits the running scans to the number that the pair finishes within its latency target. Beyond the link's or the
+// CPU's capacity more scans add only latency, and they wait better in the fair queue, where they can still be refused.
+#pragma once
+
+#include <map>
+
+#include "base/event_loop.h"
+#include "base/ids.h"
+
+namespace twinfer::server {
+
+class ConcurrencyLimiter {
+ public:
+  struct Ticket {
+    ModelVersionId version_id;
+    size_t scan_count = 0;
+    TimePoint start_time;
+    double start_scan_seconds = 0;
+  };
+
+  ConcurrencyLimiter(EventLoop& loop, Duration latency_target, size_t max_scan_count);
+
+  size_t get_limit() const { return static_cast<size_t>(limit_); }
+  // The recent time from admission to the result, with a margin. Zero before the version's first result.
+  Duration get_expected_latency(ModelVersionId version_id) const;
+
+  Ticket start_batch(ModelVersionId version_id, size_t scan_count);
+  void finish_batch(const Ticket& ticket);
+
+ private:
+  struct Latency {
+    Duration minimum;
+    Duration mean;
+  };
+
+  void advance_time();
+
+  EventLoop& loop_;
+  Duration latency_target_;
+  double max_limit_;
+  double limit_;
+  size_t running_count_ = 0;
+  double scan_seconds_ = 0;  // The integral of running_count_ over time.
+  TimePoint update_time_;
+  std::map<ModelVersionId, Latency> latencies_;
+};
+
+}  // namespace twinfer::server

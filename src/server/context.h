@@ -1,0 +1,43 @@
+// What the parts of a server share. Everything here outlives them.
+#pragma once
+
+#include "base/event_loop.h"
+#include "base/random.h"
+#include "config/node_config.h"
+#include "dealer/bundle_source.h"
+#include "pipeline/options.h"
+#include "server/ledger_writer.h"
+#include "server/metrics.h"
+#include "server/models/store.h"
+#include "transport/network.h"
+
+namespace twinfer::server {
+
+struct ServerContext {
+  const config::ServerConfig& config;
+  pipeline::Options pipeline_options;
+  EventLoop& loop;
+  Executor& workers;
+  RandomSource& random;
+  transport::Network& network;
+  const ModelCatalog& catalog;
+  ModelStore& model_store;
+  dealer::BundleSource& bundle_source;
+  LedgerWriter& ledger_writer;
+  Metrics& metrics;
+
+  bool is_leader() const { return config.location.party == Party::kLeader; }
+  const config::Endpoint& get_partner_endpoint() const {
+    return config.node.cluster.pairs[config.location.pair_index]
+        .servers[get_party_index(get_partner(config.location.party))];
+  }
+  ring::WeightUse get_weight_use() const {
+    return config.scans_per_weight_mask == 1 ? ring::WeightUse::kOnce : ring::WeightUse::kRepeated;
+  }
+  // The part of the memory limit for the input shares of queued attempts.
+  size_t get_queue_memory_bytes() const { return config.node.memory_limit_bytes / 16; }
+  // The rest, for models, weight masks, bundles and scans.
+  size_t get_session_memory_bytes() const { return config.node.memory_limit_bytes - get_queue_memory_bytes(); }
+};
+
+}  // namespace twinfer::server

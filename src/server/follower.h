@@ -1,0 +1,52 @@
+// The follower holds shares and bundle halves, and checks every decision of the leader before it records it.
+#pragma once
+
+#include <map>
+
+#include "server/session_model.h"
+
+namespace twinfer::server {
+
+class Follower final : public SessionRole {
+ public:
+  explicit Follower(SessionContext session) : session_(std::move(session)) {}
+  ~Follower() override;
+
+  void submit_attempt(std::unique_ptr<Attempt> attempt) override;
+  Status handle_message(const wire::PeerMessage& message) override;
+  Status update_state(const Status& readiness) override;
+  void report_load(wire::LoadReport& report) const override;
+
+ private:
+  struct MaskState {
+    WeightMask mask;
+    size_t consumed_count = 0;
+  };
+  struct Slot {
+    WeightMaskId weight_mask_id;
+    ModelVersionId version_id;
+    std::optional<protocol::BundleHalf> half;
+  };
+
+  Status load_version(std::string_view id_bytes);
+  Status unload_version(std::string_view id_bytes);
+  Status close_weight_mask(std::string_view id_bytes);
+  Status order_bundle(const wire::PeerBundleOrder& order);
+  Status drop_bundle(std::string_view id_bytes);
+  Status release_attempt(const wire::PeerRelease& release);
+  Status handle_proposal(const wire::PeerProposal& proposal);
+  Status accept_weight_mask(LedgerRecord record);
+  Status accept_batch(LedgerRecord record, const wire::PeerProposal& proposal);
+  Result<AdmittedScan> take_scan(const LedgerRecord& record, const ConsumedBundle& consumed);
+
+  SessionContext session_;
+  // An announced attempt stays here, even after its refusal, until the leader proposes or releases it. So a proposal
+  // that crosses a withdrawal still finds its share.
+  std::map<AttemptId, std::unique_ptr<Attempt>> attempts_;
+  std::map<ModelVersionId, SessionModel> models_;
+  std::map<WeightMaskId, MaskState> masks_;
+  std::map<BundleId, Slot> slots_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

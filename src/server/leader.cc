@@ -1,0 +1,150 @@
+#include "server/leader.h"
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An attempt may wait this long even if it cannot finish in time.
+constexpr Duration kMinQueueTime = 100ms;
+// A model's deadline on the workers and the link grows with its depth, so a deep model delays no shallow one.
+constexpr Duration kDeadlinePerFlight = 30ms;
+
+}  // namespace
+
+Leader::Leader(SessionContext session, size_t follower_memory_bytes)
+    : session_(std::move(session)),
+      start_time_(session_.server.loop.get_time()),
+      memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
+      pool_(session_, memory_),
+      queue_(session_, [this](ModelVersionId version_id) { pool_.record_demand(version_id); }),
+      limiter_(session_.server.loop, session_.server.config.latency_target,
+               session_.server.config.max_running_scan_count) {}
+
+Status Leader::handle_message(const wire::PeerMessage& message) {
+  switch (message.kind_case()) {
+    case wire::PeerMessage::kVersionOutcome:
+      return pool_.handle_version_outcome(message.version_outcome());
+    case wire::PeerMessage::kBundleOutcome:
+      return pool_.handle_bundle_outcome(message.bundle_outcome());
+    case wire::PeerMessage::kAcceptedSequenceNumber:
+      return session_.record_log.handle_acceptance(message.accepted_sequence_number());
+    case wire::PeerMessage::kAnnouncement:
+      return queue_.handle_announcement(message.announcement());
+    case wire::PeerMessage::kWithdrawnAttemptId:
+      return queue_.handle_withdrawal(message.withdrawn_attempt_id());
+    default:
+      return make_error(ErrorCode::kProtocolViolation, "the follower sent a message of kind {}",
+                        static_cast<int>(message.kind_case()));
+  }
+}
+
+Status Leader::update_state(const Status& readiness) {
+  if (!readiness.is_ok()) {
+    queue_.refuse_all_attempts(readiness.get_error());
+    return {};
+  }
+  queue_.refuse_stale_attempts();
+  // Admission comes before the refill, so it has the first claim on freed memory.
+  TWINFER_RETURN_IF_ERROR(admit_scans());
+  queue_.refuse_matched_attempts([this](const AttemptRequest& request) { return check_deadline(request); });
+  TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts()));
+  session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader)));
+  return {};
+}
+
+VersionPool* Leader::find_admissible_pool(ModelVersionId version_id) {
+  VersionPool* pool = pool_.find_pool(version_id);
+  const bool is_admissible = pool != nullptr && pool->has_ready_bundle() &&
+                             memory_.get_free_bytes() >= pool->get_model().tiled->scan_memory_bytes;
+  return is_admissible ? pool : nullptr;
+}
+
+// Consecutive attempts under one weight mask share a batch. No attempt waits for a batch to fill.
+Status Leader::admit_scans() {
+  const size_t max_scan_count = std::min(session_.server.config.max_batch_scan_count, kMaxBatchScanCount);
+  Batch batch;
+  std::vector<MemoryBudget::Reservation> reservations;
+  while (session_.batch_runner.get_scan_count() + batch.scans.size() < limiter_.get_limit()) {
+    std::unique_ptr<Attempt> attempt =
+        queue_.pop_attempt([this](ModelVersionId version_id) { return find_admissible_pool(version_id) != nullptr; });
+    if (attempt == nullptr) {
+      break;
+    }
+    VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
+    TakenBundle bundle = pool.take_bundle();
+    if (!batch.scans.empty() &&
+        (batch.weight_mask_id != bundle.weight_mask_id || batch.scans.size() == max_scan_count)) {
+      TWINFER_RETURN_IF_ERROR(propose_batch(std::exchange(batch, {}), std::exchange(reservations, {})));
+    }
+    batch.weight_mask_id = bundle.weight_mask_id;
+    batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
+    reservations.push_back(std::move(bundle.reservation));
+    reservations.push_back(memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes));
+  }
+  return batch.scans.empty() ? Status() : propose_batch(std::move(batch), std::move(reservations));
+}
+
+Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations) {
+  LedgerRecord record;
+  record.kind = RecordKind::kBatch;
+  record.version_id = batch.scans.front().attempt->get_request().version_id;
+  record.weight_mask_id = batch.weight_mask_id;
+  for (const AdmittedScan& scan : batch.scans) {
+    record.bundles.push_back({scan.attempt->get_request().id, scan.bundle_id});
+  }
+
+  Duration deadline = session_.server.loop.get_time() - start_time_;
+  if (session_.server.pipeline_options.interleaving) {
+    deadline += kDeadlinePerFlight * pool_.find_pool(record.version_id)->get_model().served->plan->cost.flight_count;
+  }
+  const BatchId batch_id{next_batch_id_++};
+  batch.id = batch_id;
+  batch.priority = static_cast<uint64_t>(deadline / 1us) + static_cast<uint64_t>(batch_id);
+  wire::PeerProposal proposal;
+  proposal.set_batch_id(static_cast<uint64_t>(batch_id));
+  proposal.set_priority(batch.priority);
+
+  running_batches_.emplace(batch_id, RunningBatch{.weight_mask_id = batch.weight_mask_id,
+                                                  .ticket = limiter_.start_batch(record.version_id, batch.scans.size()),
+                                                  .reservations = std::move(reservations)});
+  TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
+  session_.record_log.propose_record(std::move(record), std::move(proposal), [this, batch_id] {
+    return session_.batch_runner.start_batch(batch_id, [this, batch_id] { finish_batch(batch_id); });
+  });
+  return {};
+}
+
+void Leader::finish_batch(BatchId batch_id) {
+  const RunningBatch batch = std::move(running_batches_.extract(batch_id).mapped());
+  limiter_.finish_batch(batch.ticket);
+  pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
+  session_.request_update();
+}
+
+Status Leader::check_deadline(const AttemptRequest& request) {
+  const TimePoint latest_start_time = std::max(request.deadline - limiter_.get_expected_latency(request.version_id),
+                                               request.arrival_time + kMinQueueTime);
+  if (session_.server.loop.get_time() <= latest_start_time) {
+    return {};
+  }
+  const VersionPool* pool = pool_.find_pool(request.version_id);
+  if (pool == nullptr || !pool->has_ready_bundle()) {
+    return pool_.explain_shortage(request.version_id);
+  }
+  return make_error(ErrorCode::kResourceExhausted,
+                    "the pair is overloaded: {} scans are running, and this one could not finish by its deadline",
+                    session_.batch_runner.get_scan_count());
+}
+
+void Leader::report_load(wire::LoadReport& report) const {
+  size_t queued_count = 0;
+  for (const auto& [version_id, count] : queue_.get_matched_counts()) {
+    queued_count += count;
+  }
+  report.set_queued_scan_count(static_cast<uint32_t>(queued_count));
+  report.set_running_scan_limit(static_cast<uint32_t>(limiter_.get_limit()));
+  pool_.report_load(report);
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,46 @@
+// The leader admits scans: it gives each matched attempt a bundle and memory, and proposes them in batches.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "server/attempt_queue.h"
+#include "server/concurrency_limiter.h"
+#include "server/triple_pool.h"
+
+namespace twinfer::server {
+
+class Leader final : public SessionRole {
+ public:
+  Leader(SessionContext session, size_t follower_memory_bytes);
+
+  void submit_attempt(std::unique_ptr<Attempt> attempt) override { queue_.add_attempt(std::move(attempt)); }
+  Status handle_message(const wire::PeerMessage& message) override;
+  Status update_state(const Status& readiness) override;
+  void report_load(wire::LoadReport& report) const override;
+
+ private:
+  struct RunningBatch {
+    WeightMaskId weight_mask_id;
+    ConcurrencyLimiter::Ticket ticket;
+    std::vector<MemoryBudget::Reservation> reservations;
+  };
+
+  // The version's pool if it has a ready bundle and there is memory for a scan, else null.
+  VersionPool* find_admissible_pool(ModelVersionId version_id);
+  Status admit_scans();
+  Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations);
+  void finish_batch(BatchId batch_id);
+  Status check_deadline(const AttemptRequest& request);
+
+  SessionContext session_;
+  TimePoint start_time_;
+  MemoryBudget memory_;
+  TriplePool pool_;
+  AttemptQueue queue_;
+  ConcurrencyLimiter limiter_;
+  std::map<BatchId, RunningBatch> running_batches_;
+  uint64_t next_batch_id_ = 0;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,67 @@
+// The leader's account of both servers' memory. It reserves before either server allocates.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstddef>
+#include <utility>
+
+#include "base/ids.h"
+
+namespace twinfer::server {
+
+// Byte counts by party index.
+using PartyBytes = std::array<size_t, 2>;
+
+class MemoryBudget {
+ public:
+  // Returns its bytes at destruction. The budget outlives it.
+  class Reservation {
+   public:
+    Reservation() = default;
+    Reservation(Reservation&& other) noexcept : budget_(std::exchange(other.budget_, nullptr)), bytes_(other.bytes_) {}
+    Reservation& operator=(Reservation&& other) noexcept {
+      std::swap(budget_, other.budget_);
+      std::swap(bytes_, other.bytes_);
+      return *this;
+    }
+    ~Reservation() {
+      if (budget_ != nullptr) {
+        budget_->reserved_[0] -= bytes_[0];
+        budget_->reserved_[1] -= bytes_[1];
+      }
+    }
+
+   private:
+    friend class MemoryBudget;
+    Reservation(MemoryBudget& budget, PartyBytes bytes) : budget_(&budget), bytes_(bytes) {}
+
+    MemoryBudget* budget_ = nullptr;
+    PartyBytes bytes_{};
+  };
+
+  explicit MemoryBudget(PartyBytes limits) : limits_(limits) {}
+
+  // The caller has checked the free bytes.
+  Reservation reserve_bytes(PartyBytes bytes) {
+    reserved_[0] += bytes[0];
+    reserved_[1] += bytes[1];
+    return {*this, bytes};
+  }
+  Reservation reserve_on_both(size_t byte_count) { return reserve_bytes({byte_count, byte_count}); }
+
+  size_t get_reserved_bytes(Party party) const { return reserved_[get_party_index(party)]; }
+  size_t get_free_bytes(Party party) const {
+    const size_t limit = limits_[get_party_index(party)];
+    return limit - std::min(limit, get_reserved_bytes(party));
+  }
+  // The smaller of the two servers' values.
+  size_t get_free_bytes() const { return std::min(get_free_bytes(Party::kLeader), get_free_bytes(Party::kFollower)); }
+  size_t get_limit_bytes() const { return std::min(limits_[0], limits_[1]); }
+
+ private:
+  PartyBytes limits_;
+  PartyBytes reserved_{};
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,46 @@
+#include "server/metrics.h"
+
+#include <string>
+
+namespace twinfer::server {
+namespace {
+
+prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return prometheus::BuildGauge().Name("twinfer_" + name).Help(help).Register(registry).Add({});
+}
+
+prometheus::Counter& add_counter(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return prometheus::BuildCounter().Name("twinfer_" + name + "_total").Help(help).Register(registry).Add({});
+}
+
+prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  const prometheus::Histogram::BucketBoundaries seconds = {0.001, 0.005, 0.02, 0.05, 0.1, 0.25, 0.5,
+                                                           1,     1.5,   2,    2.5,  3,   5,    10};
+  return prometheus::BuildHistogram().Name("twinfer_" + name).Help(help).Register(registry).Add({}, seconds);
+}
+
+}  // namespace
+
+Metrics::Metrics(prometheus::Registry& registry)
+    : ready(add_gauge(registry, "ready", "1 while the pair admits scans")),
+      pool_bundle_count(add_gauge(registry, "pool_bundle_count", "Bundles that can serve a scan now")),
+      queued_scan_count(add_gauge(registry, "queued_scan_count", "Attempts that wait for admission")),
+      running_scan_count(add_gauge(registry, "running_scan_count", "Admitted scans that have not finished")),
+      running_scan_limit(add_gauge(registry, "running_scan_limit", "The leader's current limit on running scans")),
+      reserved_memory_bytes(add_gauge(registry, "reserved_memory_bytes", "The leader's reservations of its memory")),
+      buffered_message_bytes(add_gauge(registry, "buffered_message_bytes", "Protocol messages held in memory")),
+      sessions(add_counter(registry, "sessions", "Sessions started")),
+      weight_masks(add_counter(registry, "weight_masks", "Weight masks opened")),
+      accepted_attempts(add_counter(registry, "accepted_attempts", "Attempts recorded in both ledgers")),
+      succeeded_attempts(add_counter(registry, "succeeded_attempts", "Attempts that produced an output share")),
+      failed_attempts(add_counter(registry, "failed_attempts", "Accepted attempts that failed")),
+      refused_attempts(add_counter(registry, "refused_attempts", "Attempts refused before any computation")),
+      received_bundles(add_counter(registry, "received_bundles", "Bundle halves received from dealers")),
+      failed_bundles(add_counter(registry, "failed_bundles", "Bundle orders that failed or timed out")),
+      peer_sent_bytes(add_counter(registry, "peer_sent_bytes", "Bytes of protocol frames sent to the partner")),
+      peer_received_bytes(add_counter(registry, "peer_received_bytes", "Bytes of protocol frames received")),
+      queue_seconds(add_histogram(registry, "queue_seconds", "From an attempt's arrival to its acceptance")),
+      evaluation_seconds(add_histogram(registry, "evaluation_seconds", "From acceptance to the output share")),
+      ledger_commit_seconds(add_histogram(registry, "ledger_commit_seconds", "From a record's append to its sync")) {}
+
+}  // namespace twinfer::server

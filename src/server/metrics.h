@@ -1,0 +1,38 @@
+// The server's Prometheus metrics. See docs/sessions.md.
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+namespace twinfer::server {
+
+struct Metrics {
+  explicit Metrics(prometheus::Registry& registry);
+
+  prometheus::Gauge& ready;
+  prometheus::Gauge& pool_bundle_count;
+  prometheus::Gauge& queued_scan_count;
+  prometheus::Gauge& running_scan_count;
+  prometheus::Gauge& running_scan_limit;
+  prometheus::Gauge& reserved_memory_bytes;
+  prometheus::Gauge& buffered_message_bytes;
+
+  prometheus::Counter& sessions;
+  prometheus::Counter& weight_masks;
+  prometheus::Counter& accepted_attempts;
+  prometheus::Counter& succeeded_attempts;
+  prometheus::Counter& failed_attempts;
+  prometheus::Counter& refused_attempts;
+  prometheus::Counter& received_bundles;
+  prometheus::Counter& failed_bundles;
+  prometheus::Counter& peer_sent_bytes;
+  prometheus::Counter& peer_received_bytes;
+
+  prometheus::Histogram& queue_seconds;
+  prometheus::Histogram& evaluation_seconds;
+  prometheus::Histogram& ledger_commit_seconds;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,161 @@
+#include "server/server.h"
+
+#include <spdlog/spdlog.h>
+
+namespace twinfer::server {
+namespace {
+
+constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+
+pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
+  pipeline::Options options;
+  options.early_send = config.overlaps.early_send;
+  options.tiling = config.overlaps.tiling;
+  options.interleaving = config.overlaps.interleaving;
+  options.tile_element_count = static_cast<uint32_t>(config.tile_element_count);
+  return options;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Server>> Server::start_server(config::ServerConfig config, const ServerResources& resources) {
+  TWINFER_RETURN_IF_ERROR(pipeline::validate_options(get_pipeline_options(config)));
+  std::unique_ptr<Server> server(new Server(std::move(config), resources));
+  auto on_accepted = [&server = *server](std::unique_ptr<transport::Connection> connection) {
+    server.accept_connection(std::move(connection));
+  };
+  TWINFER_ASSIGN_OR_RETURN(server->listener_,
+                           resources.network.listen_at(server->config_.node.listen_address, on_accepted));
+  return server;
+}
+
+Server::Server(config::ServerConfig config, const ServerResources& resources)
+    : config_(std::move(config)),
+      metrics_(resources.metrics),
+      model_store_(resources.loop, resources.model_executor, resources.model_disk, resources.verifier,
+                   config_.location.party, catalog_),
+      model_service_(resources.loop, model_store_),
+      ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
+      context_{.config = config_,
+               .pipeline_options = get_pipeline_options(config_),
+               .loop = resources.loop,
+               .workers = resources.workers,
+               .random = resources.random,
+               .network = resources.network,
+               .catalog = catalog_,
+               .model_store = model_store_,
+               .bundle_source = resources.bundle_source,
+               .ledger_writer = ledger_writer_,
+               .metrics = metrics_},
+      client_service_(context_,
+                      {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
+                       .report_load = [this] { return report_load(); }}) {
+  auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
+    if (session_ != nullptr) {
+      session_->handle_join(join, std::move(connection));
+    }
+  };
+  connector_ = std::make_unique<Connector>(
+      context_,
+      Connector::Callbacks{.on_handshake = [this](Handshake handshake) { start_session(std::move(handshake)); },
+                           .on_join = on_join});
+}
+
+void Server::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  const identity::Identity& peer = connection->get_peer();
+  if (peer.role == identity::Role::kHospital) {
+    client_service_.accept_connection(std::move(connection));
+  } else if (peer.role == identity::Role::kVendor) {
+    model_service_.accept_connection(std::move(connection));
+  } else if (context_.is_leader() || peer != context_.get_partner_endpoint().identity) {
+    const Error error = make_error(ErrorCode::kPermissionDenied, "{} accepts hospitals, vendors and its leader, not {}",
+                                   config_.node.identity.name, peer.to_string());
+    spdlog::warn("{}", error.message);
+    send_connection_error(*connection, error);
+  } else if (connector_ != nullptr) {
+    connector_->accept_connection(std::move(connection));
+  }
+}
+
+void Server::start_session(Handshake handshake) {
+  if (session_ != nullptr) {
+    session_->end_session(make_error(ErrorCode::kUnavailable, "the leader started a new session"));
+    session_.reset();
+  }
+  session_ = std::make_unique<Session>(context_, std::move(handshake), [this](const Error& reason) {
+    session_.reset();
+    if (connector_ != nullptr) {
+      connector_->handle_failure(reason);
+    }
+  });
+}
+
+Status Server::check_readiness() const {
+  if (connector_ == nullptr) {
+    return make_error(ErrorCode::kUnavailable, "the server is shutting down");
+  }
+  if (session_ == nullptr) {
+    return make_error(ErrorCode::kUnavailable, "no session: {}", connector_->get_last_failure().message);
+  }
+  return session_->check_readiness();
+}
+
+void Server::submit_attempt(std::unique_ptr<Attempt> attempt) {
+  if (const Status readiness = check_readiness(); readiness.is_ok()) {
+    session_->submit_attempt(std::move(attempt));
+  } else {
+    attempt->send_refusal(readiness.get_error());
+  }
+}
+
+wire::LoadReport Server::report_load() const {
+  wire::LoadReport report = session_ == nullptr ? wire::LoadReport() : session_->report_load();
+  const Status readiness = check_readiness();
+  report.set_is_ready(readiness.is_ok());
+  if (!readiness.is_ok()) {
+    report.set_unready_reason(readiness.get_error().message);
+  }
+  return report;
+}
+
+void Server::update_metrics() {
+  const wire::LoadReport report = report_load();
+  double bundle_count = 0;
+  for (const wire::VersionLoad& version : report.versions()) {
+    bundle_count += version.bundle_count();
+  }
+  metrics_.ready.Set(report.is_ready() ? 1 : 0);
+  metrics_.pool_bundle_count.Set(bundle_count);
+  metrics_.queued_scan_count.Set(report.queued_scan_count());
+  metrics_.running_scan_count.Set(report.running_scan_count());
+  metrics_.running_scan_limit.Set(report.running_scan_limit());
+  metrics_.buffered_message_bytes.Set(session_ == nullptr ? 0 : static_cast<double>(session_->get_buffered_bytes()));
+  if (session_ == nullptr) {
+    metrics_.reserved_memory_bytes.Set(0);
+  }
+}
+
+void Server::start_draining(Task on_drained) {
+  connector_.reset();
+  if (session_ != nullptr) {
+    session_->start_draining();
+  }
+  poll_drain(context_.loop.get_time() + config_.drain_timeout, std::move(on_drained));
+}
+
+void Server::poll_drain(TimePoint deadline, Task on_drained) {
+  const bool has_timed_out = context_.loop.get_time() >= deadline;
+  if (session_ == nullptr && (has_timed_out || !client_service_.has_unsent_messages())) {
+    on_drained();
+    return;
+  }
+  if (session_ != nullptr && has_timed_out) {
+    session_->end_session(make_error(ErrorCode::kDeadlineExceeded, "the drain timed out"));
+  }
+  context_.loop.post_after(kDrainPollInterval,
+                           lifetime_.bind_callback([this, deadline, on_drained = std::move(on_drained)]() mutable {
+                             poll_drain(deadline, std::move(on_drained));
+                           }));
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,65 @@
+// One server of a pair. It assigns each connection by its role, and holds at most one session. See docs/sessions.md.
+#pragma once
+
+#include <memory>
+
+#include "server/client_service.h"
+#include "server/connector.h"
+#include "server/models/service.h"
+#include "server/session.h"
+
+namespace twinfer::server {
+
+// The references outlive the server.
+struct ServerResources {
+  EventLoop& loop;
+  Executor& workers;
+  // Tasks on these two block on the disk. They are separate so that a model's upload delays no admission.
+  Executor& ledger_executor;
+  Executor& model_executor;
+  RandomSource& random;
+  transport::Network& network;
+  dealer::BundleSource& bundle_source;
+  const identity::SignatureVerifier& verifier;
+  prometheus::Registry& metrics;
+  std::shared_ptr<Ledger> ledger;
+  std::shared_ptr<ModelDisk> model_disk;
+};
+
+// Created, used and destroyed on the loop's thread.
+class Server {
+ public:
+  static Result<std::unique_ptr<Server>> start_server(config::ServerConfig config, const ServerResources& resources);
+
+  // Succeeds while the pair admits scans.
+  Status check_readiness() const;
+  wire::LoadReport report_load() const;
+  void update_metrics();
+  // Refuses new attempts. Calls `on_drained` once the accepted ones are answered, or have failed at the drain timeout.
+  void start_draining(Task on_drained);
+
+  ModelCatalog& get_catalog() { return catalog_; }
+
+ private:
+  Server(config::ServerConfig config, const ServerResources& resources);
+
+  void accept_connection(std::unique_ptr<transport::Connection> connection);
+  void start_session(Handshake handshake);
+  void submit_attempt(std::unique_ptr<Attempt> attempt);
+  void poll_drain(TimePoint deadline, Task on_drained);
+
+  config::ServerConfig config_;
+  Metrics metrics_;
+  ModelCatalog catalog_;
+  ModelStore model_store_;
+  ModelService model_service_;
+  LedgerWriter ledger_writer_;
+  ServerContext context_;
+  ClientService client_service_;
+  std::unique_ptr<Connector> connector_;  // Null during a drain.
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<transport::Listener> listener_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,65 @@
+#include "server/supplier_selector.h"
+
+#include <algorithm>
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr size_t kMaxWindowSize = 16;
+constexpr Duration kTargetLatency = 1s;
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 2s;
+
+}  // namespace
+
+const dealer::Supplier* SupplierSelector::select_supplier(const std::vector<dealer::Supplier>& suppliers,
+                                                          Party corrected_party) {
+  const dealer::Supplier* best_supplier = nullptr;
+  Duration best_delay = Duration::max();
+  for (const dealer::Supplier& supplier : suppliers) {
+    const State& state = states_[supplier.name];
+    if (supplier.corrected_party != corrected_party || !supplier.is_connected ||
+        state.outstanding_count >= state.window_size || loop_.get_time() < state.retry_time) {
+      continue;
+    }
+    const Duration delay = state.mean_latency * static_cast<int64_t>(state.outstanding_count + 1);
+    if (delay < best_delay) {
+      best_supplier = &supplier;
+      best_delay = delay;
+    }
+  }
+  return best_supplier;
+}
+
+Duration SupplierSelector::record_order(const std::string& name) {
+  State& state = states_[name];
+  ++state.outstanding_count;
+  return std::clamp(4 * state.mean_latency, min_timeout_, 24 * min_timeout_);
+}
+
+void SupplierSelector::record_delivery(const std::string& name, Duration latency) {
+  State& state = states_[name];
+  --state.outstanding_count;
+  state.mean_latency += (latency - state.mean_latency) / 4;
+  state.backoff = {};
+  // Two orders keep a slow supplier busy during the round trip between them.
+  state.window_size =
+      std::clamp<size_t>(latency < kTargetLatency ? state.window_size + 1 : state.window_size - 1, 2, kMaxWindowSize);
+}
+
+void SupplierSelector::record_failure(const std::string& name, Duration latency) {
+  State& state = states_[name];
+  --state.outstanding_count;
+  state.mean_latency += std::max(latency - state.mean_latency, Duration::zero()) / 4;
+  state.window_size = 1;
+  if (loop_.get_time() >= state.retry_time) {
+    state.backoff = std::clamp(2 * state.backoff, kMinBackoff, kMaxBackoff);
+    state.retry_time = loop_.get_time() + state.backoff;
+  }
+}
+
+void SupplierSelector::record_cancellation(const std::string& name) { --states_[name].outstanding_count; }
+
+}  // namespace twinfer::server

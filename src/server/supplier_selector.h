@@ -1,0 +1,44 @@
+// Chooses the supplier of each bundle. Every supplier has a window of outstanding orders, which grows while it
+// delivers quickly and shrinks when it is slow, so the refill rate does not depend on the round trip and a paused
+// supplier holds few slots.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "dealer/bundle_source.h"
+
+namespace twinfer::server {
+
+class SupplierSelector {
+ public:
+  SupplierSelector(EventLoop& loop, Duration min_timeout) : loop_(loop), min_timeout_(min_timeout) {}
+
+  // The connected supplier with a free window that is expected to deliver first, among those that send corrections
+  // to `corrected_party`. Null if there is none.
+  const dealer::Supplier* select_supplier(const std::vector<dealer::Supplier>& suppliers, Party corrected_party);
+
+  // Returns the order's timeout.
+  Duration record_order(const std::string& name);
+  // Each order ends with one of these three.
+  void record_delivery(const std::string& name, Duration latency);
+  void record_failure(const std::string& name, Duration latency);
+  void record_cancellation(const std::string& name);
+
+ private:
+  struct State {
+    size_t outstanding_count = 0;
+    size_t window_size = 2;
+    Duration mean_latency = std::chrono::milliseconds(200);
+    Duration backoff{};
+    TimePoint retry_time;
+  };
+
+  EventLoop& loop_;
+  Duration min_timeout_;
+  std::map<std::string, State> states_;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,62 @@
+#include "server/testing/memory_ledger.h"
+
+namespace twinfer::server::testing {
+
+Status MemoryLedger::append_records(const std::vector<LedgerRecord>& records) {
+  if (is_failing_) {
+    return make_error(ErrorCode::kIoFailure, "the simulated disk is full");
+  }
+  MemoryLedger transaction = *this;
+  for (const LedgerRecord& record : records) {
+    TWINFER_RETURN_IF_ERROR(transaction.append_record(record));
+  }
+  *this = std::move(transaction);
+  return {};
+}
+
+Status MemoryLedger::append_record(const LedgerRecord& record) {
+  std::vector<LedgerRecord>& session = sessions_[record.session_id];
+  if (record.sequence_number < session.size() && session[record.sequence_number] == record) {
+    return {};
+  }
+  bool is_valid = record.sequence_number == session.size() &&
+                  (record.kind != RecordKind::kWeightMask || weight_mask_ids_.insert(record.weight_mask_id).second);
+  for (const ConsumedBundle& bundle : record.bundles) {
+    is_valid = is_valid && bundle_ids_.insert(bundle.bundle_id).second;
+  }
+  if (!is_valid) {
+    return make_error(ErrorCode::kFailedPrecondition, "record {} conflicts with the ledger", record.sequence_number);
+  }
+  session.push_back(record);
+  return {};
+}
+
+Result<std::vector<Watermark>> MemoryLedger::get_watermarks() {
+  std::vector<Watermark> watermarks;
+  watermarks.reserve(sessions_.size());
+  for (const auto& [session_id, records] : sessions_) {
+    watermarks.push_back({session_id, records.size()});
+  }
+  return watermarks;
+}
+
+Result<std::vector<LedgerRecord>> MemoryLedger::read_records(Watermark start, size_t max_record_count) {
+  std::vector<LedgerRecord> records;
+  if (const auto session = sessions_.find(start.session_id); session != sessions_.end()) {
+    for (size_t index = start.record_count; index < session->second.size() && records.size() < max_record_count;
+         ++index) {
+      records.push_back(session->second[index]);
+    }
+  }
+  return records;
+}
+
+std::vector<LedgerRecord> MemoryLedger::get_records() const {
+  std::vector<LedgerRecord> all_records;
+  for (const auto& [session_id, records] : sessions_) {
+    all_records.insert(all_records.end(), records.begin(), records.end());
+  }
+  return all_records;
+}
+
+}  // namespace twinfer::server::testing

@@ -1,0 +1,33 @@
+// A Ledger in memory, with a disk that can fail.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "server/ledger.h"
+
+namespace twinfer::server::testing {
+
+class MemoryLedger final : public Ledger {
+ public:
+  Status append_records(const std::vector<LedgerRecord>& records) override;
+  Result<std::vector<Watermark>> get_watermarks() override;
+  Result<std::vector<LedgerRecord>> read_records(Watermark start, size_t max_record_count) override;
+
+  // While set, every append fails with kIoFailure.
+  void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  // Ordered by session id and sequence number.
+  std::vector<LedgerRecord> get_records() const;
+  bool has_bundle(BundleId bundle_id) const { return bundle_ids_.contains(bundle_id); }
+  bool has_weight_mask(WeightMaskId mask_id) const { return weight_mask_ids_.contains(mask_id); }
+
+ private:
+  Status append_record(const LedgerRecord& record);
+
+  std::map<SessionId, std::vector<LedgerRecord>> sessions_;
+  std::set<BundleId> bundle_ids_;
+  std::set<WeightMaskId> weight_mask_ids_;
+  bool is_failing_ = false;
+};
+
+}  // namespace twinfer::server::testing

@@ -1,0 +1,122 @@
+#include "server/testing/pair_harness.h"
+
+#include "server/testing/simulated_model_disk.h"
+
+namespace twinfer::server::testing {
+namespace {
+
+config::Endpoint create_endpoint(identity::Role role, const std::string& organisation, const std::string& name) {
+  return {.address = {.host = name, .port = 7000}, .identity = {role, organisation, name}};
+}
+
+void configure_node(config::NodeConfig& node, const config::Endpoint& endpoint, const config::ClusterConfig& cluster) {
+  node.identity = endpoint.identity;
+  node.listen_address = endpoint.address;
+  node.cluster = cluster;
+}
+
+}  // namespace
+
+PairHarness::PairHarness(HarnessOptions options)
+    : options_(std::move(options)),
+      random_(options_.seed),
+      internet_(loop_, options_.seed),
+      ledgers_{std::make_shared<MemoryLedger>(), std::make_shared<MemoryLedger>()},
+      dealers_(options_.dealer_count) {
+  cluster_.pairs.push_back({.id = 0,
+                            .servers = {create_endpoint(identity::Role::kServer, "operator0", "leader"),
+                                        create_endpoint(identity::Role::kServer, "operator1", "follower")}});
+  internet_.set_link_conditions("leader", "follower", options_.peer_link);
+  for (size_t index = 0; index < dealers_.size(); ++index) {
+    cluster_.dealers.push_back(
+        {.endpoint = create_endpoint(identity::Role::kDealer, "dealers", fmt::format("dealer{}", index)),
+         .region = static_cast<Party>(index % 2)});
+  }
+  for (size_t index = 0; index < dealers_.size(); ++index) {
+    start_dealer(index);
+  }
+  start_server(Party::kFollower);
+  start_server(Party::kLeader);
+}
+
+void PairHarness::start_server(Party party) {
+  const size_t index = get_party_index(party);
+  config::ServerConfig config;
+  configure_node(config.node, get_endpoint(party), cluster_);
+  config.location = {.pair_index = 0, .party = party};
+  options_.configure_server(config);
+
+  kill_server(party);
+  servers_[index] = std::make_unique<ServerProcess>(loop_, internet_, get_endpoint(party));
+  ServerProcess& process = *servers_[index];
+  process.bundle_source = std::make_unique<dealer::RemoteBundleSource>(process.loop, *process.network, random_,
+                                                                       config.location, cluster_.dealers);
+  process.server = *Server::start_server(std::move(config), {.loop = process.loop,
+                                                             .workers = process.workers,
+                                                             .ledger_executor = process.ledger_executor,
+                                                             .model_executor = process.model_executor,
+                                                             .random = random_,
+                                                             .network = *process.network,
+                                                             .bundle_source = *process.bundle_source,
+                                                             .verifier = verifier_,
+                                                             .metrics = process.metrics,
+                                                             .ledger = ledgers_[index],
+                                                             .model_disk = std::make_shared<SimulatedModelDisk>()});
+  fill_catalog(party);
+}
+
+void PairHarness::start_dealer(size_t index) {
+  const config::DealerEntry& entry = cluster_.dealers[index];
+  config::DealerConfig config;
+  configure_node(config.node, entry.endpoint, cluster_);
+  config.region = entry.region;
+  config.supply_limit_bundles_per_s = options_.dealer_supply_bundles_per_s;
+
+  kill_dealer(index);
+  dealers_[index] = std::make_unique<DealerProcess>(loop_, internet_, entry.endpoint);
+  DealerProcess& process = *dealers_[index];
+  process.dealer =
+      std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, *process.network, random_);
+  TWINFER_CHECK(process.dealer->start_listening().is_ok());
+}
+
+ModelVersionId PairHarness::publish_model(const model::CompiledModel& model) {
+  std::array<model::ModelShare, 2> shares = *model::share_model(model, random_.generate_seed());
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    const size_t index = get_party_index(party);
+    models_[index].push_back(*create_served_model(std::move(shares[index])));
+    if (servers_[index] != nullptr) {
+      fill_catalog(party);
+    }
+  }
+  return models_[0].back()->version->id;
+}
+
+void PairHarness::fill_catalog(Party party) {
+  ModelCatalog& catalog = get_server(party).get_catalog();
+  uint64_t sequence = 0;
+  for (const auto& served : models_[get_party_index(party)]) {
+    catalog.add_version(served);
+    catalog.apply_activation(served->version->manifest.name, {++sequence, served->version->id});
+  }
+}
+
+bool PairHarness::is_ready() const {
+  return std::ranges::all_of(
+      servers_, [](const auto& process) { return process != nullptr && process->server->check_readiness().is_ok(); });
+}
+
+bool PairHarness::wait_until_ready(Duration timeout) {
+  return loop_.run_until([this] { return is_ready(); }, timeout);
+}
+
+size_t PairHarness::get_pool_bundle_count() {
+  const wire::LoadReport report = get_server(Party::kLeader).report_load();
+  size_t bundle_count = 0;
+  for (const wire::VersionLoad& version : report.versions()) {
+    bundle_count += version.bundle_count();
+  }
+  return bundle_count;
+}
+
+}  // namespace twinfer::server::testing

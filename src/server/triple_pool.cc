@@ -1,0 +1,264 @@
+#include "server/triple_pool.h"
+
+#include <cmath>
+
+#include "server/wire_format.h"
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kDemandTimeConstantSeconds = 5;
+// The demand that a loaded version has at least, so that idle versions share the pool equally.
+constexpr double kIdleDemandScansPerSecond = 0.05;
+// The pool grows beyond pool_bundle_count to hold this much demand.
+constexpr double kBufferSeconds = 1;
+constexpr size_t kMaxPrefilledVersionCount = 4;
+constexpr Duration kIdleTimeout = 10min;
+constexpr Duration kLoadRetryDelay = 200ms;
+constexpr Duration kPrefillDelayAfterEviction = 1min;
+
+}  // namespace
+
+TriplePool::TriplePool(const SessionContext& session, MemoryBudget& memory)
+    : session_(session), memory_(memory), selector_(session.server.loop, session.server.config.bundle_timeout) {}
+
+void TriplePool::record_demand(ModelVersionId version_id) {
+  if (const auto version = versions_.find(version_id); version != versions_.end()) {
+    version->second.demand_scans_per_s += 1 / kDemandTimeConstantSeconds;
+    version->second.demand_time = session_.server.loop.get_time();
+  }
+}
+
+Status TriplePool::refill_pool(const std::map<ModelVersionId, size_t>& queued_counts) {
+  update_demand(queued_counts);
+  update_loaded_versions();
+  set_targets();
+  reclaim_memory();
+  return order_bundles();
+}
+
+void TriplePool::update_demand(const std::map<ModelVersionId, size_t>& queued_counts) {
+  const ModelCatalog& catalog = session_.server.catalog;
+  const TimePoint now = session_.server.loop.get_time();
+  model_bytes_ = 0;
+  for (const auto& [version_id, served] : catalog.get_versions()) {
+    model_bytes_ += served->party_model->get_byte_count();
+    const auto [entry, is_new] = versions_.try_emplace(version_id);
+    if (is_new) {
+      entry->second.model_reservation = memory_.reserve_on_both(served->party_model->get_byte_count());
+      // A version that is published during the session is prefilled ahead of its activation.
+      entry->second.demand_time = update_time_ ? std::optional(now) : std::nullopt;
+    }
+  }
+  const double decay = std::exp(-to_seconds(now - update_time_.value_or(now)) / kDemandTimeConstantSeconds);
+  update_time_ = now;
+  for (auto& [version_id, version] : versions_) {
+    const auto served = catalog.find_version(version_id);
+    const auto queued = queued_counts.find(version_id);
+    version.demand_scans_per_s *= decay;
+    version.queued_count = queued == queued_counts.end() ? 0 : queued->second;
+    version.is_retired = served == nullptr;
+    version.is_in_use = served != nullptr && (catalog.is_active(*served) ||
+                                              (version.demand_time && now - *version.demand_time < kIdleTimeout));
+  }
+}
+
+void TriplePool::update_loaded_versions() {
+  const TimePoint now = session_.server.loop.get_time();
+  auto loaded_count = static_cast<size_t>(std::ranges::count_if(
+      versions_, [](const auto& entry) { return entry.second.pool != nullptr || entry.second.is_loading; }));
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      if (!version.is_in_use && version.queued_count == 0 && version.pool->is_idle()) {
+        unload_version(version_id, version);
+      }
+      continue;
+    }
+    const bool may_prefill =
+        version.is_in_use && loaded_count < kMaxPrefilledVersionCount && now >= version.next_prefill_time;
+    if (!version.is_loading && !version.is_retired && now >= version.next_load_time &&
+        (version.queued_count > 0 || may_prefill)) {
+      load_version(version_id, version);
+      ++loaded_count;
+    }
+  }
+  std::erase_if(versions_, [](const auto& entry) {
+    return entry.second.is_retired && entry.second.pool == nullptr && !entry.second.is_loading;
+  });
+}
+
+void TriplePool::load_version(ModelVersionId version_id, Version& version) {
+  version.is_loading = true;
+  load_session_model(session_.server, session_.server.catalog.find_version(version_id),
+                     lifetime_.bind_callback([this, version_id, &version](SessionModel model) {
+                       version.loaded_model = std::move(model);
+                       wire::PeerMessage message;
+                       message.set_version_id_to_load(version_id.to_bytes());
+                       session_.link.send_control_message(message);
+                     }));
+}
+
+Status TriplePool::handle_version_outcome(const wire::PeerOutcome& outcome) {
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(outcome.id()));
+  const auto entry = versions_.find(version_id);
+  auto model = entry == versions_.end() ? std::nullopt : std::exchange(entry->second.loaded_model, std::nullopt);
+  if (!model) {
+    return make_error(ErrorCode::kProtocolViolation, "unexpected load of model version {}", version_id.to_hex());
+  }
+  Version& version = entry->second;
+  version.is_loading = false;
+  version.load_error.reset();
+  if (outcome.has_error()) {
+    version.load_error = decode_error(outcome.error());
+    version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
+  } else {
+    version.pool = std::make_unique<VersionPool>(session_, *std::move(model), memory_, selector_);
+  }
+  return {};
+}
+
+void TriplePool::unload_version(ModelVersionId version_id, Version& version) {
+  version.pool->close_pool();
+  version.pool.reset();
+  wire::PeerMessage message;
+  message.set_version_id_to_unload(version_id.to_bytes());
+  session_.link.send_control_message(message);
+}
+
+// The slots take at most half of the memory that the models leave; running scans get the rest.
+void TriplePool::set_targets() {
+  const config::ServerConfig& config = session_.server.config;
+  double total_demand = 0;
+  for (const auto& [version_id, version] : versions_) {
+    total_demand += version.pool == nullptr ? 0 : version.demand_scans_per_s + kIdleDemandScansPerSecond;
+  }
+  const double total_slot_count =
+      std::max(static_cast<double>(config.pool_bundle_count), total_demand * kBufferSeconds);
+  const size_t pool_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), model_bytes_)) / 2;
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool == nullptr) {
+      continue;
+    }
+    // Each server holds the corrections of half of the bundles.
+    const size_t slot_bytes = 1 + version.pool->get_bundle_bytes() / 2 +
+                              version.pool->get_model().tiled->weight_mask_memory_bytes / config.scans_per_weight_mask;
+    const size_t fitting_count = pool_bytes / slot_bytes;
+    const double share = (version.demand_scans_per_s + kIdleDemandScansPerSecond) / total_demand;
+    const auto slot_count =
+        static_cast<size_t>(std::lround(share * std::min(total_slot_count, static_cast<double>(fitting_count))));
+    const size_t min_slot_count = std::min({size_t{2}, config.pool_bundle_count, fitting_count});
+    version.target_slot_count =
+        version.is_retired && version.queued_count == 0 ? 0 : std::max({slot_count, min_slot_count, size_t{1}});
+  }
+}
+
+// While attempts wait and memory is short, surplus bundles go. If nothing runs that would free memory, so does the
+// version that was requested least recently.
+void TriplePool::reclaim_memory() {
+  const bool is_short = std::ranges::any_of(versions_, [&](const auto& entry) {
+    const Version& version = entry.second;
+    return version.pool != nullptr && version.queued_count > 0 &&
+           memory_.get_free_bytes() < version.pool->get_minimum_memory_bytes();
+  });
+  if (!is_short) {
+    return;
+  }
+  std::pair<const ModelVersionId, Version>* victim = nullptr;
+  for (auto& entry : versions_) {
+    Version& version = entry.second;
+    if (version.pool == nullptr || version.queued_count > 0) {
+      continue;
+    }
+    if (version.pool->get_slot_count() > version.target_slot_count) {
+      version.pool->drop_newest_slot();
+      return;
+    }
+    if (version.pool->is_idle() && (victim == nullptr || version.demand_time < victim->second.demand_time)) {
+      victim = &entry;
+    }
+  }
+  if (victim != nullptr && session_.batch_runner.get_scan_count() == 0) {
+    unload_version(victim->first, victim->second);
+    victim->second.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
+  }
+}
+
+Status TriplePool::order_bundles() {
+  std::vector<Version*> candidates;
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      version.pool->drop_timed_out_slots();
+      if (version.pool->get_slot_count() < version.target_slot_count) {
+        TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.target_slot_count));
+        candidates.push_back(&version);
+      }
+    }
+  }
+  if (candidates.empty()) {
+    return {};
+  }
+  const auto get_fill_ratio = [](const Version* version) {
+    return static_cast<double>(version->pool->get_slot_count()) /
+           static_cast<double>(version->target_slot_count + version->queued_count);
+  };
+  const std::vector<dealer::Supplier> suppliers = session_.server.bundle_source.get_suppliers();
+  while (!candidates.empty()) {
+    const auto emptiest = std::ranges::min_element(candidates, {}, get_fill_ratio);
+    VersionPool& pool = *(*emptiest)->pool;
+    if (pool.get_slot_count() >= (*emptiest)->target_slot_count || !pool.order_bundle(suppliers)) {
+      candidates.erase(emptiest);
+    }
+  }
+  return {};
+}
+
+Status TriplePool::handle_bundle_outcome(const wire::PeerOutcome& outcome) {
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(outcome.id()));
+  const Status status = outcome.has_error() ? add_context(decode_error(outcome.error()), "follower") : Status();
+  // No pool has the bundle if the outcome crossed its drop.
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && version.pool->handle_partner_outcome(bundle_id, status)) {
+      break;
+    }
+  }
+  return {};
+}
+
+VersionPool* TriplePool::find_pool(ModelVersionId version_id) {
+  const auto version = versions_.find(version_id);
+  return version == versions_.end() ? nullptr : version->second.pool.get();
+}
+
+Error TriplePool::explain_shortage(ModelVersionId version_id) const {
+  const auto entry = versions_.find(version_id);
+  if (entry == versions_.end()) {
+    return make_error(ErrorCode::kUnavailable, "model version {} is not served", version_id.to_hex());
+  }
+  const Version& version = entry->second;
+  if (version.load_error) {
+    return *version.load_error;
+  }
+  if (version.pool != nullptr && model_bytes_ + version.pool->get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the models and one scan need {} MiB; the memory limit leaves {} MiB",
+                      (model_bytes_ + version.pool->get_minimum_memory_bytes()) >> 20, memory_.get_limit_bytes() >> 20);
+  }
+  const bool has_supplier =
+      std::ranges::any_of(session_.server.bundle_source.get_suppliers(), &dealer::Supplier::is_connected);
+  return make_error(ErrorCode::kResourceExhausted, "the triple pool is empty: {}",
+                    has_supplier ? "the dealers supply less than the demand" : "no dealer is connected");
+}
+
+void TriplePool::report_load(wire::LoadReport& report) const {
+  for (const auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      wire::VersionLoad& load = *report.add_versions();
+      load.set_version_id(version_id.to_bytes());
+      load.set_bundle_count(static_cast<uint32_t>(version.pool->get_ready_count()));
+    }
+  }
+}
+
+}  // namespace twinfer::server

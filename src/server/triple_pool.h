@@ -1,0 +1,65 @@
+// The leader's bounded buffer of bundles. It decides which versions the session loads, and divides the slots among
+// them by demand.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/version_pool.h"
+
+namespace twinfer::server {
+
+class TriplePool {
+ public:
+  TriplePool(const SessionContext& session, MemoryBudget& memory);
+
+  // Counts one matched attempt toward the version's demand.
+  void record_demand(ModelVersionId version_id);
+  // Loads, unloads and orders. `queued_counts` has the matched attempts that wait, by version.
+  Status refill_pool(const std::map<ModelVersionId, size_t>& queued_counts);
+
+  Status handle_version_outcome(const wire::PeerOutcome& outcome);
+  Status handle_bundle_outcome(const wire::PeerOutcome& outcome);
+
+  // Null unless both servers have loaded the version.
+  VersionPool* find_pool(ModelVersionId version_id);
+  // Why the version has no ready bundle.
+  Error explain_shortage(ModelVersionId version_id) const;
+  void report_load(wire::LoadReport& report) const;
+
+ private:
+  struct Version {
+    MemoryBudget::Reservation model_reservation;
+    std::unique_ptr<VersionPool> pool;
+    std::optional<SessionModel> loaded_model;  // While the follower is loading it too.
+    bool is_loading = false;
+    std::optional<Error> load_error;
+    TimePoint next_load_time;
+    TimePoint next_prefill_time;
+
+    bool is_retired = false;
+    bool is_in_use = false;  // Active, or recently published or requested.
+    std::optional<TimePoint> demand_time;
+    double demand_scans_per_s = 0;
+    size_t queued_count = 0;
+    size_t target_slot_count = 0;
+  };
+
+  void update_demand(const std::map<ModelVersionId, size_t>& queued_counts);
+  void update_loaded_versions();
+  void load_version(ModelVersionId version_id, Version& version);
+  void unload_version(ModelVersionId version_id, Version& version);
+  void set_targets();
+  void reclaim_memory();
+  Status order_bundles();
+
+  const SessionContext& session_;
+  MemoryBudget& memory_;
+  SupplierSelector selector_;
+  std::map<ModelVersionId, Version> versions_;
+  std::optional<TimePoint> update_time_;
+  size_t model_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

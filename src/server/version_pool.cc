@@ -1,0 +1,209 @@
+#include "server/version_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <numeric>
+
+namespace twinfer::server {
+namespace {
+
+// The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
+constexpr size_t kMaskLookaheadCount = 64;
+
+}  // namespace
+
+VersionPool::VersionPool(const SessionContext& session, SessionModel model, MemoryBudget& memory,
+                         SupplierSelector& selector)
+    : session_(session),
+      model_(std::move(model)),
+      memory_(memory),
+      selector_(selector),
+      bundle_bytes_(
+          std::reduce(model_.served->plan->chunk_byte_counts.begin(), model_.served->plan->chunk_byte_counts.end())) {}
+
+VersionPool::~VersionPool() {
+  for (const Slot& slot : slots_) {
+    session_.server.bundle_source.cancel_bundle(slot.id);
+  }
+}
+
+size_t VersionPool::get_ready_count() const {
+  return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_ready));
+}
+
+size_t VersionPool::get_minimum_memory_bytes() const {
+  return model_.tiled->weight_mask_memory_bytes + bundle_bytes_ + model_.tiled->scan_memory_bytes;
+}
+
+Status VersionPool::prepare_weight_masks(size_t target_slot_count) {
+  const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
+  size_t covered_count = slots_.size();
+  for (const MaskState& mask : masks_) {
+    covered_count += scans_per_mask - mask.assigned_count;
+  }
+  const size_t needed_count = target_slot_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
+  while (covered_count < needed_count && memory_.get_free_bytes() >= get_minimum_memory_bytes()) {
+    TWINFER_RETURN_IF_ERROR(propose_weight_mask());
+    covered_count += scans_per_mask;
+  }
+  return {};
+}
+
+Status VersionPool::propose_weight_mask() {
+  TWINFER_ASSIGN_OR_RETURN(WeightMask mask,
+                           announce_weight_mask(session_, WeightMaskId::generate(session_.server.random), model_));
+  MaskState& state = masks_.emplace_back(MaskState{
+      .mask = std::move(mask), .reservation = memory_.reserve_on_both(model_.tiled->weight_mask_memory_bytes)});
+  LedgerRecord record;
+  record.kind = RecordKind::kWeightMask;
+  record.version_id = model_.served->version->id;
+  record.weight_mask_id = state.mask.id;
+  session_.record_log.propose_record(std::move(record), {}, [this, &state] {
+    state.is_committed = true;
+    return open_weight_mask(session_, state.mask.id);
+  });
+  return {};
+}
+
+void VersionPool::close_weight_mask(std::list<MaskState>::iterator mask) {
+  wire::PeerMessage message;
+  message.set_weight_mask_id_to_close(mask->mask.id.to_bytes());
+  session_.link.send_control_message(message);
+  session_.engine.release_weight_mask(mask->mask.id);
+  masks_.erase(mask);
+}
+
+bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
+  ServerContext& server = session_.server;
+  const auto mask = std::ranges::find_if(masks_, [&](const MaskState& state) {
+    return state.is_committed && state.assigned_count < server.config.scans_per_weight_mask;
+  });
+  if (mask == masks_.end()) {
+    return false;
+  }
+  // The server that holds fewer corrections gets the next ones. The pool leaves it the memory for one more scan.
+  const Party preferred_party =
+      memory_.get_reserved_bytes(Party::kFollower) < memory_.get_reserved_bytes(Party::kLeader) ? Party::kFollower
+                                                                                                : Party::kLeader;
+  const dealer::Supplier* supplier = nullptr;
+  for (const Party party : {preferred_party, get_partner(preferred_party)}) {
+    if (supplier == nullptr && memory_.get_free_bytes(party) >= bundle_bytes_ + model_.tiled->scan_memory_bytes) {
+      supplier = selector_.select_supplier(suppliers, party);
+    }
+  }
+  if (supplier == nullptr) {
+    return false;
+  }
+
+  PartyBytes bytes{};
+  bytes[get_party_index(supplier->corrected_party)] = bundle_bytes_;
+  ++mask->assigned_count;
+  const auto slot = slots_.insert(slots_.end(), Slot{.id = BundleId::generate(server.random),
+                                                     .mask = &*mask,
+                                                     .supplier_name = supplier->name,
+                                                     .order_time = server.loop.get_time(),
+                                                     .timeout = selector_.record_order(supplier->name),
+                                                     .reservation = memory_.reserve_bytes(bytes),
+                                                     .half = std::nullopt});
+  wire::PeerMessage message;
+  message.mutable_bundle_order()->set_bundle_id(slot->id.to_bytes());
+  message.mutable_bundle_order()->set_weight_mask_id(mask->mask.id.to_bytes());
+  message.mutable_bundle_order()->set_supplier_name(supplier->name);
+  session_.link.send_control_message(message);
+  request_bundle_half(session_, mask->mask, slot->id, supplier->name, [this, slot](Result<protocol::BundleHalf> half) {
+    if (half.is_ok()) {
+      slot->half = *std::move(half);
+      handle_half(slot, {});
+    } else {
+      handle_half(slot, half.get_error());
+    }
+  });
+  return true;
+}
+
+bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outcome) {
+  const auto slot = std::ranges::find(slots_, bundle_id, &Slot::id);
+  if (slot == slots_.end() || slot->has_partner_half) {
+    return false;
+  }
+  slot->has_partner_half = outcome.is_ok();
+  handle_half(slot, outcome);
+  return true;
+}
+
+void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
+  if (!outcome.is_ok()) {
+    fail_slot(slot, outcome.get_error());
+  } else if (slot->is_ready()) {
+    selector_.record_delivery(slot->supplier_name, session_.server.loop.get_time() - slot->order_time);
+  }
+  session_.request_update();
+}
+
+void VersionPool::drop_timed_out_slots() {
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    const auto slot = next++;
+    if (!slot->is_ready() && session_.server.loop.get_time() - slot->order_time > slot->timeout) {
+      fail_slot(slot, make_error(ErrorCode::kDeadlineExceeded, "timeout after {:.1f} s", to_seconds(slot->timeout)));
+    }
+  }
+}
+
+void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
+  spdlog::warn("bundle order at {} failed: {}", slot->supplier_name, error.message);
+  session_.server.metrics.failed_bundles.Increment();
+  selector_.record_failure(slot->supplier_name, session_.server.loop.get_time() - slot->order_time);
+  drop_slot(slot);
+}
+
+void VersionPool::drop_newest_slot() {
+  if (!slots_.back().is_ready()) {
+    selector_.record_cancellation(slots_.back().supplier_name);
+  }
+  drop_slot(std::prev(slots_.end()));
+}
+
+void VersionPool::drop_slot(SlotIterator slot) {
+  wire::PeerMessage message;
+  message.set_bundle_id_to_drop(slot->id.to_bytes());
+  session_.link.send_control_message(message);
+  session_.server.bundle_source.cancel_bundle(slot->id);
+  --slot->mask->assigned_count;
+  slots_.erase(slot);
+}
+
+TakenBundle VersionPool::take_bundle() {
+  const auto slot = std::ranges::find_if(slots_, &Slot::is_ready);
+  TWINFER_CHECK(slot != slots_.end() && slot->half.has_value());
+  TakenBundle bundle{.id = slot->id,
+                     .weight_mask_id = slot->mask->mask.id,
+                     .half = std::move(*slot->half),
+                     .reservation = std::move(slot->reservation)};
+  slots_.erase(slot);
+  ++running_scan_count_;
+  return bundle;
+}
+
+void VersionPool::finish_scans(WeightMaskId mask_id, size_t scan_count) {
+  const auto mask = std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
+  running_scan_count_ -= scan_count;
+  mask->finished_count += scan_count;
+  if (mask->finished_count == session_.server.config.scans_per_weight_mask) {
+    close_weight_mask(mask);
+  }
+}
+
+bool VersionPool::is_idle() const {
+  return running_scan_count_ == 0 && std::ranges::all_of(masks_, &MaskState::is_committed);
+}
+
+void VersionPool::close_pool() {
+  while (!slots_.empty()) {
+    drop_newest_slot();
+  }
+  while (!masks_.empty()) {
+    close_weight_mask(masks_.begin());
+  }
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,95 @@
+// The leader's weight masks and bundle slots for one model version.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "server/memory_budget.h"
+#include "server/session_model.h"
+#include "server/supplier_selector.h"
+
+namespace twinfer::server {
+
+// A bundle that has left the pool for a scan.
+struct TakenBundle {
+  BundleId id;
+  WeightMaskId weight_mask_id;
+  protocol::BundleHalf half;
+  MemoryBudget::Reservation reservation;
+};
+
+// Requires that both servers have loaded the version.
+class VersionPool {
+ public:
+  VersionPool(const SessionContext& session, SessionModel model, MemoryBudget& memory, SupplierSelector& selector);
+  VersionPool(const VersionPool&) = delete;
+  VersionPool& operator=(const VersionPool&) = delete;
+  ~VersionPool();
+
+  const SessionModel& get_model() const { return model_; }
+  size_t get_bundle_bytes() const { return bundle_bytes_; }
+  // Ordered and ready bundles.
+  size_t get_slot_count() const { return slots_.size(); }
+  size_t get_ready_count() const;
+  // The memory that one server needs to run one scan from an empty pool.
+  size_t get_minimum_memory_bytes() const;
+
+  // Proposes weight masks until they cover `target_slot_count` slots and the time for the next opening.
+  Status prepare_weight_masks(size_t target_slot_count);
+  // Returns false without a committed mask, a free supplier or memory.
+  bool order_bundle(const std::vector<dealer::Supplier>& suppliers);
+  // Returns false if the bundle is not in this pool.
+  bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
+  void drop_timed_out_slots();
+  void drop_newest_slot();
+
+  bool has_ready_bundle() const { return std::ranges::any_of(slots_, &Slot::is_ready); }
+  // Takes the oldest ready bundle. Requires has_ready_bundle().
+  TakenBundle take_bundle();
+  // Closes the mask once `scans_per_weight_mask` scans have finished under it.
+  void finish_scans(WeightMaskId mask_id, size_t scan_count);
+
+  // True without a running scan or an uncommitted mask.
+  bool is_idle() const;
+  // Drops all slots and closes all masks, on both servers. Requires is_idle().
+  void close_pool();
+
+ private:
+  struct MaskState {
+    WeightMask mask;
+    MemoryBudget::Reservation reservation;
+    bool is_committed = false;
+    size_t assigned_count = 0;  // Slots, running scans and finished scans.
+    size_t finished_count = 0;
+  };
+  struct Slot {
+    BundleId id;
+    MaskState* mask = nullptr;
+    std::string supplier_name;
+    TimePoint order_time;
+    Duration timeout{};
+    MemoryBudget::Reservation reservation;
+    std::optional<protocol::BundleHalf> half;
+    bool has_partner_half = false;
+
+    bool is_ready() const { return half.has_value() && has_partner_half; }
+  };
+  using SlotIterator = std::list<Slot>::iterator;
+
+  Status propose_weight_mask();
+  void close_weight_mask(std::list<MaskState>::iterator mask);
+  void handle_half(SlotIterator slot, const Status& outcome);
+  void fail_slot(SlotIterator slot, const Error& error);
+  void drop_slot(SlotIterator slot);
+
+  const SessionContext& session_;
+  SessionModel model_;
+  MemoryBudget& memory_;
+  SupplierSelector& selector_;
+  size_t bundle_bytes_;
+  std::list<MaskState> masks_;  // Oldest first.
+  std::list<Slot> slots_;       // Oldest first.
+  size_t running_scan_count_ = 0;
+};
+
+}  // namespace twinfer::server
