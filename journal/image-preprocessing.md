@@ -14,6 +14,13 @@ demand equality with it rather than a tolerance. The cost is at most half a gray
 coefficients use doubles, so the module is compiled with `-ffp-contract=off`. JPEG's reduced-size decoding would be
 faster on large files, but gives other pixels than Pillow, so it is not used.
 
+We assumed that Pillow always runs the horizontal pass first. A 7x90 test image showed otherwise: Pillow 13.1 runs the
+vertical pass first on tall images (900x1600 to 224x224, but not 900x1500). Our order stays fixed, since published
+results must not follow a library's version. The test calls Pillow once per pass, and still demands equality.
+
+From a 3000x3000 gray file to the 224x224 tensor on one core of a busy machine, three runs each: JPEG 19 to 29 ms, 8-bit
+PNG 82 to 90 ms, 16-bit PNG 119 to 161 ms. The resize is thus below 19 ms, and libpng dominates, so it has no SIMD code.
+
 **16-bit PNG.** Pillow's `convert("L")` clips 16-bit values at 255, which makes a radiograph white. Dividing by 257 makes
 unscaled 12-bit data nearly black (at most 16 of 255). Both give a confident wrong score with no error. Stretching from
 minimum to maximum makes a 16-bit copy differ from its 8-bit original. We take the narrowest of 8, 10, 12, 14 and 16

@@ -39,7 +39,10 @@ def assert_same_pixels(run_reference, tmp_path, model_mode):
     def compare_logits(path, expected_image=None):
         expected_image = expected_image or ImageOps.exif_transpose(Image.open(path))
         expected_path = tmp_path / "expected.png"
-        resized = expected_image.convert(model_mode).resize((IMAGE_SIZE, IMAGE_SIZE), Image.Resampling.BILINEAR)
+        resized = expected_image.convert(model_mode)
+        # One pass per call, since Pillow's order of the passes depends on its version and on the image's shape.
+        for size in [(IMAGE_SIZE, resized.height), (IMAGE_SIZE, IMAGE_SIZE)]:
+            resized = resized.resize(size, Image.Resampling.BILINEAR)
         Image.fromarray(np.asarray(resized)).save(expected_path)
         actual, expected = run_reference(path, expected_path)
         assert actual["status"] == "succeeded", actual
