@@ -18,8 +18,11 @@ void set_action(CLI::App& command, std::function<Status()> action);
 
 // Each function adds its subcommands to `parent`.
 // twinfer model ...
+void add_inspect_command(CLI::App& parent);
+void add_lifecycle_commands(CLI::App& parent);
 
 // twinfer ...
+void add_reference_command(CLI::App& parent);
 void add_infer_command(CLI::App& parent);
 void add_load_command(CLI::App& parent);
 

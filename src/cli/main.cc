@@ -22,6 +22,9 @@ int main(int argument_count, char** arguments) {
 
   CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
   model.require_subcommand(1);
+  add_inspect_command(model);
+  add_lifecycle_commands(model);
+  add_reference_command(application);
   add_infer_command(application);
   add_load_command(application);
 

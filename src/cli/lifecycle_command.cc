@@ -1,0 +1,140 @@
+// twinfer model publish, list, activate and retire.
+#include "cli/command.h"
+#include "cli/scan_output.h"
+#include "cli/vendor_runtime.h"
+#include "model/model_file.h"
+#include "model/publication.h"
+
+namespace twinfer::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+struct PublishOptions : VendorOptions {
+  std::filesystem::path model_path;
+  bool activates = false;
+  bool needs_new_version = false;
+};
+
+struct ChangeOptions : VendorOptions {
+  model::RecordKind kind = model::RecordKind::kActivation;
+  std::string version;
+  bool is_forced = false;
+};
+
+void print_outcome(const VendorOptions& options, const std::string& name, ModelVersionId version_id,
+                   std::string_view state, const client::ServerReport& report) {
+  const size_t server_count = report.server_counts[0] + report.server_counts[1];
+  if (options.prints_json) {
+    fmt::print("{}\n", format_json_line({{"name", name},
+                                         {"model_version", version_id.to_hex()},
+                                         {"state", state},
+                                         {"server_count", server_count},
+                                         {"failed_server_count", report.failures.size()}}));
+  } else {
+    fmt::print("{} version {} is {} on {} of {} servers\n", name, version_id.to_hex(), state, server_count,
+               server_count + report.failures.size());
+  }
+}
+
+Status run_publish(const PublishOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto model, model::read_model_file(options.model_path));
+  TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto shares,
+      model::prepare_publication(options.model_path, model, options.needs_new_version, get_system_random()));
+  const ModelVersionId version_id = shares[0].version->id;
+  TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->publish_version(shares));
+  if (options.activates) {
+    TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+    TWINFER_RETURN_IF_ERROR(runtime->change_version(listing, model::RecordKind::kActivation, version_id));
+  }
+  print_outcome(options, model.manifest.name, version_id, options.activates ? "active" : "published", report);
+  return {};
+}
+
+Status run_list(const VendorOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
+  TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+  Json versions = Json::array();
+  std::string table = fmt::format("{:<32}  {:<9}  {:>11}  {}\n", "version", "state", "ready pairs", "name");
+  for (const auto& [version_id, status] : listing.versions) {
+    const char* state = status.is_retired ? "retired" : (status.is_active ? "active" : "published");
+    versions.push_back({{"name", status.model_name},
+                        {"model_version", version_id.to_hex()},
+                        {"state", state},
+                        {"ready_pair_count", status.ready_pair_count},
+                        {"server_counts", status.server_counts}});
+    table +=
+        fmt::format("{}  {:<9}  {:>11}  {}\n", version_id.to_hex(), state, status.ready_pair_count, status.model_name);
+  }
+  const Json result = {{"versions", versions}, {"failed_server_count", listing.report.failures.size()}};
+  fmt::print("{}", options.prints_json ? format_json_line(result) + "\n" : table);
+  return {};
+}
+
+Status run_change(const ChangeOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_hex(options.version));
+  TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
+  TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+  const bool retires = options.kind == model::RecordKind::kRetirement;
+  if (retires && !options.is_forced && listing.versions.contains(version_id) &&
+      listing.versions.at(version_id).is_active) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "version {} is active; activate another version first, or pass --force to stop serving the model",
+                      options.version);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->change_version(listing, options.kind, version_id));
+  print_outcome(options, listing.versions.at(version_id).model_name, version_id, retires ? "retired" : "active",
+                report);
+  return {};
+}
+
+void add_publish_command(CLI::App& parent) {
+  const auto options = std::make_shared<PublishOptions>();
+  CLI::App& command = *parent.add_subcommand("publish", "Split a compiled model and send each operator its share");
+  command.add_option("model", options->model_path, "The compiled model (.twm)")->required();
+  add_vendor_options(command, *options);
+  command.add_flag("--activate", options->activates, "Make this version the one that hospitals get by name");
+  command.add_flag("--new-version", options->needs_new_version,
+                   "Draw new shares, even if this file was published before");
+  command.footer(
+      "The version is recorded in MODEL.twm.publication, which is as secret as the model. Publishing again resumes.\n\n"
+      "Example:\n  twinfer model publish chest.twm --cluster cluster.toml --activate");
+  set_action(command, [options] { return run_publish(*options); });
+}
+
+void add_list_command(CLI::App& parent) {
+  const auto options = std::make_shared<VendorOptions>();
+  CLI::App& command = *parent.add_subcommand("list", "List the cluster's model versions");
+  add_vendor_options(command, *options);
+  command.footer("Example:\n  twinfer model list --cluster cluster.toml");
+  set_action(command, [options] { return run_list(*options); });
+}
+
+void add_change_command(CLI::App& parent, model::RecordKind kind, const std::string& name, const std::string& summary) {
+  const auto options = std::make_shared<ChangeOptions>();
+  options->kind = kind;
+  CLI::App& command = *parent.add_subcommand(name, summary);
+  command.add_option("version,--version", options->version, "The version id, from `twinfer model list`")->required();
+  add_vendor_options(command, *options);
+  if (kind == model::RecordKind::kRetirement) {
+    command.add_flag("--force", options->is_forced, "Retire the version even if it is active");
+  }
+  command.footer(
+      fmt::format("Example:\n  twinfer model {} 3f9a6c1e0b7d4a52c8e1f09b6d273a45 --cluster cluster.toml", name));
+  set_action(command, [options] { return run_change(*options); });
+}
+
+}  // namespace
+
+void add_lifecycle_commands(CLI::App& parent) {
+  add_publish_command(parent);
+  add_list_command(parent);
+  add_change_command(parent, model::RecordKind::kActivation, "activate",
+                     "Serve a published version under its model's name");
+  add_change_command(parent, model::RecordKind::kRetirement, "retire",
+                     "Stop serving a version permanently and delete its shares");
+}
+
+}  // namespace twinfer::cli

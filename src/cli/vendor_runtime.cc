@@ -1,0 +1,96 @@
+#include "cli/vendor_runtime.h"
+
+#include "base/worker_pool.h"
+
+namespace twinfer::cli {
+namespace {
+
+constexpr size_t kMaxIoThreadCount = 4;
+
+void print_failures(const client::ServerReport& report) {
+  for (const Error& failure : report.failures) {
+    fmt::print(stderr, "warning: {}\n", failure.message);
+  }
+}
+
+}  // namespace
+
+void add_vendor_options(CLI::App& command, VendorOptions& options) {
+  command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
+  CLI::Option* certificate = command.add_option("--certificate", options.credentials.certificate,
+                                                "The vendor's PEM certificate (default: the cluster file's)");
+  certificate->needs(
+      command.add_option("--private-key", options.credentials.private_key, "Its PEM key")->needs(certificate));
+  command.add_flag("--json", options.prints_json, "Print the result as JSON");
+}
+
+VendorRuntime::VendorRuntime(config::ClusterConfig cluster, identity::Credentials credentials)
+    : cluster_(std::move(cluster)),
+      credentials_(std::move(credentials)),
+      io_threads_(std::min(kMaxIoThreadCount, get_available_core_count())) {}
+
+Result<std::unique_ptr<VendorRuntime>> VendorRuntime::create(const VendorOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(auto cluster, config::load_cluster_config(options.cluster_path));
+  const auto files = options.credentials.certificate.empty() ? cluster.vendor_credentials : options.credentials;
+  if (!files) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has no vendor credentials; pass --certificate and --private-key",
+                      options.cluster_path.string());
+  }
+  TWINFER_ASSIGN_OR_RETURN(auto credentials, identity::Credentials::load_files(*files));
+  TWINFER_ASSIGN_OR_RETURN(const auto own_identity, cluster.trust_store.authenticate_chain(credentials.get_chain()));
+  if (own_identity.role != identity::Role::kVendor) {
+    return make_error(ErrorCode::kPermissionDenied, "{} belongs to {}, expected a vendor", files->certificate.string(),
+                      own_identity.to_string());
+  }
+  std::unique_ptr<VendorRuntime> runtime(new VendorRuntime(std::move(cluster), std::move(credentials)));
+  const identity::TrustStore& trust_store = runtime->cluster_.trust_store;
+  TWINFER_ASSIGN_OR_RETURN(runtime->network_, transport::create_tls_network(runtime->loop_, runtime->io_threads_,
+                                                                            runtime->credentials_, trust_store));
+  runtime->publisher_ = std::make_unique<client::Publisher>(runtime->loop_, *runtime->network_, runtime->cluster_.pairs,
+                                                            runtime->credentials_, trust_store);
+  return runtime;
+}
+
+template <typename T, typename Start>
+Result<T> VendorRuntime::wait_for_result(Start start) {
+  Result<T> result = T{};
+  start([&](Result<T> value) {
+    result = std::move(value);
+    loop_.request_stop();
+  });
+  loop_.run_until_stopped();
+  progress_timer_.cancel_callbacks();
+  if (result.is_ok()) {
+    if constexpr (std::is_same_v<T, client::ModelListing>) {
+      print_failures(result->report);
+    } else {
+      print_failures(*result);
+    }
+  }
+  return result;
+}
+
+void VendorRuntime::schedule_progress_report() {
+  loop_.post_after(std::chrono::seconds(1), progress_timer_.bind_callback([this] {
+    fmt::print(stderr, "uploaded {:.0f}%\n", 100 * publisher_->get_upload_progress());
+    schedule_progress_report();
+  }));
+}
+
+Result<client::ServerReport> VendorRuntime::publish_version(const std::array<model::ModelShare, 2>& shares) {
+  schedule_progress_report();
+  return wait_for_result<client::ServerReport>([&](auto on_done) { publisher_->publish_version(shares, on_done); });
+}
+
+Result<client::ModelListing> VendorRuntime::list_models() {
+  return wait_for_result<client::ModelListing>([&](auto on_done) { publisher_->list_models(on_done); });
+}
+
+Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing, model::RecordKind kind,
+                                                           ModelVersionId version_id) {
+  const uint64_t time_ms = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
+  return wait_for_result<client::ServerReport>(
+      [&](auto on_done) { publisher_->change_version(listing, kind, version_id, time_ms, on_done); });
+}
+
+}  // namespace twinfer::cli

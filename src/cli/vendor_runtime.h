@@ -1,0 +1,48 @@
+// Blocking calls to a client::Publisher, for the vendor's commands. Progress and unreachable servers go to stderr.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <filesystem>
+#include <memory>
+
+#include "base/system_event_loop.h"
+#include "client/publisher.h"
+#include "transport/tls_network.h"
+
+namespace twinfer::cli {
+
+struct VendorOptions {
+  std::filesystem::path cluster_path;
+  identity::CredentialFiles credentials;
+  bool prints_json = false;
+};
+
+// Adds --cluster, --certificate, --private-key and --json.
+void add_vendor_options(CLI::App& command, VendorOptions& options);
+
+class VendorRuntime {
+ public:
+  static Result<std::unique_ptr<VendorRuntime>> create(const VendorOptions& options);
+
+  Result<client::ServerReport> publish_version(const std::array<model::ModelShare, 2>& shares);
+  Result<client::ModelListing> list_models();
+  Result<client::ServerReport> change_version(const client::ModelListing& listing, model::RecordKind kind,
+                                              ModelVersionId version_id);
+
+ private:
+  VendorRuntime(config::ClusterConfig cluster, identity::Credentials credentials);
+
+  template <typename T, typename Start>
+  Result<T> wait_for_result(Start start);
+  void schedule_progress_report();
+
+  const config::ClusterConfig cluster_;
+  const identity::Credentials credentials_;
+  SystemEventLoop loop_;
+  transport::IoThreads io_threads_;
+  std::unique_ptr<transport::Network> network_;
+  std::unique_ptr<client::Publisher> publisher_;
+  Lifetime progress_timer_;
+};
+
+}  // namespace twinfer::cli

@@ -1,0 +1,103 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "model/bounds.h"
+#include "model/evaluator.h"
+#include "model/model_file.h"
+#include "model/sharing.h"
+#include "model/testing/test_models.h"
+
+namespace twinfer::model::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+TEST(BoundsTest, ContainEveryValueOfRandomGraphs) {
+  std::set<size_t> operation_kinds;
+  for (uint64_t seed = 0; seed < 500; ++seed) {
+    const CompiledModel model = build_random_model(seed);
+    const Program& program = model.manifest.program;
+    ASSERT_TRUE(verify_bit_widths(program, model.parameters).is_ok()) << seed;
+    const auto bounds = *compute_bounds(program, model.parameters);
+    const auto tensors = *Evaluator::create(program, model.parameters)->evaluate_tensors(generate_input(program, seed));
+    for (size_t node = 0; node < tensors.size(); ++node) {
+      operation_kinds.insert(program.nodes[node].operation.index());
+      for (size_t index = 0; index < tensors[node].size(); ++index) {
+        const auto value = static_cast<int32_t>(tensors[node][index]);
+        ASSERT_TRUE(bounds[node][index % bounds[node].size()].contains_interval({value, value})) << seed;
+      }
+    }
+  }
+  EXPECT_EQ(operation_kinds.size(), std::variant_size_v<Operation>);
+}
+
+TEST(BoundsTest, OverflowingProductIsRefusedByName) {
+  Program program{{{"x", Input{0, 1231234}}, {"gemm", Convolution{}, {0}}}, {{1}}};
+  Parameters parameters(2);
+  parameters[1] = {RingArray::copy_from(std::array{1231235U}), RingArray::create_zeroed(1)};
+  EXPECT_THAT(Evaluator::create(program, parameters).get_error().message, HasSubstr("'gemm'"));
+  EXPECT_THAT(assign_bit_widths(program, parameters).get_error().message,
+              HasSubstr("'gemm' (convolution) needs a ring of 42"));
+}
+
+TEST(EvaluatorTest, ReportsViolatedWidth) {
+  const Program program{{{"x", Input{-1000, 1000}}, {"relu", Requantize{8, 2, 2, 0}, {0}}}, {{1}}};
+  const Evaluator evaluator = *Evaluator::create(program, Parameters(2));
+  EXPECT_THAT(*evaluator.evaluate_scan(std::array{111U}), ElementsAre(4));
+  EXPECT_THAT(*evaluator.evaluate_scan(std::array{0U - 96}), ElementsAre(0));
+  EXPECT_THAT(evaluator.evaluate_scan(std::array{112U}).get_error().message, HasSubstr("'relu'"));
+  EXPECT_FALSE(evaluator.evaluate_scan(std::array{0U - 97}).is_ok());
+  EXPECT_FALSE(verify_bit_widths(program, Parameters(2)).is_ok());
+}
+
+TEST(ManifestTest, TensorOutsideInputRangeNamesBothRanges) {
+  std::vector<float> tensor(64);
+  tensor[5] = 255;
+  EXPECT_THAT(quantize_onnx_tensor(build_tiny_model(0).manifest, tensor).get_error().message,
+              HasSubstr("spans [0, 255], but the model expects [0, 1]"));
+}
+
+TEST(SharingTest, SharesSumToParametersAndSeedDecidesVersion) {
+  const CompiledModel model = *parse_model(*serialize_model(build_residual_model(1)));
+  const auto shares = *share_model(model, Seed{});
+  const ModelShare leader = *parse_share(serialize_share(shares[0]));
+  const ModelShare follower = *parse_share(serialize_share(shares[1]));
+  for (size_t node = 0; node < model.parameters.size(); ++node) {
+    for (const auto member : {&NodeParameters::weights, &NodeParameters::bias}) {
+      for (size_t index = 0; index < (model.parameters[node].*member).size(); ++index) {
+        ASSERT_EQ((leader.parameters[node].*member)[index] + (follower.parameters[node].*member)[index],
+                  (model.parameters[node].*member)[index]);
+      }
+    }
+  }
+  EXPECT_EQ((*share_model(model, Seed{}))[0].version->id, leader.version->id);
+  const ModelVersionId other_id = (*share_model(model, Seed{{1}}))[0].version->id;
+  EXPECT_FALSE(parse_version(leader.version->description, other_id).is_ok());
+  EXPECT_NE((*share_model(build_residual_model(2), Seed{}))[0].parameters[1].weights[0],
+            leader.parameters[1].weights[0]);
+}
+
+TEST(FormatTest, EveryTruncationAndChangedByteIsDetected) {
+  const CompiledModel model = build_tiny_model(0);
+  const auto shares = *share_model(model, Seed{});
+  Buffer model_file = *serialize_model(model);
+  for (size_t index = 0; index < model_file.size(); ++index) {
+    ASSERT_FALSE(parse_model(Bytes(model_file).first(index)).is_ok());
+    model_file[index] ^= 1;
+    ASSERT_FALSE(parse_model(model_file).is_ok());
+    model_file[index] ^= 1;
+  }
+  Buffer share_file = serialize_share(shares[1]);
+  for (size_t index = 0; index < share_file.size(); ++index) {
+    ASSERT_FALSE(parse_share(Bytes(share_file).first(index)).is_ok());
+    share_file[index] ^= 1;
+    const Result<ModelShare> share = parse_share(share_file);
+    ASSERT_TRUE(!share.is_ok() || share->version->id != shares[1].version->id);
+    share_file[index] ^= 1;
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::model::testing

@@ -1,0 +1,107 @@
+"""Checks `twinfer reference` against a numpy evaluation on int64 that shares no code with it (docs/formats.md)."""
+
+import hashlib
+import json
+import struct
+import subprocess
+
+import numpy as np
+import pytest
+from PIL import Image
+
+
+class ParameterReader:
+    def __init__(self, path):
+        data = path.read_bytes()
+        magic, version, header_size = struct.unpack_from("<8sII", data)
+        assert (magic, version) == (b"TWINMODL", 1)
+        assert hashlib.sha256(data[:-32]).digest() == data[-32:]
+        self.values = np.frombuffer(data[16 + header_size : -32], "<i4").astype(np.int64)
+
+    def take_array(self, *shape):
+        array, self.values = np.split(self.values, [np.prod(shape)])
+        return array.reshape(shape)
+
+
+def get_shape(node):
+    return tuple(node["shape"][key] for key in ("height", "width", "channel_count"))
+
+
+def gather_windows(tensor, window, shape, padding_value):
+    """Returns an array indexed by output row, output column, window row, window column and channel."""
+    indices = []
+    for axis, input_size, output_size in zip((window["rows"], window["columns"]), tensor.shape, shape, strict=False):
+        starts = np.arange(output_size)[:, None] * axis["stride"] - axis["pad_begin"]
+        index = starts + np.arange(axis["size"]) * axis["dilation"]
+        indices.append(np.where((index >= 0) & (index < input_size), index, input_size))
+    padded = np.pad(tensor, ((0, 1), (0, 1), (0, 0)), constant_values=padding_value)
+    return padded[indices[0][:, None, :, None], indices[1][None, :, None, :]]
+
+
+def evaluate_node(node, inputs, parameters):
+    shape = get_shape(node)
+    if operation := node.get("convolution"):
+        group_count = operation["group_count"]
+        windows = gather_windows(inputs[0], operation["window"], shape, 0)
+        windows = windows.reshape(*windows.shape[:4], group_count, -1)
+        weights = parameters.take_array(*windows.shape[2:4], windows.shape[5], group_count, shape[2] // group_count)
+        return np.einsum("yxrcgi,rcigo->yxgo", windows, weights).reshape(shape) + parameters.take_array(shape[2])
+    if operation := node.get("weighted_sum"):
+        return np.tensordot(operation["multipliers"], inputs, 1) + operation["constant"]
+    if operation := node.get("constant"):
+        return np.broadcast_to(parameters.take_array(*(shape if operation["is_per_element"] else shape[2:])), shape)
+    if operation := node.get("sum_pool"):
+        return gather_windows(inputs[0], operation["window"], shape, 0).sum(axis=(2, 3))
+    if operation := node.get("max_pool"):
+        return gather_windows(inputs[0], operation["window"], shape, -(2**62)).max(axis=(2, 3))
+    if operation := node.get("requantize"):
+        minimum = operation["minimum"]
+        return np.clip(inputs[0] // 2 ** operation["shift"], minimum, minimum + 2 ** operation["activation_bits"])
+    assert "concatenation" in node
+    return np.concatenate(inputs, axis=2)
+
+
+def evaluate_model(model_path, manifest, pixels):
+    parameters = ParameterReader(model_path)
+    input_range = manifest["nodes"][0]["input"]
+    step_count = input_range["maximum"] - input_range["minimum"]
+    tensors = [input_range["minimum"] + (2 * pixels.astype(np.int64) * step_count + 255) // 510]
+    for node in manifest["nodes"][1:]:
+        tensors.append(evaluate_node(node, [tensors[index] for index in node["inputs"]], parameters))
+    assert parameters.values.size == 0
+    return np.concatenate([tensors[output["tensor"]].ravel() for output in manifest["outputs"]]).tolist()
+
+
+@pytest.fixture
+def write_model(twinfer_binary, tmp_path):
+    def write_file(kind, seed):
+        path = tmp_path / "model.twm"
+        subprocess.run([twinfer_binary.parent / "write_test_model", kind, str(seed), path], check=True)
+        return path
+
+    return write_file
+
+
+@pytest.mark.parametrize(("kind", "seed"), [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))])
+def test_reference_equals_numpy(run_twinfer, write_model, tmp_path, kind, seed):
+    model_path = write_model(kind, seed)
+    manifest = json.loads(run_twinfer("model", "inspect", model_path, "--json").stdout)["manifest"]
+    shape = get_shape(manifest["nodes"][0])
+    noise = np.random.default_rng(seed).integers(0, 256, shape, np.uint8)
+    images = [noise, noise // 128 * 255, np.zeros_like(noise), np.full_like(noise, 255)]
+    paths = [tmp_path / f"{index}.png" for index in range(len(images))]
+    for image, path in zip(images, paths, strict=True):
+        Image.fromarray(image.squeeze()).save(path)
+
+    lines = run_twinfer("reference", model_path, *paths, "--json").stdout.splitlines()
+
+    expected = [evaluate_model(model_path, manifest, image) for image in images]
+    assert [json.loads(line)["logits_fixed_point"] for line in lines] == expected
+
+
+def test_bad_scan_fails_alone(run_twinfer, write_model, tmp_path):
+    Image.new("L", (20, 30)).save(tmp_path / "scan.png")
+    paths = [tmp_path / "missing.png", tmp_path / "scan.png"]
+    result = run_twinfer("reference", write_model("tiny", 0), *paths, "--json", check=False)
+    assert result.returncode == 1
+    assert [json.loads(line)["status"] for line in result.stdout.splitlines()] == ["failed", "succeeded"]
