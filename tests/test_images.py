@@ -10,7 +10,6 @@ import zlib
 import numpy as np
 import pytest
 from PIL import Image, ImageOps
-
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
 EXIF_ORIENTATION_TAG = 0x0112

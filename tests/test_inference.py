@@ -10,7 +10,6 @@ import numpy as np
 import onnxruntime
 import pytest
 from PIL import Image
-
 from small_models import compile_linear_model, write_scans
 
 

@@ -24,8 +24,8 @@ std::vector<Filter> compute_filters(uint32_t input_size, uint32_t output_size) {
   std::vector<Filter> filters(output_size);
   for (size_t output_index = 0; output_index < output_size; ++output_index) {
     const double center = (output_index + 0.5) * scale;
-    const int begin = std::max(static_cast<int>(center - radius + 0.5), 0);
-    const int end = std::min(static_cast<int>(center + radius + 0.5), static_cast<int>(input_size));
+    const int begin = std::max(static_cast<int>(std::floor(center - radius + 0.5)), 0);
+    const int end = std::min(static_cast<int>(std::floor(center + radius + 0.5)), static_cast<int>(input_size));
     std::vector<double> weights;
     for (int input_index = begin; input_index < end; ++input_index) {
       weights.push_back(std::max(1.0 - std::abs((input_index - center + 0.5) * inverse_radius), 0.0));
