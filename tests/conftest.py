@@ -107,3 +107,15 @@ def shared_data():
     if not path.is_dir():
         pytest.skip(f"{path} is absent, so the tests on real scans and models cannot run")
     return path
+
+
+@pytest.fixture
+def write_model(twinfer_binary, tmp_path):
+    """write_model("tiny" | "residual" | "random", seed) writes a seeded test model and returns its path."""
+
+    def write_file(kind, seed):
+        path = tmp_path / "model.twm"
+        subprocess.run([twinfer_binary.parent / "write_test_model", kind, str(seed), path], check=True)
+        return path
+
+    return write_file

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import struct
-import subprocess
 
 import numpy as np
 import pytest
@@ -70,16 +69,6 @@ def evaluate_model(model_path, manifest, pixels):
         tensors.append(evaluate_node(node, [tensors[index] for index in node["inputs"]], parameters))
     assert parameters.values.size == 0
     return np.concatenate([tensors[output["tensor"]].ravel() for output in manifest["outputs"]]).tolist()
-
-
-@pytest.fixture
-def write_model(twinfer_binary, tmp_path):
-    def write_file(kind, seed):
-        path = tmp_path / "model.twm"
-        subprocess.run([twinfer_binary.parent / "write_test_model", kind, str(seed), path], check=True)
-        return path
-
-    return write_file
 
 
 @pytest.mark.parametrize(("kind", "seed"), [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))])
