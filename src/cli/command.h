@@ -20,6 +20,7 @@ void set_action(CLI::App& command, std::function<Status()> action);
 // twinfer model ...
 void add_inspect_command(CLI::App& parent);
 void add_lifecycle_commands(CLI::App& parent);
+void add_compile_command(CLI::App& parent);
 
 // twinfer ...
 void add_reference_command(CLI::App& parent);

@@ -1,0 +1,80 @@
+// twinfer model compile
+#include <map>
+#include <memory>
+
+#include "cli/command.h"
+#include "compiler/compiler.h"
+#include "model/model_file.h"
+
+namespace twinfer::cli {
+namespace {
+
+struct CompileArguments {
+  std::string onnx_path;
+  std::string calibration_directory;
+  std::string output_path;
+  std::pair<double, double> input_range = {0, 1};
+  std::string output_activation;
+  compiler::CompileOptions options;
+};
+
+const std::map<std::string, model::OutputActivation> kActivations = {{"softmax", model::OutputActivation::kSoftmax},
+                                                                     {"sigmoid", model::OutputActivation::kSigmoid},
+                                                                     {"none", model::OutputActivation::kNone}};
+
+Status run_compile(CompileArguments arguments) {
+  compiler::CompileOptions& options = arguments.options;
+  std::tie(options.black_value, options.white_value) = arguments.input_range;
+  if (!arguments.output_activation.empty()) {
+    options.output_activation = kActivations.at(arguments.output_activation);
+  }
+  if (std::error_code error; std::filesystem::equivalent(arguments.onnx_path, arguments.output_path, error)) {
+    return make_error(ErrorCode::kInvalidArgument, "--output would overwrite the ONNX model {}", arguments.onnx_path);
+  }
+  fmt::print(stderr, "Compiling {}\n", arguments.onnx_path);
+  TWINFER_ASSIGN_OR_RETURN(const auto compilation,
+                           compiler::compile_model(arguments.onnx_path, arguments.calibration_directory, options));
+  TWINFER_RETURN_IF_ERROR(model::write_model_file(arguments.output_path, compilation.model));
+  const compiler::AccuracyReport& accuracy = compilation.accuracy;
+  fmt::print(
+      "Wrote {}: calibrated on {} images, and proved free of overflow for every input.\n"
+      "Against float32, on {} held-out images:\n"
+      "  largest score error  {:.5f} (tolerance {})\n"
+      "  largest logit error  {:.5f} (RMS {:.5f})\n"
+      "  clamped activations  {:.6f}%\n",
+      arguments.output_path, compilation.calibration_image_count, accuracy.image_count, accuracy.max_score_error,
+      options.tolerance, accuracy.max_logit_error, accuracy.rms_logit_error, 100 * accuracy.clamped_fraction);
+  return {};
+}
+
+}  // namespace
+
+void add_compile_command(CLI::App& parent) {
+  auto arguments = std::make_shared<CompileArguments>();
+  CLI::App& command = *parent.add_subcommand("compile", "Compile an ONNX model to an integer program");
+  command.add_option("model", arguments->onnx_path, "ONNX file")->required();
+  command.add_option("--name", arguments->options.name, "Name under which hospitals request the model")->required();
+  command
+      .add_option("--calibration", arguments->calibration_directory,
+                  "Directory of typical scans: at least 8, preferably over 100; at most 512 are used")
+      ->required();
+  command.add_option("--output", arguments->output_path, "Model file to write; it holds the weights in the clear")
+      ->required();
+  command.add_option("--labels", arguments->options.labels, "Comma-separated class names (default: class_0,...)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--input-range", arguments->input_range, "MIN,MAX: the values of black and white (default: 0,1)")
+      ->delimiter(',');
+  command
+      .add_option("--output-activation", arguments->output_activation,
+                  "Turns logits into scores (default: softmax, or sigmoid for a single logit)")
+      ->check(CLI::IsMember(kActivations));
+  command.add_option("--tolerance", arguments->options.tolerance, "Largest allowed score error against float32")
+      ->capture_default_str();
+  command.footer(
+      "Example:\n  twinfer model compile models/chest_small.onnx --name chest --calibration scans \\\n"
+      "      --labels normal,bacterial,viral --output chest.twm");
+  set_action(command, [arguments] { return run_compile(*arguments); });
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,232 @@
+#include "compiler/compiler.h"
+
+#include <cmath>
+
+#include "base/worker_pool.h"
+#include "compiler/float_evaluator.h"
+#include "compiler/onnx_importer.h"
+#include "compiler/quantizer.h"
+#include "compiler/rewrites.h"
+#include "model/bounds.h"
+
+namespace twinfer::compiler {
+namespace {
+
+constexpr size_t kMaxImageCount = 512;
+constexpr size_t kHoldOutPeriod = 4;
+constexpr size_t kTuningImageCount = 48;
+constexpr int kMaxTuningRoundCount = 5;
+// The allowed RMS error of a logit, relative to the tolerance. A probability moves by at most half the largest logit
+// error, and a score without an activation by all of it, so either way the tolerance is five standard deviations.
+constexpr double kProbabilityErrorRatio = 0.4;
+constexpr double kLogitErrorRatio = 0.2;
+
+// The integers for black and white. The ONNX value 0 is the integer 0, as zero padding needs.
+struct InputEncoding {
+  model::Input range;
+  double scale = 0;
+};
+
+InputEncoding choose_input_encoding(double black_value, double white_value) {
+  const auto get_minimum = [&](int level_count) { return black_value / (white_value - black_value) * level_count; };
+  int level_count = 255;
+  while (level_count < 255 * 64 && std::abs(std::remainder(get_minimum(level_count), 1.0)) > 0.005) {
+    level_count += 255;
+  }
+  const auto minimum = static_cast<int32_t>(std::lround(get_minimum(level_count)));
+  return {{minimum, minimum + level_count}, (white_value - black_value) / level_count};
+}
+
+Status validate_options(const CompileOptions& options) {
+  const double width = options.white_value - options.black_value;
+  if (!std::isfinite(width) || width <= 0 || std::abs(options.black_value) > 1000 * width) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the input range is {},{}, but needs MIN < MAX and |MIN| <= 1000 * (MAX - MIN)",
+                      options.black_value, options.white_value);
+  }
+  if (!(options.tolerance >= 1e-12 && options.tolerance <= 1e12)) {
+    return make_error(ErrorCode::kInvalidArgument, "the tolerance is {}, but must be from 1e-12 to 1e12",
+                      options.tolerance);
+  }
+  return model::validate_model_name(options.name);
+}
+
+// The manifest without the program and the output scales.
+Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions& options) {
+  const ring::Shape& shape = graph.nodes[0].shape;
+  model::Manifest manifest{.name = options.name,
+                           .input = {graph.nodes[0].name, graph.input_layout, options.black_value, options.white_value},
+                           .preprocessing = {shape.height, shape.width, shape.channel_count},
+                           .labels = options.labels};
+  size_t class_count = 0;
+  for (const GraphOutput& output : graph.outputs) {
+    const size_t element_count = graph.nodes[output.node].shape.get_element_count();
+    const auto activation = element_count == 1 ? model::OutputActivation::kSigmoid : model::OutputActivation::kSoftmax;
+    manifest.outputs.push_back({.name = output.name, .activation = options.output_activation.value_or(activation)});
+    class_count += element_count;
+  }
+  for (size_t index = 0; options.labels.empty() && index < class_count; ++index) {
+    manifest.labels.push_back(fmt::format("class_{}", index));
+  }
+  if (manifest.labels.size() != class_count) {
+    return make_error(ErrorCode::kInvalidArgument, "{} labels were given, but the model has {} outputs",
+                      manifest.labels.size(), class_count);
+  }
+  return manifest;
+}
+
+struct ImageSets {
+  std::vector<imaging::PixelTensor> calibration;
+  std::vector<imaging::PixelTensor> held_out;
+};
+
+Result<ImageSets> load_images(const std::filesystem::path& directory, const imaging::Preprocessing& preprocessing) {
+  TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans({directory}));
+  std::vector<Result<imaging::PixelTensor>> images(std::min(paths.size(), kMaxImageCount), imaging::PixelTensor{});
+  const auto get_path = [&](size_t index) { return paths[index * paths.size() / images.size()]; };
+  run_in_parallel(images.size(),
+                  [&](size_t index) { images[index] = imaging::load_scan(get_path(index), preprocessing); });
+  ImageSets sets;
+  for (size_t index = 0; index < images.size(); ++index) {
+    if (!images[index].is_ok()) {
+      return add_context(images[index].get_error(), fmt::format("calibration image {}", get_path(index).string()));
+    }
+    ((index + 1) % kHoldOutPeriod == 0 ? sets.held_out : sets.calibration).push_back(std::move(*images[index]));
+  }
+  if (images.size() < kMinImageCount) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} calibration images, but at least {} are needed",
+                      directory.string(), images.size(), kMinImageCount);
+  }
+  return sets;
+}
+
+class Compiler {
+ public:
+  Compiler(Graph graph, model::Manifest manifest, const CompileOptions& options)
+      : graph_(std::move(graph)),
+        manifest_(std::move(manifest)),
+        tolerance_(options.tolerance),
+        encoding_(choose_input_encoding(options.black_value, options.white_value)),
+        max_accumulator_bits_(graph_.nodes.size(), kMaxAccumulatorBits) {}
+
+  Result<Compilation> compile(const ImageSets& images) {
+    std::vector<Matrix> inputs(images.calibration.size());
+    std::ranges::transform(images.calibration, inputs.begin(), [&](const auto& pixels) { return map_pixels(pixels); });
+    TWINFER_ASSIGN_OR_RETURN(statistics_, calibrate_graph(graph_, inputs, encoding_.scale));
+    TWINFER_ASSIGN_OR_RETURN(auto model, tune_model(create_samples(images.calibration, kTuningImageCount)));
+    TWINFER_ASSIGN_OR_RETURN(const auto accuracy,
+                             measure_accuracy(model, create_samples(images.held_out, kMaxImageCount)));
+    if (!(accuracy.max_score_error <= tolerance_)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the largest score error on {} held-out images is {:.3g}, above the tolerance {}; {:.4f}% of "
+                        "the activations were clamped. Calibrate on more images that resemble the model's real input",
+                        accuracy.image_count, accuracy.max_score_error, tolerance_, 100 * accuracy.clamped_fraction);
+    }
+    return Compilation{std::move(model), inputs.size(), accuracy};
+  }
+
+ private:
+  Matrix map_pixels(const imaging::PixelTensor& pixels) const {
+    const uint32_t channel_count = graph_.nodes[0].shape.channel_count;
+    const model::InputDescription& input = manifest_.input;
+    return Matrix::Map(pixels.data(), pixels.size() / channel_count, channel_count).array() *
+               static_cast<float>(input.white_value - input.black_value) +
+           static_cast<float>(input.black_value);
+  }
+
+  // At most `max_count` evenly spaced images, with their float32 logits.
+  std::vector<Sample> create_samples(const std::vector<imaging::PixelTensor>& images, size_t max_count) const {
+    std::vector<Sample> samples(std::min(images.size(), max_count));
+    run_in_parallel(samples.size(), [&](size_t index) {
+      const imaging::PixelTensor& pixels = images[index * images.size() / samples.size()];
+      samples[index] = {pixels, collect_logits(graph_, evaluate_graph(graph_, map_pixels(pixels)))};
+    });
+    return samples;
+  }
+
+  // The predicted variance ignores correlated errors, so the budget is corrected by measurement. Returns the model with
+  // the largest budget that meets the target.
+  Result<model::CompiledModel> tune_model(const std::vector<Sample>& samples) {
+    const bool has_raw_scores = manifest_.outputs[0].activation == model::OutputActivation::kNone;
+    const double target_error = tolerance_ * (has_raw_scores ? kLogitErrorRatio : kProbabilityErrorRatio);
+    double budget = target_error * target_error;
+    std::optional<model::CompiledModel> best_model;
+    double error = 0;
+    for (int round = 0; round < kMaxTuningRoundCount; ++round) {
+      TWINFER_ASSIGN_OR_RETURN(auto model, build_model(budget));
+      TWINFER_ASSIGN_OR_RETURN(const auto accuracy, measure_accuracy(model, samples));
+      error = accuracy.rms_logit_error;
+      if (error <= target_error) {
+        best_model = std::move(model);
+      }
+      if (best_model && error > 0.8 * target_error) {
+        break;
+      }
+      budget *= std::min(std::pow(0.9 * target_error / error, 2), 4.0);
+    }
+    if (!best_model) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the tolerance {} needs more precision than 32-bit rings hold: the RMS logit error is {:.3g} "
+                        "and must be at most {:.3g}. Node '{}' adds the most error. Raise the tolerance",
+                        tolerance_, error, target_error, graph_.nodes[allocation_.noisiest_node].name);
+    }
+    return std::move(*best_model);
+  }
+
+  // Lowers the limit of each accumulator whose proved ring is too wide, until all fit.
+  Result<QuantizedGraph> fit_rings(double max_logit_variance) {
+    while (true) {
+      allocation_ = allocate_bits(graph_, statistics_, max_accumulator_bits_, max_logit_variance);
+      TWINFER_ASSIGN_OR_RETURN(auto quantized,
+                               quantize_graph(graph_, statistics_, allocation_.precisions, encoding_.range));
+      if (std::ranges::max(quantized.excess_bits) == 0) {
+        return quantized;
+      }
+      for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
+        if (const int excess_bits = quantized.excess_bits[index]; excess_bits > 0) {
+          max_accumulator_bits_[index] = allocation_.precisions[index].accumulator_bits - excess_bits;
+        }
+        if (max_accumulator_bits_[index] < kMinBits) {
+          return make_error(ErrorCode::kFailedPrecondition,
+                            "node '{}' can overflow a 32-bit ring at any precision: its weights allow values far "
+                            "outside its calibrated range",
+                            graph_.nodes[index].name);
+        }
+      }
+    }
+  }
+
+  Result<model::CompiledModel> build_model(double max_logit_variance) {
+    TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized, fit_rings(max_logit_variance));
+    model::CompiledModel model{manifest_, std::move(quantized.parameters)};
+    model.manifest.program = std::move(quantized.program);
+    for (size_t index = 0; index < graph_.outputs.size(); ++index) {
+      model.manifest.outputs[index].scales = {quantized.output_scales[index]};
+    }
+    TWINFER_RETURN_IF_ERROR(model::assign_bit_widths(model.manifest.program, model.parameters));
+    TWINFER_RETURN_IF_ERROR(model::validate_manifest(model.manifest));
+    return model;
+  }
+
+  Graph graph_;
+  model::Manifest manifest_;
+  double tolerance_;
+  InputEncoding encoding_;
+  std::vector<int> max_accumulator_bits_;
+  Statistics statistics_;
+  BitAllocation allocation_;  // Of the latest model.
+};
+
+}  // namespace
+
+Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
+                                  const std::filesystem::path& calibration_directory, const CompileOptions& options) {
+  TWINFER_RETURN_IF_ERROR(validate_options(options));
+  TWINFER_ASSIGN_OR_RETURN(Graph imported, import_onnx_file(onnx_path));
+  Graph graph = rewrite_graph(std::move(imported));
+  TWINFER_ASSIGN_OR_RETURN(model::Manifest manifest, describe_model(graph, options));
+  TWINFER_ASSIGN_OR_RETURN(const ImageSets images, load_images(calibration_directory, manifest.preprocessing));
+  return Compiler(std::move(graph), std::move(manifest), options).compile(images);
+}
+
+}  // namespace twinfer::compiler

@@ -1,0 +1,161 @@
+#include "compiler/float_evaluator.h"
+
+#include <limits>
+
+namespace twinfer::compiler {
+namespace {
+
+using Eigen::Index;
+
+// Calls `visit(output_position, tap, input_position)` for each window element that is inside the input.
+template <typename Function>
+void visit_taps(const GraphNode& node, const ring::Shape& input_shape, Function visit) {
+  const auto& [rows, columns] = node.window;
+  for (Index position = 0; position < Index{node.shape.height} * node.shape.width; ++position) {
+    const Index first_row = position / node.shape.width * rows.stride - rows.pad_begin;
+    const Index first_column = position % node.shape.width * columns.stride - columns.pad_begin;
+    for (Index window_row = 0; window_row < rows.size; ++window_row) {
+      for (Index window_column = 0; window_column < columns.size; ++window_column) {
+        const Index row = first_row + window_row * rows.dilation;
+        const Index column = first_column + window_column * columns.dilation;
+        if (row >= 0 && row < input_shape.height && column >= 0 && column < input_shape.width) {
+          visit(position, window_row * columns.size + window_column, row * input_shape.width + column);
+        }
+      }
+    }
+  }
+}
+
+Matrix create_tensor(const ring::Shape& shape, float value) {
+  return Matrix::Constant(Index{shape.height} * shape.width, shape.channel_count, value);
+}
+
+// The columns that belong to one group of a convolution.
+template <typename MatrixType>
+auto select_group(MatrixType& matrix, const GraphNode& node, Index group) {
+  const Index column_count = matrix.cols() / node.group_count;
+  return matrix.middleCols(group * column_count, column_count);
+}
+
+// One row per output position, whose columns match the rows of the weights (im2col).
+Matrix gather_patches(const GraphNode& node, const ring::Shape& input_shape, const Matrix& input, Index group) {
+  const auto channels = select_group(input, node, group);
+  Matrix patches = Matrix::Zero(Index{node.shape.height} * node.shape.width, node.weights.rows());
+  visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
+    patches.row(position).segment(tap * channels.cols(), channels.cols()) = channels.row(source);
+  });
+  return patches;
+}
+
+Matrix evaluate_node(const Graph& graph, const GraphNode& node, const std::vector<Matrix>& tensors) {
+  const Matrix& input = tensors[node.inputs[0]];
+  const ring::Shape& input_shape = graph.nodes[node.inputs[0]].shape;
+  Matrix output;
+  switch (node.kind) {
+    case NodeKind::kConvolution:
+      output = node.bias.replicate(Index{node.shape.height} * node.shape.width, 1);
+      for (Index group = 0; group < node.group_count; ++group) {
+        select_group(output, node, group).noalias() +=
+            gather_patches(node, input_shape, input, group) * select_group(node.weights, node, group);
+      }
+      return output;
+    case NodeKind::kMaxPool:
+      output = create_tensor(node.shape, -std::numeric_limits<float>::infinity());
+      visit_taps(node, input_shape, [&](Index position, Index, Index source) {
+        output.row(position) = output.row(position).cwiseMax(input.row(source));
+      });
+      return output;
+    case NodeKind::kAveragePool:
+      output = create_tensor(node.shape, 0);
+      visit_taps(node, input_shape,
+                 [&](Index position, Index, Index source) { output.row(position) += input.row(source); });
+      return output / node.get_tap_count();
+    case NodeKind::kAdd:
+      return input + tensors[node.inputs[1]];
+    case NodeKind::kRelu:
+      return input.cwiseMax(0);
+    case NodeKind::kInput:
+    case NodeKind::kRescale:
+      break;
+  }
+  return input;
+}
+
+void propagate_node_gradient(const Graph& graph, NodeIndex index, const std::vector<Matrix>& tensors,
+                             std::vector<Matrix>& gradients) {
+  const GraphNode& node = graph.nodes[index];
+  const Matrix& input = tensors[node.inputs[0]];
+  const ring::Shape& input_shape = graph.nodes[node.inputs[0]].shape;
+  const Matrix& gradient = gradients[index];
+  Matrix& input_gradient = gradients[node.inputs[0]];
+  switch (node.kind) {
+    case NodeKind::kConvolution:
+      for (Index group = 0; group < node.group_count; ++group) {
+        const Matrix patches =
+            select_group(gradient, node, group) * select_group(node.weights, node, group).transpose();
+        auto channels = select_group(input_gradient, node, group);
+        visit_taps(node, input_shape, [&](Index position, Index tap, Index source) {
+          channels.row(source) += patches.row(position).segment(tap * channels.cols(), channels.cols());
+        });
+      }
+      break;
+    case NodeKind::kMaxPool:
+      visit_taps(node, input_shape, [&](Index position, Index, Index source) {
+        input_gradient.row(source) +=
+            (input.row(source).array() == tensors[index].row(position).array()).select(gradient.row(position), 0);
+      });
+      break;
+    case NodeKind::kAveragePool:
+      visit_taps(node, input_shape, [&](Index position, Index, Index source) {
+        input_gradient.row(source) += gradient.row(position) / node.get_tap_count();
+      });
+      break;
+    case NodeKind::kRelu:
+      input_gradient += (input.array() > 0).select(gradient, 0);
+      break;
+    case NodeKind::kInput:
+    case NodeKind::kAdd:
+    case NodeKind::kRescale:
+      for (const NodeIndex operand : node.inputs) {
+        gradients[operand] += gradient;
+      }
+      break;
+  }
+}
+
+}  // namespace
+
+std::vector<Matrix> evaluate_graph(const Graph& graph, const Matrix& input) {
+  std::vector<Matrix> tensors = {input};
+  for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
+    tensors.push_back(evaluate_node(graph, graph.nodes[index], tensors));
+  }
+  return tensors;
+}
+
+std::vector<double> collect_logits(const Graph& graph, const std::vector<Matrix>& tensors) {
+  std::vector<double> logits;
+  for (const GraphOutput& output : graph.outputs) {
+    const Matrix& tensor = tensors[output.node];
+    logits.insert(logits.end(), tensor.data(), tensor.data() + tensor.size());
+  }
+  return logits;
+}
+
+void propagate_gradients(const Graph& graph, const std::vector<Matrix>& tensors, std::vector<Matrix>& gradients) {
+  for (NodeIndex index = graph.nodes.size() - 1; index > 0; --index) {
+    propagate_node_gradient(graph, index, tensors, gradients);
+  }
+}
+
+Matrix compute_weight_gradient(const GraphNode& node, const ring::Shape& input_shape, const Matrix& input,
+                               const Matrix& output_gradient) {
+  Matrix gradient(node.weights.rows(), node.weights.cols());
+  for (Index group = 0; group < node.group_count; ++group) {
+    select_group(gradient, node, group).noalias() =
+        gather_patches(node, input_shape, input, group).transpose() * select_group(output_gradient, node, group);
+  }
+  return gradient;
+}
+
+}  // namespace twinfer::compiler
