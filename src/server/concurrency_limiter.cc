@@ -5,12 +5,14 @@
 namespace twinfer::server {
 namespace {
 
-constexpr double kInitialLimit = 16;
+constexpr double kInitialLimit = 12;
 constexpr double kMinLimit = 2;
 // The rest of the latency target is for the queue and the client.
-constexpr double kEvaluationShare = 0.75;
+constexpr double kEvaluationShare = 0.8;
 // A model that is too slow for the target even alone may take this multiple of its unloaded latency.
 constexpr double kSlowdownFactor = 1.5;
+// The share of the limit that must be in use for the limit to grow.
+constexpr double kSaturationShare = 0.8;
 constexpr double kGain = 0.2;
 
 }  // namespace
@@ -24,7 +26,7 @@ ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target,
 
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
   const auto latency = latencies_.find(version_id);
-  return latency == latencies_.end() ? Duration::zero() : latency->second.mean * 11 / 10;
+  return latency == latencies_.end() ? Duration::zero() : latency->second.mean + latency->second.get_margin();
 }
 
 ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
@@ -37,18 +39,20 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   advance_time();
   running_count_ -= ticket.scan_count;
   const Duration elapsed = std::max(update_time_ - ticket.start_time, Duration(1));
-  Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed}).first->second;
+  Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed, {}}).first->second;
   latency.minimum = std::min(latency.minimum, elapsed);
-  latency.mean += (elapsed - latency.mean) / 4;
+  latency.deviation += (std::chrono::abs(elapsed - latency.mean) - latency.deviation) / 8;
+  latency.mean += (elapsed - latency.mean) / 8;
 
   // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
   const double elapsed_s = to_seconds(elapsed);
-  const double target_s =
-      std::max(kEvaluationShare * to_seconds(latency_target_), kSlowdownFactor * to_seconds(latency.minimum));
+  const double target_s = std::max(kEvaluationShare * to_seconds(latency_target_) - to_seconds(latency.get_margin()),
+                                   kSlowdownFactor * to_seconds(latency.minimum));
   const double mean_running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s;
   const double fitting_count = mean_running_count * target_s / elapsed_s;
-  // A fast batch on a pair that is not full says nothing against the limit.
-  if (elapsed_s > target_s ? fitting_count < limit_ : fitting_count > limit_) {
+  // A fast batch on a pair that is not full says nothing about the limit.
+  const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());
+  if (elapsed_s > target_s ? fitting_count < limit_ : is_saturated && fitting_count > limit_) {
     limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
   }
 }

@@ -31,6 +31,9 @@ class ConcurrencyLimiter {
   struct Latency {
     Duration minimum;
     Duration mean;
+    Duration deviation;  // The mean absolute one.
+
+    Duration get_margin() const { return 3 * deviation; }
   };
 
   void advance_time();

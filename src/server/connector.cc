@@ -139,7 +139,7 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
     return add_context(decode_error(message.session_error()), "the partner refused the session");
   }
   if (!server_.is_leader()) {
-    if (const Status health = server_.ledger_writer.check_health(); !health.is_ok()) {
+    if (Status health = server_.ledger_writer.check_health(); !health.is_ok()) {
       wire::PeerMessage refusal;
       *refusal.mutable_session_error() = encode_error(health.get_error());
       connection->get_transport().send_message(refusal);

@@ -1,0 +1,53 @@
+# How many scans run, and how the pool refills
+
+## Running scans
+
+Past the link's capacity, one more running scan adds only latency, and a running scan can no longer be refused or
+overtaken by a quieter hospital. The right number depends on the link, the cores and the model: by Little's law 16 scans
+take 2.7 s at 6 scans/s and 13 s at 1.2 scans/s (200 Mbit/s), so no constant is right.
+
+| Option | Verdict |
+|---|---|
+| A constant | Right for one link and model |
+| Derive it from the plan's bytes and a configured bandwidth | Wrong whenever the CPU or a neighbour is the limit |
+| Add 1 or halve, on each latency | Oscillates by a factor of two, and latency with it |
+| **Little's law on each finished batch** | Chosen: mean concurrency during the batch, times target over latency, smoothed by 0.2 |
+
+Only the last was built. Two cases need care. A lone fast scan gives an estimate of about 2, so a batch within the target
+may only raise the limit. A model that misses the target even alone would drive the limit to its floor, so its target is
+1.5 times its lowest latency.
+
+The first version steered the mean latency to 75% of the target and let an attempt queue until 1.1 mean latencies before
+its deadline. That guess was wrong: scans that share a full link finish in convoys, so their latency swings between 1.4
+and 3.2 s around a mean of 2.25 s. The limiter now subtracts a multiple of the mean deviation from its target (80% of
+3 s), adds it to the expected latency, and grows only while 80% of the limit is in use.
+
+`OverloadKeepsResultsWithinTheDeadline`: the tiny model on a simulated link that carries about 4.3 scans/s, with 15
+scans/s offered for 60 s, one seed. The late results include the start, when the initial limit is too high.
+
+| Margin | Initial limit | Results | Later than 3 s |
+|---|---|---|---|
+| 10% of the mean | 16 | about 260 | 131 |
+| 2 deviations | 16 | 266 | 47 |
+| 2 deviations | 12 | 264 | 36 |
+| 3 deviations | 16 | 264 | 20 |
+| **3 deviations** | **12** | 263 | 11 |
+
+## Refill
+
+One order at a time per dealer allows one bundle per round trip plus generation time. Ordering the whole deficit from
+one dealer leaves the pool empty for a timeout when that dealer pauses. So each dealer has a window, as in TCP: 2 to 16
+orders, reset to 1 by a failure. `PoolRefillsAtFiftyScansPerSecondAcrossMaskRotations` and `PausedDealerIsAvoided` cover
+both cases in simulation.
+
+## Memory
+
+Reserving a scan's working memory together with its bundle would make admission infallible, but 16 idle bundles would
+then hold the memory of 16 scans. Instead an order must leave room for one scan, admission runs before the refill, and
+the pool is capped at half of the memory. Under pressure, memory therefore moves from the pool to the running scans.
+
+## One scan per mask
+
+With `scans_per_weight_mask = 1`, F could be sent during its scan or while the bundle waits. Opening at commit is the
+same code as for 4096 and takes F off the scan's critical path while the link has room. It costs one opened mask in
+memory per pool slot, which the slot count accounts for.
