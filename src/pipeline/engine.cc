@@ -1,0 +1,413 @@
+#include "pipeline/engine.h"
+
+#include <deque>
+#include <map>
+
+#include "pipeline/scheduler.h"
+#include "pipeline/task_runner.h"
+
+namespace twinfer::pipeline {
+namespace {
+
+// Enough queued tasks that workers do not wait for the loop, and few enough that a change of priority acts at once.
+constexpr size_t kPendingTasksPerThread = 4;
+constexpr size_t kPendingIdleTasksPerThread = 2;
+
+struct WeightMask {
+  WeightMask(const WeightMaskId& id, std::shared_ptr<const TiledModel> tiled_model)
+      : model(std::move(tiled_model)), flow(id, model->weight_graph) {}
+
+  std::shared_ptr<const TiledModel> model;
+  ScheduledFlow flow;
+  std::vector<uint32_t> finished_layers;
+  size_t scan_count = 0;  // In announced batches that are not complete.
+  bool is_started = false;
+  bool is_released = false;
+  Task on_opened;
+};
+
+struct Batch {
+  std::deque<ScheduledFlow> scans;
+  bool is_started = false;
+  size_t incomplete_scan_count = 0;
+  std::vector<RingArray> output_shares;
+  Engine::BatchCallback on_complete;
+};
+
+void count_frame(TrafficCounters& counters, const FlowId& flow, size_t payload_bytes) {
+  ++counters.frame_count;
+  counters.frame_bytes += kFrameHeaderBytes + payload_bytes;
+  (std::holds_alternative<ScanId>(flow) ? counters.scan_payload_bytes : counters.weight_payload_bytes) += payload_bytes;
+}
+
+Status validate_scan_input(const ScanInput& scan, const protocol::Plan& plan) {
+  const size_t expected_element_count = plan.program.nodes[0].shape.get_element_count();
+  if (scan.input_share.size() != expected_element_count) {
+    return make_error(ErrorCode::kInvalidArgument, "input_share has {} elements, expected {}", scan.input_share.size(),
+                      expected_element_count);
+  }
+  if (scan.bundle.holds_corrections ? !std::ranges::equal(scan.bundle.chunks, plan.chunk_byte_counts, {}, &Buffer::size)
+                                    : !scan.bundle.chunks.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "the bundle's chunk sizes do not match the model");
+  }
+  return {};
+}
+
+}  // namespace
+
+class Engine::State {
+ public:
+  State(EventLoop& loop, Executor& executor, FrameLink& link, const SessionId& session, const Options& options)
+      : loop_(loop),
+        executor_(executor),
+        link_(link),
+        session_(session),
+        options_(options),
+        scheduler_(options.interleaving),
+        runner_(loop, executor, [this](std::vector<TaskResult> results) { complete_tasks(std::move(results)); }) {}
+
+ private:
+  friend class Engine;
+
+  WeightMask* find_weight_mask(const WeightMaskId& id) {
+    const auto mask = weight_masks_.find(id);
+    return mask == weight_masks_.end() ? nullptr : &mask->second;
+  }
+  WeightMask& get_weight_mask(const ScheduledFlow& flow) { return weight_masks_.at(std::get<WeightMaskId>(flow.id)); }
+
+  ScheduledFlow* find_flow(const FlowId& id) {
+    if (const auto* scan = std::get_if<ScanId>(&id)) {
+      const auto batch = batches_.find(scan->batch);
+      const bool is_known = batch != batches_.end() && scan->scan_index < batch->second.scans.size();
+      return is_known ? &batch->second.scans[scan->scan_index] : nullptr;
+    }
+    WeightMask* mask = find_weight_mask(std::get<WeightMaskId>(id));
+    return mask == nullptr ? nullptr : &mask->flow;
+  }
+
+  // Wiping a bundle or a weight mask takes milliseconds, which the loop cannot spare.
+  void destroy_on_worker(std::shared_ptr<const void> object) {
+    executor_.submit(0, [object = std::move(object)]() mutable { object.reset(); });
+  }
+
+  void add_buffered_bytes(size_t byte_count) {
+    counters_.buffered_bytes += byte_count;
+    counters_.peak_buffered_bytes = std::max(counters_.peak_buffered_bytes, counters_.buffered_bytes);
+  }
+
+  void erase_weight_mask_if_unused(WeightMask& mask) {
+    if (mask.is_released && mask.scan_count == 0 && (!mask.is_started || mask.flow.progress.is_complete())) {
+      counters_.buffered_bytes -= mask.flow.progress.get_buffered_bytes();
+      destroy_on_worker(std::move(mask.flow.weights));
+      weight_masks_.erase(WeightMaskId(std::get<WeightMaskId>(mask.flow.id)));
+    }
+  }
+
+  void erase_batch(BatchId id) {
+    const auto batch = batches_.extract(id);
+    for (const ScheduledFlow& scan : batch.mapped().scans) {
+      counters_.buffered_bytes -= scan.progress.get_buffered_bytes();
+      WeightMask& mask = get_weight_mask(*scan.weight_mask);
+      --mask.scan_count;
+      erase_weight_mask_if_unused(mask);
+    }
+  }
+
+  // May destroy `flow`.
+  void retire_flow_if_complete(ScheduledFlow& flow) {
+    if (!flow.progress.is_complete()) {
+      return;
+    }
+    scheduler_.remove_flow(flow);
+    if (flow.is_weight_mask()) {
+      WeightMask& mask = get_weight_mask(flow);
+      if (mask.on_opened) {
+        loop_.post(lifetime_.bind_callback(std::move(mask.on_opened)));
+      }
+      erase_weight_mask_if_unused(mask);
+      return;
+    }
+    const ScanId id = std::get<ScanId>(flow.id);
+    Batch& batch = batches_.at(id.batch);
+    batch.output_shares[id.scan_index] = flow.evaluation->get_output_share();
+    destroy_on_worker(std::move(flow.evaluation));
+    if (--batch.incomplete_scan_count == 0) {
+      loop_.post(lifetime_.bind_callback(
+          [on_complete = std::move(batch.on_complete), shares = std::move(batch.output_shares)]() mutable {
+            on_complete(std::move(shares));
+          }));
+      erase_batch(id.batch);
+    }
+  }
+
+  void finish_weight_layer(ScheduledFlow& mask_flow, uint32_t layer_index) {
+    get_weight_mask(mask_flow).finished_layers.push_back(layer_index);
+    for (auto& [id, batch] : batches_) {
+      for (ScheduledFlow& scan : batch.scans) {
+        if (scan.weight_mask == &mask_flow) {
+          scan.progress.signal_event(scan.graph->weight_layer_nodes[layer_index]);
+        }
+      }
+    }
+  }
+
+  void emit_trace_event(TraceEvent event, const ScheduledFlow& flow, uint32_t stage_index) {
+    if (trace_hook_) {
+      event.flow = flow.id;
+      event.stage_name = flow.graph->stage_names[stage_index];
+      trace_hook_(event);
+    }
+  }
+
+  void complete_tasks(std::vector<TaskResult> results) {
+    for (TaskResult& result : results) {
+      ScheduledFlow& flow = *result.flow;
+      const TileNode& node = *result.node;
+      const size_t payload_bytes = result.outgoing_message.size();
+      ++counters_.task_count;
+      counters_.busy_time += result.end_time - result.begin_time;
+      if (node.incoming_message != kNoMessage) {
+        counters_.buffered_bytes -= flow.graph->messages[node.incoming_message].byte_count;
+      }
+      add_buffered_bytes(payload_bytes);
+      emit_trace_event({TraceEvent::Kind::kTask,
+                        {},
+                        {},
+                        node.tile_index,
+                        payload_bytes,
+                        result.begin_time,
+                        result.end_time,
+                        result.worker},
+                       flow, node.stage_index);
+      flow.progress.complete_task(node, {std::move(result.outgoing_message), result.end_time});
+      while (const std::optional<uint32_t> grant_index = flow.progress.take_grant()) {
+        grants_.push_back({.session = session_, .flow = flow.id, .is_credit = true, .tile_index = *grant_index});
+      }
+      if (node.kind == NodeKind::kFinishWeights) {
+        finish_weight_layer(flow, node.stage_index);
+      }
+      retire_flow_if_complete(flow);
+    }
+    dispatch_work();
+  }
+
+  void send_frame(const FrameHeader& header, Buffer payload) {
+    count_frame(counters_.sent, header.flow, payload.size());
+    counters_.buffered_bytes -= payload.size();
+    link_.send_frame({encode_frame_header(header), std::move(payload)});
+  }
+
+  // Returns false if no frame is ready.
+  bool send_next_frame() {
+    if (!grants_.empty()) {
+      send_frame(grants_.front(), {});
+      grants_.pop_front();
+      return true;
+    }
+    const auto selection = scheduler_.select_send();
+    if (!selection) {
+      return false;
+    }
+    ScheduledFlow& flow = *selection->flow;
+    const TileMessage& message = flow.graph->messages[selection->node->outgoing_message];
+    Flow::OutgoingMessage outgoing = flow.progress.take_send();
+    emit_trace_event({TraceEvent::Kind::kSentFrame,
+                      {},
+                      {},
+                      message.tile_index,
+                      message.byte_count,
+                      outgoing.ready_time,
+                      loop_.get_time()},
+                     flow, message.stage_index);
+    send_frame({session_, flow.id, false, message.gate_index, message.flight_index, message.tile_index},
+               std::move(outgoing.payload));
+    retire_flow_if_complete(flow);
+    return true;
+  }
+
+  // Returns false if no task is ready or the workers have enough.
+  bool submit_next_task() {
+    const size_t tasks_per_thread = runner_.get_pending_task_count() / executor_.get_thread_count();
+    if (tasks_per_thread >= kPendingTasksPerThread) {
+      return false;
+    }
+    const auto selection = scheduler_.select_task(tasks_per_thread >= kPendingIdleTasksPerThread);
+    if (!selection) {
+      return false;
+    }
+    ScheduledFlow& flow = *selection->flow;
+    // A weight mask that runs on its minimum share has no batch's priority, and must not wait behind all of them.
+    const uint64_t urgent_priority = flow.priority == kIdlePriority ? 0 : flow.priority;
+    runner_.submit_task(selection->is_urgent ? urgent_priority : kIdlePriority, &flow,
+                        {flow.graph, selection->node, flow.evaluation, flow.weights, flow.progress.take_task()});
+    return true;
+  }
+
+  // Sends come first, because one may complete a batch and so make the next batch's tasks eligible.
+  void dispatch_work() {
+    while (failure_.is_ok() && link_.can_send_frame() && send_next_frame()) {
+    }
+    while (failure_.is_ok() && submit_next_task()) {
+    }
+  }
+
+  Status route_frame(const FrameHeader& header, Buffer payload) {
+    if (header.session != session_) {
+      return make_error(ErrorCode::kProtocolViolation, "session is {}, expected {}", header.session.to_hex(),
+                        session_.to_hex());
+    }
+    ScheduledFlow* flow = find_flow(header.flow);
+    if (flow == nullptr) {
+      return make_error(ErrorCode::kProtocolViolation, "unknown or complete flow");
+    }
+    count_frame(counters_.received, header.flow, payload.size());
+    if (header.is_credit) {
+      return flow->progress.receive_grant(header, payload.size());
+    }
+    TWINFER_ASSIGN_OR_RETURN(const TileMessage* message, flow->progress.receive_message(header, std::move(payload)));
+    add_buffered_bytes(message->byte_count);
+    const TimePoint time = loop_.get_time();
+    emit_trace_event({TraceEvent::Kind::kReceivedFrame, {}, {}, message->tile_index, message->byte_count, time, time},
+                     *flow, message->stage_index);
+    return {};
+  }
+
+  Status accept_frame(Bytes header_bytes, Buffer payload) {
+    TWINFER_ASSIGN_OR_RETURN(const FrameHeader header, parse_frame_header(header_bytes));
+    const Status status = route_frame(header, std::move(payload));
+    if (!status.is_ok()) {
+      return add_context(status.get_error(),
+                         fmt::format("frame for {}, gate {}, flight {}, tile {}", format_flow_id(header.flow),
+                                     header.gate_index, header.flight_index, header.tile_index));
+    }
+    return {};
+  }
+
+  EventLoop& loop_;
+  Executor& executor_;
+  FrameLink& link_;
+  SessionId session_;
+  Options options_;
+  std::map<WeightMaskId, WeightMask> weight_masks_;
+  std::map<BatchId, Batch> batches_;
+  std::deque<FrameHeader> grants_;  // Bounded, because the partner cannot proceed without them.
+  Scheduler scheduler_;
+  Counters counters_;
+  Callback<void(const TraceEvent&)> trace_hook_;
+  Status failure_;
+  TaskRunner runner_;
+  Lifetime lifetime_;
+};
+
+Engine::Engine(EventLoop& loop, Executor& executor, FrameLink& link, const SessionId& session, const Options& options)
+    : state_(std::make_unique<State>(loop, executor, link, session, options)) {}
+
+Engine::~Engine() = default;
+
+Status Engine::announce_weight_mask(const WeightMaskId& id, std::shared_ptr<const TiledModel> model,
+                                    const Seed& own_mask_seed, ring::WeightUse use) {
+  TWINFER_CHECK(model->options == state_->options_);
+  const auto [mask, is_new] = state_->weight_masks_.try_emplace(id, id, model);
+  if (!is_new) {
+    return make_error(ErrorCode::kFailedPrecondition, "weight mask {} is already announced", id.to_hex());
+  }
+  mask->second.flow.weights = std::make_shared<protocol::OpenedWeights>(model->model, own_mask_seed, use);
+  return {};
+}
+
+Status Engine::open_weight_mask(const WeightMaskId& id, Task on_opened) {
+  WeightMask* mask = state_->find_weight_mask(id);
+  if (mask == nullptr || mask->is_started) {
+    return make_error(ErrorCode::kFailedPrecondition, "weight mask {} is not announced, or already open", id.to_hex());
+  }
+  mask->is_started = true;
+  mask->on_opened = std::move(on_opened);
+  mask->flow.progress.signal_event(mask->flow.graph->start_node);
+  state_->scheduler_.add_weight_mask(mask->flow);
+  state_->retire_flow_if_complete(mask->flow);
+  state_->dispatch_work();
+  return {};
+}
+
+void Engine::release_weight_mask(const WeightMaskId& id) {
+  if (WeightMask* mask = state_->find_weight_mask(id)) {
+    mask->is_released = true;
+    state_->erase_weight_mask_if_unused(*mask);
+  }
+}
+
+Status Engine::announce_batch(BatchId id, std::span<const WeightMaskId> weight_masks) {
+  if (weight_masks.empty() || state_->batches_.contains(id)) {
+    return make_error(ErrorCode::kFailedPrecondition, "batch {} is empty or already announced",
+                      static_cast<uint64_t>(id));
+  }
+  for (const WeightMaskId& mask_id : weight_masks) {
+    const WeightMask* mask = state_->find_weight_mask(mask_id);
+    if (mask == nullptr || mask->is_released) {
+      return make_error(ErrorCode::kFailedPrecondition, "weight mask {} is unknown or released", mask_id.to_hex());
+    }
+  }
+  Batch& batch = state_->batches_[id];
+  for (uint32_t index = 0; index < weight_masks.size(); ++index) {
+    WeightMask& mask = state_->weight_masks_.at(weight_masks[index]);
+    ++mask.scan_count;
+    ScheduledFlow& scan = batch.scans.emplace_back(ScanId{id, index}, mask.model->scan_graph);
+    scan.weight_mask = &mask.flow;
+    for (const uint32_t layer_index : mask.finished_layers) {
+      scan.progress.signal_event(scan.graph->weight_layer_nodes[layer_index]);
+    }
+  }
+  return {};
+}
+
+void Engine::cancel_batch(BatchId id) {
+  const auto batch = state_->batches_.find(id);
+  if (batch != state_->batches_.end() && !batch->second.is_started) {
+    state_->erase_batch(id);
+  }
+}
+
+Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput> scans, BatchCallback on_complete) {
+  const auto entry = state_->batches_.find(id);
+  if (entry == state_->batches_.end() || entry->second.is_started || entry->second.scans.size() != scans.size()) {
+    return make_error(ErrorCode::kFailedPrecondition, "batch {} is already started, or not announced with {} scans",
+                      static_cast<uint64_t>(id), scans.size());
+  }
+  Batch& batch = entry->second;
+  for (size_t index = 0; index < scans.size(); ++index) {
+    const WeightMask& mask = state_->get_weight_mask(*batch.scans[index].weight_mask);
+    TWINFER_RETURN_IF_ERROR(validate_scan_input(scans[index], mask.model->model->get_plan()));
+  }
+  batch.is_started = true;
+  batch.incomplete_scan_count = scans.size();
+  batch.output_shares.resize(scans.size());
+  batch.on_complete = std::move(on_complete);
+  for (size_t index = 0; index < scans.size(); ++index) {
+    ScheduledFlow& scan = batch.scans[index];
+    const WeightMask& mask = state_->get_weight_mask(*scan.weight_mask);
+    scan.evaluation = std::make_shared<protocol::ScanEvaluation>(
+        mask.model->model, mask.flow.weights, std::move(scans[index].bundle), std::move(scans[index].input_share));
+    scan.progress.signal_event(scan.graph->start_node);
+    state_->scheduler_.add_scan(scan, priority);
+  }
+  state_->dispatch_work();
+  return {};
+}
+
+Status Engine::receive_frame(Bytes header, Buffer payload) {
+  TWINFER_RETURN_IF_ERROR(state_->failure_);
+  state_->failure_ = state_->accept_frame(header, std::move(payload));
+  if (!state_->failure_.is_ok()) {
+    state_->runner_.cancel_tasks();
+  }
+  state_->dispatch_work();
+  return state_->failure_;
+}
+
+void Engine::resume_sending() { state_->dispatch_work(); }
+
+const Counters& Engine::get_counters() const { return state_->counters_; }
+
+void Engine::set_trace_hook(Callback<void(const TraceEvent&)> hook) { state_->trace_hook_ = std::move(hook); }
+
+}  // namespace twinfer::pipeline

@@ -1,0 +1,135 @@
+#include "pipeline/flow.h"
+
+namespace twinfer::pipeline {
+
+Flow::Flow(const TileGraph& graph)
+    : graph_(graph),
+      predecessor_counts_(graph.predecessor_counts),
+      incomplete_node_count_(graph.nodes.size()),
+      outgoing_(graph.messages.size()),
+      incoming_(graph.messages.size()),
+      is_message_received_(graph.messages.size()),
+      is_grant_received_(graph.credit.grant_count) {}
+
+size_t Flow::get_buffered_bytes() const {
+  size_t byte_count = 0;
+  for (size_t index = 0; index < graph_.messages.size(); ++index) {
+    byte_count += outgoing_[index].payload.size() + incoming_[index].size();
+  }
+  return byte_count;
+}
+
+void Flow::signal_event(NodeIndex node_index) {
+  TWINFER_CHECK(predecessor_counts_[node_index] > 0);
+  if (--predecessor_counts_[node_index] > 0) {
+    return;
+  }
+  const TileNode& node = graph_.nodes[node_index];
+  const uint64_t due_key = uint64_t{node.due_depth} << 32 | node_index;
+  if (node.kind == NodeKind::kEvent) {
+    complete_node(node);
+  } else if (node.kind == NodeKind::kSend) {
+    sends_.push(due_key);
+  } else if (node.outgoing_message != kNoMessage) {
+    writing_tasks_.push(node_index);
+  } else {
+    local_tasks_.push(due_key);
+  }
+}
+
+void Flow::complete_node(const TileNode& node) {
+  --incomplete_node_count_;
+  for (const NodeIndex successor : node.successors) {
+    signal_event(successor);
+  }
+}
+
+const TileNode* Flow::peek_node(const ReadyQueue& queue) const {
+  return queue.empty() ? nullptr : &graph_.nodes[static_cast<NodeIndex>(queue.top())];
+}
+
+bool Flow::is_within_credit(const TileMessage& message, uint32_t grant_count) const {
+  return message.end_offset <= graph_.credit.window_bytes + grant_count * graph_.credit.grant_bytes;
+}
+
+const TileNode* Flow::peek_task() const {
+  const TileNode* local = peek_node(local_tasks_);
+  const TileNode* writing = peek_node(writing_tasks_);
+  if (writing == nullptr || !is_within_credit(graph_.messages[writing->outgoing_message], received_grant_count_)) {
+    return local;
+  }
+  return local != nullptr && local->due_depth < writing->due_depth ? local : writing;
+}
+
+const TileNode* Flow::peek_send() const { return peek_node(sends_); }
+
+Buffer Flow::take_task() {
+  const TileNode& task = *peek_task();
+  (task.outgoing_message == kNoMessage ? local_tasks_ : writing_tasks_).pop();
+  return task.incoming_message == kNoMessage ? Buffer() : std::move(incoming_[task.incoming_message]);
+}
+
+void Flow::complete_task(const TileNode& task, OutgoingMessage message) {
+  if (task.outgoing_message != kNoMessage) {
+    outgoing_[task.outgoing_message] = std::move(message);
+  }
+  if (task.incoming_message != kNoMessage) {
+    consumed_bytes_ += graph_.messages[task.incoming_message].byte_count;
+  }
+  complete_node(task);
+}
+
+Flow::OutgoingMessage Flow::take_send() {
+  const TileNode& send = *peek_send();
+  sends_.pop();
+  complete_node(send);
+  return std::move(outgoing_[send.outgoing_message]);
+}
+
+Result<const TileMessage*> Flow::receive_message(const FrameHeader& header, Buffer payload) {
+  const auto range = graph_.messages_by_gate_and_flight.find({header.gate_index, header.flight_index});
+  if (range == graph_.messages_by_gate_and_flight.end() || header.tile_index >= range->second.tile_count) {
+    return make_error(ErrorCode::kProtocolViolation, "unknown gate, flight or tile");
+  }
+  const MessageIndex index = range->second.first + header.tile_index;
+  const TileMessage& message = graph_.messages[index];
+  if (is_message_received_[index]) {
+    return make_error(ErrorCode::kProtocolViolation, "repeated frame");
+  }
+  if (payload.size() != message.byte_count) {
+    return make_error(ErrorCode::kProtocolViolation, "payload has {} bytes, expected {}", payload.size(),
+                      message.byte_count);
+  }
+  if (!is_within_credit(message, sent_grant_count_)) {
+    return make_error(ErrorCode::kProtocolViolation, "frame exceeds the granted credit");
+  }
+  is_message_received_[index] = true;
+  incoming_[index] = std::move(payload);
+  signal_event(message.receive_node);
+  return &message;
+}
+
+Status Flow::receive_grant(const FrameHeader& header, size_t payload_bytes) {
+  if (payload_bytes != 0) {
+    return make_error(ErrorCode::kProtocolViolation, "payload has {} bytes, expected 0", payload_bytes);
+  }
+  if (header.gate_index != 0 || header.flight_index != 0 || header.tile_index >= graph_.credit.grant_count) {
+    return make_error(ErrorCode::kProtocolViolation, "unknown credit grant");
+  }
+  if (is_grant_received_[header.tile_index]) {
+    return make_error(ErrorCode::kProtocolViolation, "repeated credit grant");
+  }
+  is_grant_received_[header.tile_index] = true;
+  ++received_grant_count_;
+  return {};
+}
+
+std::optional<uint32_t> Flow::take_grant() {
+  if (sent_grant_count_ == graph_.credit.grant_count ||
+      consumed_bytes_ < (sent_grant_count_ + 1) * graph_.credit.grant_bytes) {
+    return std::nullopt;
+  }
+  return sent_grant_count_++;
+}
+
+}  // namespace twinfer::pipeline

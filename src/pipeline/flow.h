@@ -1,0 +1,71 @@
+// The progress of one tile graph at one party: ready nodes, buffered messages and credits. No I/O and no arithmetic.
+#pragma once
+
+#include <optional>
+#include <queue>
+#include <vector>
+
+#include "base/buffer.h"
+#include "base/event_loop.h"
+#include "pipeline/frame.h"
+#include "pipeline/tile_graph.h"
+
+namespace twinfer::pipeline {
+
+class Flow {
+ public:
+  struct OutgoingMessage {
+    Buffer payload;
+    TimePoint ready_time;
+  };
+
+  // `graph` outlives the flow.
+  explicit Flow(const TileGraph& graph);
+
+  const TileGraph& get_graph() const { return graph_; }
+  bool is_complete() const { return incomplete_node_count_ == 0; }
+  size_t get_buffered_bytes() const;
+
+  // Reports the external event of the start node or of a weight layer node.
+  void signal_event(NodeIndex node_index);
+
+  // The most urgent ready task for whose message, if any, there is credit; the most urgent ready send node. Or null.
+  const TileNode* peek_task() const;
+  const TileNode* peek_send() const;
+  // Removes the task that peek_task() returns. Returns the message that it consumes, or an empty buffer.
+  Buffer take_task();
+  void complete_task(const TileNode& task, OutgoingMessage message);
+  // Completes the node that peek_send() returns.
+  OutgoingMessage take_send();
+
+  // `header` and `payload` are untrusted.
+  Result<const TileMessage*> receive_message(const FrameHeader& header, Buffer payload);
+  Status receive_grant(const FrameHeader& header, size_t payload_bytes);
+  // The index of the next grant to send, if enough has been consumed.
+  std::optional<uint32_t> take_grant();
+
+ private:
+  // Each entry is a sort key above a node index.
+  using ReadyQueue = std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>>;
+
+  void complete_node(const TileNode& node);
+  const TileNode* peek_node(const ReadyQueue& queue) const;
+  bool is_within_credit(const TileMessage& message, uint32_t grant_count) const;
+
+  const TileGraph& graph_;
+  std::vector<uint32_t> predecessor_counts_;
+  size_t incomplete_node_count_;
+  ReadyQueue local_tasks_;    // By due depth.
+  ReadyQueue writing_tasks_;  // By message offset, so the first needs the least credit.
+  ReadyQueue sends_;          // By due depth.
+
+  std::vector<OutgoingMessage> outgoing_;
+  std::vector<Buffer> incoming_;
+  std::vector<bool> is_message_received_;
+  std::vector<bool> is_grant_received_;
+  uint32_t received_grant_count_ = 0;
+  uint32_t sent_grant_count_ = 0;
+  size_t consumed_bytes_ = 0;
+};
+
+}  // namespace twinfer::pipeline

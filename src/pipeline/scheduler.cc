@@ -1,0 +1,110 @@
+#include "pipeline/scheduler.h"
+
+#include <algorithm>
+
+namespace twinfer::pipeline {
+namespace {
+
+// A node that is off the critical path becomes urgent this many flights before its scan needs it.
+constexpr uint32_t kLookaheadFlightCount = 3;
+// Weight masks get at least 1 part in (1 + kScanPartsPerWeightPart).
+constexpr int64_t kScanPartsPerWeightPart = 7;
+
+void advance_scan(ScheduledFlow& scan, uint32_t flight_depth) {
+  for (ScheduledFlow* flow : {&scan, scan.weight_mask}) {
+    flow->urgent_depth_limit = std::max(flow->urgent_depth_limit, flight_depth + kLookaheadFlightCount + 1);
+  }
+}
+
+}  // namespace
+
+void Scheduler::add_weight_mask(ScheduledFlow& flow) {
+  flows_.push_back(&flow);
+  update_order();
+}
+
+void Scheduler::add_scan(ScheduledFlow& flow, uint64_t priority) {
+  flow.priority = priority;
+  flow.weight_mask->priority = std::min(flow.weight_mask->priority, priority);
+  advance_scan(flow, 0);
+  flows_.push_back(&flow);
+  update_order();
+}
+
+void Scheduler::remove_flow(ScheduledFlow& flow) {
+  std::erase(flows_, &flow);
+  update_order();
+}
+
+void Scheduler::update_order() {
+  std::ranges::stable_sort(flows_, {},
+                           [](const ScheduledFlow* flow) { return std::pair(flow->priority, flow->is_weight_mask()); });
+  has_weight_mask_ = std::ranges::any_of(flows_, &ScheduledFlow::is_weight_mask);
+  first_batch_ = BatchId{UINT64_MAX};
+  for (const ScheduledFlow* flow : flows_) {
+    if (const auto* scan = std::get_if<ScanId>(&flow->id)) {
+      first_batch_ = std::min(first_batch_, scan->batch);
+    }
+  }
+}
+
+template <typename Peek, typename Cost>
+std::optional<Scheduler::Selection> Scheduler::select_node(Peek peek_node, Cost get_cost, bool requires_urgent,
+                                                           int64_t& weight_deficit) {
+  std::optional<Selection> best;
+  std::optional<Selection> first_weight_node;
+  for (ScheduledFlow* flow : flows_) {
+    const TileNode* node = peek_node(*flow);
+    if (node == nullptr) {
+      continue;
+    }
+    const Selection candidate{flow, node, node->due_depth < flow->urgent_depth_limit};
+    if (!best || (candidate.is_urgent && !best->is_urgent)) {
+      best = candidate;
+    }
+    if (!first_weight_node && flow->is_weight_mask()) {
+      first_weight_node = candidate;
+    }
+    if (best->is_urgent && (first_weight_node || !has_weight_mask_)) {
+      break;
+    }
+  }
+  if (first_weight_node && weight_deficit > 0) {
+    best = first_weight_node;
+    best->is_urgent = true;
+  }
+  if (!best || (requires_urgent && !best->is_urgent)) {
+    return std::nullopt;
+  }
+  if (best->flow->is_weight_mask()) {
+    weight_deficit = std::max<int64_t>(weight_deficit, 0) - kScanPartsPerWeightPart * get_cost(*best);
+  } else if (first_weight_node) {
+    weight_deficit += get_cost(*best);
+  }
+  return best;
+}
+
+std::optional<Scheduler::Selection> Scheduler::select_task(bool requires_urgent) {
+  // Without interleaving, both parties must choose the same batch, whatever the order in which they started them.
+  const auto peek_task = [this](const ScheduledFlow& flow) {
+    const bool is_eligible = interleaving_ || flow.is_weight_mask() || std::get<ScanId>(flow.id).batch == first_batch_;
+    return is_eligible ? flow.progress.peek_task() : nullptr;
+  };
+  const auto selection = select_node(
+      peek_task, [](const Selection&) { return int64_t{1}; }, requires_urgent, weight_task_deficit_);
+  // Only a task that consumes a message shows how far its scan has come.
+  if (selection && !selection->flow->is_weight_mask() && selection->node->incoming_message != kNoMessage) {
+    advance_scan(*selection->flow, selection->node->due_depth);
+  }
+  return selection;
+}
+
+std::optional<Scheduler::Selection> Scheduler::select_send() {
+  const auto get_byte_count = [](const Selection& send) {
+    return static_cast<int64_t>(send.flow->graph->messages[send.node->outgoing_message].byte_count);
+  };
+  return select_node([](const ScheduledFlow& flow) { return flow.progress.peek_send(); }, get_byte_count, false,
+                     weight_byte_deficit_);
+}
+
+}  // namespace twinfer::pipeline

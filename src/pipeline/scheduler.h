@@ -1,0 +1,67 @@
+// The policy that orders the ready nodes of all flows, on the workers and on the link alike.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "pipeline/flow.h"
+#include "protocol/scan_evaluation.h"
+
+namespace twinfer::pipeline {
+
+// The priority of work that no batch is about to wait for.
+inline constexpr uint64_t kIdlePriority = UINT64_MAX;
+
+struct ScheduledFlow {
+  ScheduledFlow(FlowId flow_id, std::shared_ptr<const TileGraph> tile_graph)
+      : id(flow_id), graph(std::move(tile_graph)), progress(*graph) {}
+
+  bool is_weight_mask() const { return std::holds_alternative<WeightMaskId>(id); }
+
+  FlowId id;
+  std::shared_ptr<const TileGraph> graph;
+  Flow progress;
+  std::shared_ptr<protocol::ScanEvaluation> evaluation;  // Of a started scan.
+  std::shared_ptr<protocol::OpenedWeights> weights;      // Of a weight mask.
+  ScheduledFlow* weight_mask = nullptr;                  // Of a scan.
+  uint64_t priority = kIdlePriority;
+  // A node is urgent if its due depth is below this. A weight mask has the largest value of its scans.
+  uint32_t urgent_depth_limit = 0;
+};
+
+// Urgent nodes go first, then the others; within each class, the flow with the lowest priority. Weight masks that have
+// a ready node get a minimum share of the tasks and of the link's bytes.
+class Scheduler {
+ public:
+  struct Selection {
+    ScheduledFlow* flow = nullptr;
+    const TileNode* node = nullptr;
+    bool is_urgent = false;
+  };
+
+  explicit Scheduler(bool interleaving) : interleaving_(interleaving) {}
+
+  void add_weight_mask(ScheduledFlow& flow);
+  // The scan's weight mask inherits its priority.
+  void add_scan(ScheduledFlow& flow, uint64_t priority);
+  void remove_flow(ScheduledFlow& flow);
+
+  // The caller must take the selected node from its flow.
+  std::optional<Selection> select_task(bool requires_urgent);
+  std::optional<Selection> select_send();
+
+ private:
+  template <typename Peek, typename Cost>
+  std::optional<Selection> select_node(Peek peek_node, Cost get_cost, bool requires_urgent, int64_t& weight_deficit);
+  void update_order();
+
+  bool interleaving_;
+  std::vector<ScheduledFlow*> flows_;  // By priority, scans before weight masks, then in the order of addition.
+  bool has_weight_mask_ = false;
+  BatchId first_batch_{};
+  int64_t weight_task_deficit_ = 0;
+  int64_t weight_byte_deficit_ = 0;
+};
+
+}  // namespace twinfer::pipeline

@@ -1,0 +1,89 @@
+#include "pipeline/task_runner.h"
+
+#include <mutex>
+
+namespace twinfer::pipeline {
+namespace {
+
+// Destroys `task`, so that its incoming message is wiped on the worker.
+Buffer run_task(TileTask task) {
+  const TileNode& node = *task.node;
+  Buffer message =
+      node.outgoing_message == kNoMessage ? Buffer() : Buffer(task.graph->messages[node.outgoing_message].byte_count);
+  switch (node.kind) {
+    case NodeKind::kRunStage:
+      task.evaluation->run_stage(node.stage_index, node.units, task.incoming_message, message);
+      break;
+    case NodeKind::kWriteWeights:
+      task.weights->write_message(node.stage_index, node.units, message);
+      break;
+    case NodeKind::kReceiveWeights:
+      task.weights->receive_message(node.stage_index, node.units, task.incoming_message);
+      break;
+    default:
+      TWINFER_CHECK(node.kind == NodeKind::kFinishWeights);
+      task.weights->finish_layer(node.stage_index);
+  }
+  return message;
+}
+
+}  // namespace
+
+struct TaskRunner::Mailbox {
+  std::mutex mutex;
+  // Null after cancellation, when both may be destroyed. Written only on the loop's thread, under `mutex`.
+  TaskRunner* runner = nullptr;
+  EventLoop* loop = nullptr;
+  std::vector<TaskResult> results;
+};
+
+TaskRunner::TaskRunner(EventLoop& loop, Executor& executor, Callback<void(std::vector<TaskResult>)> on_results)
+    : executor_(executor), on_results_(std::move(on_results)), mailbox_(std::make_shared<Mailbox>()) {
+  mailbox_->runner = this;
+  mailbox_->loop = &loop;
+}
+
+void TaskRunner::submit_task(uint64_t priority, ScheduledFlow* flow, TileTask task) {
+  ++pending_task_count_;
+  executor_.submit(priority, [mailbox = mailbox_, flow, task = std::move(task)]() mutable {
+    TaskResult result{.flow = flow, .node = task.node, .worker = std::this_thread::get_id()};
+    std::unique_lock lock(mailbox->mutex);
+    if (mailbox->runner == nullptr) {
+      return;
+    }
+    result.begin_time = mailbox->loop->get_time();
+    lock.unlock();
+    result.outgoing_message = run_task(std::move(task));
+    lock.lock();
+    if (mailbox->runner == nullptr) {
+      return;
+    }
+    result.end_time = mailbox->loop->get_time();
+    mailbox->results.push_back(std::move(result));
+    if (mailbox->results.size() == 1) {
+      mailbox->loop->post([mailbox] {
+        if (mailbox->runner != nullptr) {
+          mailbox->runner->deliver_results();
+        }
+      });
+    }
+  });
+}
+
+void TaskRunner::cancel_tasks() {
+  const std::lock_guard lock(mailbox_->mutex);
+  mailbox_->runner = nullptr;
+  mailbox_->loop = nullptr;
+}
+
+void TaskRunner::deliver_results() {
+  std::vector<TaskResult> results;
+  {
+    const std::lock_guard lock(mailbox_->mutex);
+    results.swap(mailbox_->results);
+  }
+  pending_task_count_ -= results.size();
+  on_results_(std::move(results));
+}
+
+}  // namespace twinfer::pipeline
