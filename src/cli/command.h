@@ -23,6 +23,7 @@ void add_lifecycle_commands(CLI::App& parent);
 void add_compile_command(CLI::App& parent);
 
 // twinfer ...
+void add_cluster_command(CLI::App& parent);
 void add_reference_command(CLI::App& parent);
 void add_infer_command(CLI::App& parent);
 void add_load_command(CLI::App& parent);

@@ -17,14 +17,14 @@ struct Address {
   // "host:port" or "[IPv6]:port".
   static Result<Address> parse_text(std::string_view text);
   std::string to_string() const;
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const Address&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
 };
 
 struct Endpoint {
   Address address;
   identity::Identity identity;
 
-  auto operator<=>(const Endpoint&) const = default;
+  auto operator<=>(const Endpoint&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
 };
 
 }  // namespace twinfer::config

@@ -24,7 +24,7 @@ struct Identity {
 
   // Such as "server pair0-party1 of operator1".
   std::string to_string() const;
-  auto operator<=>(const Identity&) const = default;
+  auto operator<=>(const Identity&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
 };
 
 // Accepts 1 to 64 ASCII letters, digits, '-', '_' and '.' that do not begin with '.' or '-', so that a name is safe in

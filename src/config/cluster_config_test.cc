@@ -1,0 +1,47 @@
+#include "config/cluster_config.h"
+
+#include <absl/strings/str_replace.h>
+#include <gmock/gmock.h>
+
+#include "base/file.h"
+
+namespace twinfer::config {
+namespace {
+
+using ::testing::HasSubstr;
+
+// Loads a valid file after one replacement.
+Result<ClusterConfig> load_edited_file(const std::string& original, const std::string& replacement) {
+  std::string text = R"([[pairs]]
+party0 = { name = "a", organisation = "first", address = "a.example:1" }
+party1 = { name = "b", organisation = "second", address = "[::1]:2" }
+)";
+  for (const char* name : {"first", "second"}) {
+    text += fmt::format("[[organisations]]\nname = '{}'\nroles = ['server']\nca_certificate = '''{}'''\n", name,
+                        identity::encode_certificates(identity::Credentials::create_authority(name).get_chain()));
+  }
+  const std::string path = fmt::format("{}/cluster-{}.toml", ::testing::TempDir(), getpid());
+  TWINFER_RETURN_IF_ERROR(write_file_durably(path, absl::StrReplaceAll(text, {{original, replacement}})));
+  auto cluster = load_cluster_config(path);
+  std::filesystem::remove(path);
+  return cluster;
+}
+
+TEST(ClusterConfigTest, LoadsAFileWithWindowsLineEndings) {
+  EXPECT_EQ(load_edited_file("\n", "\r\n")->pairs.at(0).servers[1].address, (Address{"::1", 2}));
+}
+
+TEST(ClusterConfigTest, ErrorsNameTheLineAndKey) {
+  for (const auto& [original, replacement, expected] : std::vector<std::array<std::string, 3>>{
+           {"\"second\"", "\"first\"", ":3: key 'pairs[0].party1.organisation': first runs both"},
+           {"\"second\"", "\"third\"", ":3: key 'pairs[0].party1.organisation': no organisation 'third'"},
+           {"\"b\"", "\"a\"", ":3: key 'pairs[0].party1.name': another node"},
+           {"example:1", "example:70000", ":2: key 'pairs[0].party0.address'"},
+           {"roles", "role", ":6: key 'organisations[0].role': is unknown"},
+           {"'server'", "'server', 'dealer'", ":6: key 'organisations[0].roles'"}}) {
+    EXPECT_THAT(load_edited_file(original, replacement).get_error().message, HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::config

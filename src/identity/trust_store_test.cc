@@ -1,0 +1,56 @@
+#include "identity/trust_store.h"
+
+#include <gmock/gmock.h>
+
+#include "identity/credentials.h"
+
+namespace twinfer::identity {
+namespace {
+
+using ::testing::HasSubstr;
+
+class TrustStoreTest : public ::testing::Test {
+ protected:
+  std::string describe_subject(const Credentials& credentials) const {
+    const auto subject = store.authenticate_chain(credentials.get_chain());
+    return subject.is_ok() ? subject->to_string() : subject.get_error().message;
+  }
+
+  const Credentials first = Credentials::create_authority("first");
+  const Credentials second = Credentials::create_authority("first");  // Imitates the other's subject name.
+  const TrustStore store =
+      *TrustStore::create_store({{"first", {Role::kServer, Role::kVendor}, encode_certificates(first.get_chain())},
+                                 {"second", {Role::kServer}, encode_certificates(second.get_chain())}},
+                                {{Role::kServer, "first", "a"}, {Role::kServer, "second", "b"}});
+};
+
+TEST_F(TrustStoreTest, TheVerifyingAuthorityDecidesTheOrganisation) {
+  EXPECT_EQ(describe_subject(first.issue_credentials(Role::kServer, "a")), "server a of first");
+  EXPECT_EQ(describe_subject(second.issue_credentials(Role::kServer, "b")), "server b of second");
+}
+
+TEST_F(TrustStoreTest, RefusesTheRolesAndNamesOfAnotherOrganisation) {
+  EXPECT_THAT(describe_subject(second.issue_credentials(Role::kVendor, "v")), HasSubstr("does not allow second"));
+  EXPECT_THAT(describe_subject(second.issue_credentials(Role::kServer, "a")), HasSubstr("does not list"));
+}
+
+TEST_F(TrustStoreTest, RefusesAnExpiredCertificate) {
+  EXPECT_THAT(describe_subject(first.issue_credentials(Role::kServer, "a", -1)), HasSubstr("expired"));
+}
+
+TEST_F(TrustStoreTest, RefusesTwoOrganisationsWithOneKey) {
+  const std::string pem = encode_certificates(first.get_chain());
+  EXPECT_FALSE(TrustStore::create_store({{"x", {}, pem}, {"y", {}, pem}}, {}).is_ok());
+}
+
+TEST_F(TrustStoreTest, VerifiesOnlyTheSignedRecord) {
+  const std::string signature = first.issue_credentials(Role::kVendor, "v", -1).sign_record("activate 1");
+  EXPECT_EQ(store.verify_record("activate 1", signature)->to_string(), "vendor v of first");
+  EXPECT_FALSE(store.verify_record("activate 2", signature).is_ok());
+  for (size_t size = 0; size < signature.size(); size += 7) {
+    EXPECT_FALSE(store.verify_record("activate 1", signature.substr(0, size)).is_ok());
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::identity

@@ -1,0 +1,237 @@
+#include "launcher/cluster_layout.h"
+
+#include <sched.h>
+#include <toml++/toml.h>
+
+#include <sstream>
+
+#include "base/file.h"
+#include "config/node_config.h"
+
+namespace twinfer::launcher {
+namespace {
+
+using identity::Credentials;
+using identity::Role;
+
+constexpr size_t kHospitalCount = 40;
+
+std::string format_address(uint16_t port) { return fmt::format("127.0.0.1:{}", port); }
+std::string format_server_name(size_t pair, int party) { return fmt::format("pair{}-party{}", pair, party); }
+
+Status write_table(const std::filesystem::path& path, const toml::table& table) {
+  std::ostringstream text;
+  text << table << '\n';
+  return write_file_durably(path, text.str());
+}
+
+// A value that is not valid TOML is a string.
+void apply_settings(const std::vector<std::string>& settings, toml::table& table) {
+  for (const std::string& setting : settings) {
+    try {
+      for (const auto& [key, value] : toml::parse(setting)) {
+        table.insert_or_assign(key, value);
+      }
+    } catch (const toml::parse_error&) {
+      const size_t separator = setting.find('=');
+      table.insert_or_assign(setting.substr(0, separator), setting.substr(separator + 1));
+    }
+  }
+}
+
+Status assign_cores(const ClusterOptions& options, std::vector<LocalProcess>& processes) {
+  cpu_set_t mask;
+  TWINFER_CHECK(sched_getaffinity(0, sizeof(mask), &mask) == 0);
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &mask)) {
+      cores.push_back(core);
+    }
+  }
+  const size_t pinned_count =
+      2 * options.pair_count * options.server_core_count + options.dealer_count * options.dealer_core_count;
+  if (pinned_count > cores.size()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--server-cores and --dealer-cores need {} cores, but {} are available", pinned_count,
+                      cores.size());
+  }
+  auto next_core = cores.begin();
+  for (LocalProcess& process : processes) {
+    const size_t count = process.role == "server"   ? options.server_core_count
+                         : process.role == "dealer" ? options.dealer_core_count
+                                                    : 0;
+    if (count > 0) {
+      process.cores.assign(next_core, next_core + count);
+      next_core += count;
+    } else {
+      process.cores.assign(cores.begin() + pinned_count % cores.size(), cores.end());
+    }
+  }
+  return {};
+}
+
+class LayoutWriter {
+ public:
+  LayoutWriter(const std::filesystem::path& directory, const ClusterOptions& options, PortReservations& ports)
+      : cluster_{directory}, options_(options), ports_(ports) {}
+
+  Result<LocalCluster> write_layout() {
+    std::filesystem::create_directories(cluster_.directory / "credentials");
+    toml::array dealers;
+    toml::array pairs;
+    toml::array hospitals;
+    for (size_t index = 0; index < options_.dealer_count; ++index) {
+      const int region = static_cast<int>((index + 1) % 2);  // The first dealer loads the follower, not the leader.
+      TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_node({fmt::format("dealer{}", index), "dealer", -1, region}, {}));
+      entry.insert("region", fmt::format("party{}", region));
+      dealers.push_back(std::move(entry));
+    }
+    for (size_t pair = 0; pair < options_.pair_count; ++pair) {
+      TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_pair(static_cast<int>(pair)));
+      pairs.push_back(std::move(entry));
+    }
+    for (size_t index = 0; index < kHospitalCount; ++index) {
+      const std::string name = fmt::format("hospital{}", index);
+      TWINFER_ASSIGN_OR_RETURN(toml::table files, issue_credentials(name, Role::kHospital, name, "credentials/"));
+      hospitals.push_back(std::move(files));
+    }
+    TWINFER_ASSIGN_OR_RETURN(toml::table vendor, issue_credentials("vendor", Role::kVendor, "vendor", "credentials/"));
+    toml::table file{{"format_version", 1},
+                     {"organisations", organisations_},
+                     {"pairs", pairs},
+                     {"vendor_credentials", vendor},
+                     {"hospital_credentials", hospitals}};
+    if (!dealers.empty()) {
+      file.insert("dealers", dealers);
+    }
+    TWINFER_RETURN_IF_ERROR(write_table(cluster_.directory / "cluster.toml", file));
+    TWINFER_RETURN_IF_ERROR(assign_cores(options_, cluster_.processes));
+    return cluster_;
+  }
+
+ private:
+  identity::CredentialFiles get_files(const std::string& name) const {
+    return {cluster_.directory / "credentials" / (name + ".crt"), cluster_.directory / "credentials" / (name + ".key")};
+  }
+
+  // Returns the configuration keys for the files, with `path_prefix` before their names.
+  Result<toml::table> issue_credentials(const std::string& organisation, Role role, const std::string& name,
+                                        const std::string& path_prefix) {
+    if (!authorities_.contains(organisation)) {
+      const auto files = get_files(organisation + "-ca");
+      if (!std::filesystem::exists(files.certificate)) {
+        TWINFER_RETURN_IF_ERROR(Credentials::create_authority(organisation).save_files(files));
+      }
+      TWINFER_ASSIGN_OR_RETURN(const Credentials authority, Credentials::load_files(files));
+      authorities_.emplace(organisation, authority);
+      organisations_.push_back(toml::table{{"name", organisation},
+                                           {"roles", toml::array{identity::get_role_name(role)}},
+                                           {"ca_certificate", identity::encode_certificates(authority.get_chain())}});
+    }
+    TWINFER_RETURN_IF_ERROR(authorities_.at(organisation).issue_credentials(role, name).save_files(get_files(name)));
+    return toml::table{{"certificate", path_prefix + name + ".crt"}, {"private_key", path_prefix + name + ".key"}};
+  }
+
+  uint16_t get_listen_port(const std::string& name) {
+    uint16_t& port = listen_ports_[name];
+    return port = port == 0 ? ports_.reserve_port() : port;
+  }
+
+  // Returns the address that replaces each target's.
+  toml::table add_shaper(LocalProcess shaper, const std::vector<std::string>& targets, double round_trip_ms,
+                         double jitter_ms, double bandwidth_mbit_s) {
+    toml::table addresses;
+    if (targets.empty() || (round_trip_ms == 0 && jitter_ms == 0 && bandwidth_mbit_s == 0)) {
+      return addresses;
+    }
+    shaper.arguments = {"shaper", fmt::format("--round-trip-ms={}", round_trip_ms),
+                        fmt::format("--jitter-ms={}", jitter_ms),
+                        fmt::format("--bandwidth-mbit-s={}", bandwidth_mbit_s)};
+    for (const std::string& target : targets) {
+      const uint16_t port = ports_.reserve_port();
+      shaper.arguments.push_back(fmt::format("--route={}:{}", port, get_listen_port(target)));
+      addresses.insert(target, format_address(port));
+    }
+    std::filesystem::create_directories(cluster_.directory / "nodes" / shaper.name);
+    cluster_.processes.push_back(std::move(shaper));
+    return addresses;
+  }
+
+  // The leader opens the connections of a pair, and servers open those to dealers.
+  Result<toml::table> add_pair(int pair) {
+    std::vector<std::string> dealer_names;
+    for (size_t index = 0; index < options_.dealer_count; ++index) {
+      dealer_names.push_back(fmt::format("dealer{}", index));
+    }
+    toml::table entry{{"id", pair}};
+    for (const int party : {0, 1}) {
+      const std::string name = format_server_name(pair, party);
+      toml::table overrides = add_shaper({name + "-dealer-shaper", "shaper", pair, party}, dealer_names, 0, 0,
+                                         options_.dealer_bandwidth_mbit_s);
+      if (party == 0) {
+        const toml::table partner =
+            add_shaper({fmt::format("pair{}-shaper", pair), "shaper", pair}, {format_server_name(pair, 1)},
+                       options_.round_trip_ms, options_.jitter_ms, options_.bandwidth_mbit_s);
+        overrides.insert(partner.begin(), partner.end());
+      }
+      TWINFER_ASSIGN_OR_RETURN(toml::table server, add_node({name, "server", pair, party}, overrides));
+      entry.insert(fmt::format("party{}", party), std::move(server));
+    }
+    return entry;
+  }
+
+  // Returns the node's entry in the cluster file.
+  Result<toml::table> add_node(LocalProcess node, const toml::table& address_overrides) {
+    const bool is_server = node.role == "server";
+    const std::string organisation = is_server ? fmt::format("operator{}", node.party) : "dealer-operator";
+    const std::filesystem::path directory = cluster_.directory / "nodes" / node.name;
+    const std::string address = format_address(get_listen_port(node.name));
+    node.metrics_port = ports_.reserve_port();
+    node.arguments = {node.role, "--config", directory / "node.toml"};
+    TWINFER_ASSIGN_OR_RETURN(
+        toml::table file,
+        issue_credentials(organisation, is_server ? Role::kServer : Role::kDealer, node.name, "../../credentials/"));
+    file.insert("format_version", 1);
+    file.insert("name", node.name);
+    file.insert("listen_address", address);
+    file.insert("metrics_address", format_address(node.metrics_port));
+    file.insert("cluster_file", "../../cluster.toml");
+    file.insert("address_overrides", address_overrides);
+    if (is_server) {
+      node.data_directory = directory / "data";
+      file.insert("data_directory", "data");
+    }
+    apply_settings(is_server ? options_.server_settings : options_.dealer_settings, file);
+    std::filesystem::create_directories(is_server ? directory / "data" : directory);
+    TWINFER_RETURN_IF_ERROR(write_table(directory / "node.toml", file));
+    cluster_.processes.push_back(node);
+    return toml::table{{"name", node.name}, {"organisation", organisation}, {"address", address}};
+  }
+
+  LocalCluster cluster_;
+  const ClusterOptions& options_;
+  PortReservations& ports_;
+  std::map<std::string, Credentials> authorities_;
+  std::map<std::string, uint16_t> listen_ports_;
+  toml::array organisations_;
+};
+
+}  // namespace
+
+uint16_t PortReservations::reserve_port() {
+  auto& socket = sockets_.emplace_back(context_, asio::ip::tcp::v4());
+  socket.set_option(asio::socket_base::reuse_address(true));
+  socket.bind({asio::ip::address_v4::loopback(), 0});
+  return socket.local_endpoint().port();
+}
+
+Result<LocalCluster> write_cluster_layout(const std::filesystem::path& directory, const ClusterOptions& options,
+                                          PortReservations& ports) {
+  try {
+    return LayoutWriter(std::filesystem::absolute(directory), options, ports).write_layout();
+  } catch (const std::system_error& error) {
+    return make_error(ErrorCode::kIoFailure, "cannot create the cluster in {}: {}", directory.string(), error.what());
+  }
+}
+
+}  // namespace twinfer::launcher

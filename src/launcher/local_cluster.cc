@@ -1,0 +1,258 @@
+#include "launcher/local_cluster.h"
+
+#include <httplib.h>
+#include <spawn.h>
+#include <sys/file.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/file.h"
+#include "launcher/cluster_layout.h"
+
+namespace twinfer::launcher {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalProcess, name, role, pair, party, data_directory, metrics_port, arguments,
+                                   cores, pid, start_stamp)
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kFormat = "twinfer processes 1";
+constexpr auto kStartTimeout = 60s;
+constexpr auto kStopTimeout = 15s;
+
+// Returns an empty string if the process has exited.
+std::string read_start_stamp(int pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  std::istringstream stream(line.substr(line.rfind(')') + 1));
+  const std::vector<std::string> fields{std::istream_iterator<std::string>(stream), {}};
+  enum { kState = 0, kThreadCount = 17, kStartTime = 19 };
+  if (fields.size() <= kStartTime || (fields[kState] == "Z" && fields[kThreadCount] == "1")) {
+    return {};
+  }
+  std::getline(std::ifstream("/proc/sys/kernel/random/boot_id"), line);
+  return line + " " + fields[kStartTime];
+}
+
+std::filesystem::path get_log_path(const LocalCluster& cluster, const LocalProcess& process) {
+  return cluster.directory / "nodes" / process.name / "log";
+}
+
+Status save_cluster(const LocalCluster& cluster) {
+  return write_file_durably(cluster.directory / "processes.json",
+                            nlohmann::json{{"format", kFormat}, {"processes", cluster.processes}}.dump(2));
+}
+
+// Serializes the commands that rewrite processes.json.
+Result<std::shared_ptr<FILE>> lock_directory(const std::filesystem::path& directory) {
+  FILE* file = std::fopen((directory / "lock").c_str(), "ae");
+  if (file == nullptr) {
+    return make_error(ErrorCode::kIoFailure, "cannot use the directory {}: {}", directory.string(),
+                      std::strerror(errno));
+  }
+  flock(fileno(file), LOCK_EX);
+  return std::shared_ptr<FILE>(file, std::fclose);
+}
+
+Status spawn_process(const LocalCluster& cluster, LocalProcess& process) {
+  std::string program = std::filesystem::read_symlink("/proc/self/exe");
+  std::vector<char*> arguments = {program.data()};
+  for (std::string& argument : process.arguments) {
+    arguments.push_back(argument.data());
+  }
+  arguments.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, get_log_path(cluster, process).c_str(),
+                                   O_WRONLY | O_CREAT | O_APPEND, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  cpu_set_t cores{};
+  for (const int core : process.cores) {
+    CPU_SET(core, &cores);
+  }
+  int error = 0;
+  std::thread([&] {  // The child inherits this thread's affinity.
+    error = sched_setaffinity(0, sizeof(cores), &cores) != 0
+                ? errno
+                : posix_spawn(&process.pid, program.c_str(), &actions, &attributes, arguments.data(), environ);
+  })
+      .join();
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) {
+    return make_error(ErrorCode::kIoFailure, "cannot start {}: {}", process.name, std::strerror(error));
+  }
+  process.start_stamp = read_start_stamp(process.pid);
+  return save_cluster(cluster);
+}
+
+Result<std::string> fetch_page(const LocalProcess& process, const std::string& path) {
+  httplib::Client client("127.0.0.1", process.metrics_port);
+  client.set_connection_timeout(1);
+  client.set_read_timeout(1);
+  const httplib::Result response = client.Get(path);
+  if (!response || response->status != 200) {
+    return Error{ErrorCode::kUnavailable, response ? response->body : "no answer at its metrics address"};
+  }
+  return response->body;
+}
+
+Error make_exit_error(const LocalCluster& cluster, const LocalProcess& process) {
+  std::ifstream log(get_log_path(cluster, process));
+  std::string last_line;
+  for (std::string line; std::getline(log, line);) {
+    last_line = line;
+  }
+  return make_error(ErrorCode::kUnavailable, "{} exited; {} ends with: {}", process.name,
+                    get_log_path(cluster, process).string(), last_line);
+}
+
+// Waits until `path` succeeds on every node among `processes`.
+Status wait_for_page(const LocalCluster& cluster, std::span<const LocalProcess> processes, const std::string& path) {
+  const auto deadline = std::chrono::steady_clock::now() + kStartTimeout;
+  for (const LocalProcess& process : processes) {
+    while (process.role != "shaper") {
+      const auto page = fetch_page(process, path);
+      if (page.is_ok()) {
+        break;
+      }
+      if (const auto stopped = std::ranges::find_if_not(processes, is_process_running); stopped != processes.end()) {
+        return make_exit_error(cluster, *stopped);
+      }
+      if (std::chrono::steady_clock::now() > deadline) {
+        return add_context(page.get_error(),
+                           fmt::format("{} is not ready after {} s", process.name, kStartTimeout.count()));
+      }
+      std::this_thread::sleep_for(20ms);
+    }
+  }
+  return {};
+}
+
+Status spawn_all_processes(LocalCluster& cluster) {
+  for (LocalProcess& process : cluster.processes) {
+    TWINFER_RETURN_IF_ERROR(spawn_process(cluster, process));
+  }
+  return wait_for_page(cluster, cluster.processes, "/readyz");
+}
+
+// Returns whether all have exited.
+bool signal_and_wait(const std::vector<LocalProcess>& processes, int signal) {
+  for (const LocalProcess& process : processes) {
+    if (is_process_running(process)) {
+      kill(process.pid, signal);
+      kill(process.pid, SIGCONT);
+    }
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
+  while (std::ranges::any_of(processes, is_process_running)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
+}
+
+}  // namespace
+
+bool is_process_running(const LocalProcess& process) {
+  return !process.start_stamp.empty() && read_start_stamp(process.pid) == process.start_stamp;
+}
+
+NodeStatus query_node_status(const LocalProcess& process) {
+  if (!is_process_running(process)) {
+    return {Error{ErrorCode::kUnavailable, "stopped"}};
+  }
+  NodeStatus status;
+  if (const auto page = fetch_page(process, "/readyz"); !page.is_ok()) {
+    status.readiness = page.get_error();
+  }
+  const auto metrics = fetch_page(process, "/metrics");
+  std::istringstream lines(metrics.is_ok() ? *metrics : "");
+  for (std::string line; std::getline(lines, line);) {
+    if (line.substr(0, line.find_first_of(" {")) == "twinfer_pool_bundle_count") {
+      status.pool_bundle_count += static_cast<size_t>(std::atof(line.c_str() + line.rfind(' ') + 1));
+    }
+  }
+  return status;
+}
+
+Result<LocalCluster> load_local_cluster(const std::filesystem::path& directory) {
+  const auto text = read_file(directory / "processes.json", 64 << 20);
+  if (!text.is_ok()) {
+    return add_context(text.get_error(), directory.string() + " holds no local cluster");
+  }
+  try {
+    const auto state = nlohmann::json::parse(*text);
+    if (state.at("format") != kFormat) {
+      return make_error(ErrorCode::kDataLoss, "{}/processes.json is not in the format '{}'", directory.string(),
+                        kFormat);
+    }
+    return LocalCluster{directory, state.at("processes").get<std::vector<LocalProcess>>()};
+  } catch (const nlohmann::json::exception& error) {
+    return make_error(ErrorCode::kDataLoss, "{}/processes.json: {}", directory.string(), error.what());
+  }
+}
+
+Status start_local_cluster(const std::filesystem::path& directory, const ClusterOptions& options) {
+  std::error_code ignored;  // lock_directory() reports the failure.
+  std::filesystem::create_directories(directory, ignored);
+  TWINFER_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+  const auto previous = load_local_cluster(directory);
+  if (previous.is_ok() && std::ranges::any_of(previous->processes, is_process_running)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a cluster is already running in {}; stop it with 'twinfer cluster down'", directory.string());
+  }
+  if (!previous.is_ok() && std::filesystem::exists(directory / "cluster.toml")) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{}/cluster.toml is not from a local cluster; use another directory", directory.string());
+  }
+  TWINFER_RETURN_IF_ERROR(save_cluster({directory}));
+  PortReservations ports;
+  TWINFER_ASSIGN_OR_RETURN(LocalCluster cluster, write_cluster_layout(directory, options, ports));
+  Status status = spawn_all_processes(cluster);
+  if (!status.is_ok()) {
+    signal_and_wait(cluster.processes, SIGKILL);
+  }
+  return status;
+}
+
+Status restart_process(const std::filesystem::path& directory, const std::string& name) {
+  TWINFER_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+  TWINFER_ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(directory));
+  const auto process = std::ranges::find(cluster.processes, name, &LocalProcess::name);
+  if (process == cluster.processes.end()) {
+    return make_error(ErrorCode::kNotFound, "the cluster has no node '{}'; see 'twinfer cluster status'", name);
+  }
+  for (int attempt = 0; attempt < 200 && is_process_running(*process); ++attempt) {  // It may be exiting.
+    std::this_thread::sleep_for(10ms);
+  }
+  if (is_process_running(*process)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{} is still running with pid {}", name, process->pid);
+  }
+  TWINFER_RETURN_IF_ERROR(spawn_process(cluster, *process));
+  return wait_for_page(cluster, {process, 1}, "/healthz");
+}
+
+// Servers stop first, since they need their links to drain.
+Status stop_local_cluster(const LocalCluster& cluster) {
+  std::vector<LocalProcess> servers = cluster.processes;
+  std::erase_if(servers, [](const LocalProcess& process) { return process.role != "server"; });
+  if ((signal_and_wait(servers, SIGTERM) && signal_and_wait(cluster.processes, SIGTERM)) ||
+      signal_and_wait(cluster.processes, SIGKILL)) {
+    return {};
+  }
+  return make_error(ErrorCode::kDeadlineExceeded, "processes are still running {} s after SIGKILL",
+                    kStopTimeout.count());
+}
+
+}  // namespace twinfer::launcher
