@@ -1,6 +1,6 @@
 // An interactive element-wise function on additive shares: its dealer side, party side and declared cost. No I/O.
 // A gate works on whole blocks of ring::kBlockElementCount elements. All its randomness is addressed by (gate_index,
-// stream, block), so the split of a tensor into tiles changes no value.
+// stream, block), so the split of a tensor into tiles changes no value. A gate owns every stream of its gate_index.
 #pragma once
 
 #include <cstdint>
@@ -67,11 +67,16 @@ struct RequantizeWidths {
 };
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths);
 
+// Whether DealerTile::input_offset may be non-empty. kAbsent saves about input_bits dealer bits.
+enum class InputOffset { kAllowed, kAbsent };
+
 // max(x, 0) modulo 2^output_bits for a signed x of `input_bits` bits. If output_bits > input_bits, requires
 // |x| <= 2^(input_bits - 2).
-std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits);
+std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits,
+                                          InputOffset input_offset = InputOffset::kAllowed);
 
 // x modulo 2^output_bits for 0 <= x < 2^(input_bits - 1), with output_bits > input_bits. One flight.
-std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bits);
+std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bits,
+                                         InputOffset input_offset = InputOffset::kAllowed);
 
 }  // namespace twinfer::protocol

@@ -1,0 +1,237 @@
+#include "protocol/gates/block_program.h"
+
+#include <cstring>
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "protocol/gates/block_program.cc"
+#include <hwy/foreach_target.h>
+// foreach_target.h must precede highway.h.
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace twinfer::protocol {
+namespace HWY_NAMESPACE {
+namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
+
+constexpr size_t kLanesPerPlane = kPlaneBytes / sizeof(uint32_t);
+using Tag = hn::CappedTag<uint32_t, kLanesPerPlane>;
+using Vector = hn::Vec<Tag>;
+constexpr Tag kTag;
+
+HWY_INLINE void fill_planes(uint32_t value, size_t plane_count, uint32_t* result) {
+  for (size_t index = 0; index < plane_count * kLanesPerPlane; index += hn::Lanes(kTag)) {
+    hn::Store(hn::Set(kTag, value), kTag, result + index);
+  }
+}
+
+HWY_INLINE void copy_planes(const uint32_t* source, size_t plane_count, uint32_t* result) {
+  if (plane_count > 1) {
+    std::memcpy(result, source, plane_count * kPlaneBytes);
+    return;
+  }
+  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+    hn::StoreU(hn::LoadU(kTag, source + lane), kTag, result + lane);
+  }
+}
+
+HWY_INLINE void combine_bits(const uint32_t* a, const uint32_t* b, const uint32_t* c, const uint32_t* d,
+                             uint32_t* result) {
+  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+    const Vector difference = hn::Xor(hn::Load(kTag, a + lane), hn::Load(kTag, b + lane));
+    hn::Store(hn::Xor(hn::And(difference, hn::Load(kTag, c + lane)), hn::Load(kTag, d + lane)), kTag, result + lane);
+  }
+}
+
+// One stage of a 32x32 bit transposition in each lane: swaps the off-diagonal squares of kSize x kSize bits.
+template <int kSize>
+HWY_INLINE void swap_squares(const uint32_t* source, uint32_t* result) {
+  const Vector mask = hn::Set(kTag, UINT32_MAX / ((1U << kSize) + 1));
+  constexpr size_t kDistance = kSize * kLanesPerPlane;
+  for (size_t group = 0; group < ring::kBlockElementCount; group += 2 * kDistance) {
+    for (size_t index = group; index < group + kDistance; index += hn::Lanes(kTag)) {
+      const Vector low = hn::Load(kTag, source + index);
+      const Vector high = hn::Load(kTag, source + index + kDistance);
+      const Vector difference = hn::And(hn::Xor(hn::ShiftRight<kSize>(low), high), mask);
+      hn::Store(hn::Xor(low, hn::ShiftLeft<kSize>(difference)), kTag, result + index);
+      hn::Store(hn::Xor(high, difference), kTag, result + index + kDistance);
+    }
+  }
+}
+
+HWY_INLINE void slice_word(const uint32_t* word, uint32_t* planes) {
+  swap_squares<16>(word, planes);
+  swap_squares<8>(planes, planes);
+  swap_squares<4>(planes, planes);
+  swap_squares<2>(planes, planes);
+  swap_squares<1>(planes, planes);
+}
+
+HWY_INLINE void select_words(const uint32_t* plane, const uint32_t* if_set, const uint32_t* if_clear,
+                             uint32_t* result) {
+  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+    const Vector bits = hn::Load(kTag, plane + lane);
+#pragma GCC unroll 32
+    for (size_t row = 0; row < kPlanesPerWord; ++row) {
+      const size_t index = row * kLanesPerPlane + lane;
+      const auto is_set = hn::TestBit(bits, hn::Set(kTag, 1U << row));
+      hn::Store(hn::IfThenElse(is_set, hn::Load(kTag, if_set + index), hn::Load(kTag, if_clear + index)), kTag,
+                result + index);
+    }
+  }
+}
+
+template <Opcode kOpcode>
+HWY_INLINE void transform_words(const Instruction& instruction, const uint32_t* a, const uint32_t* b,
+                                uint32_t* result) {
+  const int shift = instruction.argument;
+  const Vector mask = hn::Set(kTag, static_cast<uint32_t>((uint64_t{1} << instruction.bit_count) - 1));
+#pragma GCC unroll 8
+  for (size_t index = 0; index < ring::kBlockElementCount; index += hn::Lanes(kTag)) {
+    Vector value = hn::Load(kTag, a + index);
+    if constexpr (kOpcode == Opcode::kAddWords) {
+      value = hn::Add(value, hn::Load(kTag, b + index));
+    } else if constexpr (kOpcode == Opcode::kSubtractWords) {
+      value = hn::Sub(value, hn::Load(kTag, b + index));
+    } else if constexpr (kOpcode == Opcode::kMultiplyWords) {
+      value = hn::Mul(value, hn::Load(kTag, b + index));
+    } else if constexpr (kOpcode == Opcode::kExtractBits) {
+      value = hn::And(hn::ShiftRightSame(value, shift), mask);
+    } else {
+      value = hn::ShiftLeftSame(value, shift);
+    }
+    hn::Store(value, kTag, result + index);
+  }
+}
+
+// The part of a tile's buffers that belongs to one block.
+class BlockPorts {
+ public:
+  BlockPorts(const TileBuffers& tile, size_t block_index) : tile_(tile), block_index_(block_index) {
+    const size_t block_count = tile.blocks.get_size();
+    const size_t tile_block_index = block_index - tile.blocks.begin;
+    for (size_t port = 0; port < kPortCount; ++port) {
+      inputs_[port] = tile.inputs[port].data() + tile.inputs[port].size() / block_count * tile_block_index;
+      outputs_[port] = tile.outputs[port].data() + tile.outputs[port].size() / block_count * tile_block_index;
+    }
+  }
+
+  void generate_random(const Instruction& instruction, uint32_t* result) const {
+    const size_t word_count = instruction.plane_count * kLanesPerPlane;
+    tile_.prgs[instruction.prg_index]->fill_words({tile_.gate_index, instruction.argument}, block_index_ * word_count,
+                                                  {result, word_count});
+  }
+
+  void load_planes(const Instruction& instruction, uint32_t* result) const {
+    if (tile_.inputs[instruction.port].empty()) {
+      fill_planes(0, instruction.plane_count, result);
+    } else {
+      copy_planes(reinterpret_cast<const uint32_t*>(get_input(instruction)), instruction.plane_count, result);
+    }
+  }
+
+  void store_planes(const Instruction& instruction, const uint32_t* planes) const {
+    copy_planes(planes, instruction.plane_count, reinterpret_cast<uint32_t*>(get_output(instruction)));
+  }
+
+  void unpack_word(const Instruction& instruction, uint32_t* result) const {
+    ring::unpack_bits({get_input(instruction), instruction.bit_count * kPlaneBytes}, instruction.bit_count,
+                      {result, ring::kBlockElementCount});
+  }
+
+  void pack_word(const Instruction& instruction, const uint32_t* word) const {
+    ring::pack_bits({word, ring::kBlockElementCount}, instruction.bit_count,
+                    {get_output(instruction), instruction.bit_count * kPlaneBytes});
+  }
+
+ private:
+  const uint8_t* get_input(const Instruction& instruction) const {
+    return inputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+  }
+  uint8_t* get_output(const Instruction& instruction) const {
+    return outputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+  }
+
+  const TileBuffers& tile_;
+  size_t block_index_;
+  std::array<const uint8_t*, kPortCount> inputs_{};
+  std::array<uint8_t*, kPortCount> outputs_{};
+};
+
+HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockPorts& ports, bool holds_corrections,
+                                    uint32_t* scratch) {
+  uint32_t* result = scratch + instruction.result * kLanesPerPlane;
+  const uint32_t* a = scratch + instruction.operands[0] * kLanesPerPlane;
+  const uint32_t* b = scratch + instruction.operands[1] * kLanesPerPlane;
+  const uint32_t* c = scratch + instruction.operands[2] * kLanesPerPlane;
+  // Most instructions have this opcode, and a conditional branch is cheaper than the jump table.
+  if (HWY_LIKELY(instruction.opcode == Opcode::kCombineBits)) {
+    return combine_bits(a, b, c, scratch + instruction.operands[3] * kLanesPerPlane, result);
+  }
+  const auto constant = static_cast<uint32_t>(static_cast<int16_t>(instruction.argument));
+  switch (instruction.opcode) {
+    case Opcode::kConstant:
+      return fill_planes(constant, instruction.plane_count, result);
+    case Opcode::kRoleConstant:
+      return fill_planes(holds_corrections ? constant : 0, instruction.plane_count, result);
+    case Opcode::kRandom:
+      return ports.generate_random(instruction, result);
+    case Opcode::kLoad:
+      return ports.load_planes(instruction, result);
+    case Opcode::kUnpack:
+      return ports.unpack_word(instruction, result);
+    case Opcode::kLoadShare:
+      return holds_corrections ? ports.load_planes(instruction, result) : ports.generate_random(instruction, result);
+    case Opcode::kUnpackShare:
+      return holds_corrections ? ports.unpack_word(instruction, result) : ports.generate_random(instruction, result);
+    case Opcode::kStore:
+      return ports.store_planes(instruction, a);
+    case Opcode::kPack:
+      return ports.pack_word(instruction, a);
+    case Opcode::kSliceWord:
+      return slice_word(a, result);
+    case Opcode::kAddWords:
+      return transform_words<Opcode::kAddWords>(instruction, a, b, result);
+    case Opcode::kSubtractWords:
+      return transform_words<Opcode::kSubtractWords>(instruction, a, b, result);
+    case Opcode::kMultiplyWords:
+      return transform_words<Opcode::kMultiplyWords>(instruction, a, b, result);
+    case Opcode::kExtractBits:
+      return transform_words<Opcode::kExtractBits>(instruction, a, b, result);
+    case Opcode::kShiftLeft:
+      return transform_words<Opcode::kShiftLeft>(instruction, a, b, result);
+    case Opcode::kSelectWords:
+      return select_words(a, b, c, result);
+    case Opcode::kCombineBits:
+      return;
+  }
+}
+
+}  // namespace
+
+void run_blocks(const BlockProgram& program, const TileBuffers& tile, uint32_t* scratch) {
+  for (size_t block_index = tile.blocks.begin; block_index < tile.blocks.end; ++block_index) {
+    const BlockPorts ports(tile, block_index);
+    for (const Instruction& instruction : program.instructions) {
+      execute_instruction(instruction, ports, tile.holds_corrections, scratch);
+    }
+  }
+}
+
+}  // namespace HWY_NAMESPACE
+}  // namespace twinfer::protocol
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace twinfer::protocol {
+
+HWY_EXPORT(run_blocks);
+
+void run_block_program(const BlockProgram& program, const TileBuffers& tile) {
+  RingArray scratch(program.scratch_plane_count * kPlaneBytes / sizeof(uint32_t));
+  HWY_DYNAMIC_DISPATCH(run_blocks)(program, tile, scratch.data());
+}
+
+}  // namespace twinfer::protocol
+#endif

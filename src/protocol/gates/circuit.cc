@@ -1,0 +1,271 @@
+#include "protocol/gates/circuit.h"
+
+#include <algorithm>
+#include <optional>
+
+#include "base/check.h"
+
+namespace twinfer::protocol {
+namespace {
+
+bool is_sink(const Instruction& instruction) {
+  return instruction.opcode == Opcode::kStore || instruction.opcode == Opcode::kPack;
+}
+
+// Constants, pseudorandom values and corrections are available in every round, so they never enter the state.
+bool is_reloadable(const Circuit::Node& node) {
+  const Opcode opcode = node.instruction.opcode;
+  return node.operands.empty() && opcode != Opcode::kLoad && opcode != Opcode::kUnpack;
+}
+
+// First-fit allocation of consecutive planes.
+class PlaneAllocator {
+ public:
+  uint16_t allocate_planes(size_t plane_count) {
+    size_t begin = 0;
+    for (const auto& [used_begin, used_count] : used_ranges_) {
+      if (used_begin - begin >= plane_count) {
+        break;
+      }
+      begin = used_begin + used_count;
+    }
+    used_ranges_[begin] = plane_count;
+    peak_plane_count_ = std::max(peak_plane_count_, begin + plane_count);
+    TWINFER_CHECK(peak_plane_count_ <= UINT16_MAX);
+    return begin;
+  }
+  void release_planes(size_t begin) { used_ranges_.erase(begin); }
+  size_t get_peak_plane_count() const { return peak_plane_count_; }
+
+ private:
+  std::map<size_t, size_t> used_ranges_;
+  size_t peak_plane_count_ = 0;
+};
+
+class Compiler {
+ public:
+  Compiler(const std::vector<Circuit::Node>& nodes, size_t round_count)
+      : nodes_(nodes), values_(nodes.size(), Value{.use_counts = std::vector<size_t>(round_count)}) {
+    for (size_t node_index = nodes.size(); node_index-- > 0;) {
+      if (is_live(node_index)) {
+        for (const Operand& operand : nodes[node_index].operands) {
+          ++values_[operand.node_index].use_counts[nodes[node_index].round_index];
+        }
+      }
+    }
+  }
+
+  BlockProgram compile_round(size_t round_index) {
+    round_index_ = round_index;
+    scratch_ = {};
+    for (size_t node_index = 0; node_index < nodes_.size(); ++node_index) {
+      const Circuit::Node& node = nodes_[node_index];
+      if (node.round_index == round_index && !is_reloadable(node) && is_live(node_index)) {
+        emit_node(node_index);
+      }
+    }
+    return {std::exchange(instructions_, {}), scratch_.get_peak_plane_count()};
+  }
+
+  size_t get_state_plane_count() const { return state_.get_peak_plane_count(); }
+
+ private:
+  struct Value {
+    std::vector<size_t> use_counts;  // The remaining uses in each round.
+    std::optional<uint16_t> scratch_offset;
+    uint16_t state_offset = 0;
+  };
+
+  bool is_used_from(size_t node_index, size_t first_round_index) const {
+    const auto& use_counts = values_[node_index].use_counts;
+    return std::any_of(use_counts.begin() + first_round_index, use_counts.end(), [](size_t count) { return count; });
+  }
+
+  bool is_live(size_t node_index) const {
+    return is_sink(nodes_[node_index].instruction) || is_used_from(node_index, 0);
+  }
+
+  uint16_t emit_definition(size_t node_index, Instruction instruction) {
+    instruction.result = scratch_.allocate_planes(instruction.plane_count);
+    values_[node_index].scratch_offset = instruction.result;
+    instructions_.push_back(instruction);
+    return instruction.result;
+  }
+
+  // Loading at the first use keeps the scratch memory small.
+  uint16_t load_value(size_t node_index) {
+    const Value& value = values_[node_index];
+    const Circuit::Node& node = nodes_[node_index];
+    if (value.scratch_offset) {
+      return *value.scratch_offset;
+    }
+    if (is_reloadable(node)) {
+      return emit_definition(node_index, node.instruction);
+    }
+    if (!is_used_from(node_index, round_index_ + 1)) {
+      state_.release_planes(value.state_offset);
+    }
+    return emit_definition(node_index, {.opcode = Opcode::kLoad,
+                                        .port = kStatePort,
+                                        .plane_count = node.instruction.plane_count,
+                                        .port_offset = value.state_offset});
+  }
+
+  void release_if_unused(size_t node_index) {
+    Value& value = values_[node_index];
+    if (value.use_counts[round_index_] == 0 && value.scratch_offset) {
+      scratch_.release_planes(*value.scratch_offset);
+      value.scratch_offset.reset();
+    }
+  }
+
+  void emit_node(size_t node_index) {
+    const Circuit::Node& node = nodes_[node_index];
+    Instruction instruction = node.instruction;
+    for (size_t index = 0; index < node.operands.size(); ++index) {
+      instruction.operands[index] = load_value(node.operands[index].node_index) + node.operands[index].plane_index;
+    }
+    if (is_sink(instruction)) {
+      instructions_.push_back(instruction);
+    } else {
+      save_if_used_later(node_index, emit_definition(node_index, instruction));
+      release_if_unused(node_index);
+    }
+    release_operands(node);
+  }
+
+  void release_operands(const Circuit::Node& node) {
+    for (const Operand& operand : node.operands) {
+      --values_[operand.node_index].use_counts[round_index_];
+      release_if_unused(operand.node_index);
+    }
+  }
+
+  void save_if_used_later(size_t node_index, uint16_t scratch_offset) {
+    if (is_used_from(node_index, round_index_ + 1)) {
+      const uint16_t plane_count = nodes_[node_index].instruction.plane_count;
+      values_[node_index].state_offset = state_.allocate_planes(plane_count);
+      instructions_.push_back({.opcode = Opcode::kStore,
+                               .port = kStatePort,
+                               .plane_count = plane_count,
+                               .port_offset = values_[node_index].state_offset,
+                               .operands = {scratch_offset}});
+    }
+  }
+
+  const std::vector<Circuit::Node>& nodes_;
+  std::vector<Value> values_;
+  PlaneAllocator state_;
+  PlaneAllocator scratch_;
+  size_t round_index_ = 0;
+  std::vector<Instruction> instructions_;
+};
+
+Bit combine_bits(Bit a, Bit b, Bit c, Bit d) {
+  TWINFER_CHECK(a.circuit == b.circuit && a.circuit == c.circuit && a.circuit == d.circuit);
+  return {a.circuit, a.circuit->record_instruction({.opcode = Opcode::kCombineBits},
+                                                   {a.operand, b.operand, c.operand, d.operand})};
+}
+
+Word combine_words(Opcode opcode, Word a, Word b) {
+  TWINFER_CHECK(a.circuit == b.circuit);
+  return a.circuit->record_word({.opcode = opcode}, {a.operand, b.operand});
+}
+
+}  // namespace
+
+Operand Circuit::record_instruction(const Instruction& instruction, std::vector<Operand> operands) {
+  Node node{instruction, operands, round_index_};
+  // A port's contents change between the rounds, so equal accesses are distinct nodes.
+  if (!is_sink(instruction) && (is_reloadable(node) || !operands.empty())) {
+    const auto [entry, is_new] = node_indexes_.try_emplace({instruction, std::move(operands)}, nodes_.size());
+    if (!is_new) {
+      return {entry->second};
+    }
+  }
+  nodes_.push_back(std::move(node));
+  return {static_cast<uint32_t>(nodes_.size() - 1)};
+}
+
+std::vector<Bit> Circuit::record_bits(const Instruction& instruction, std::vector<Operand> operands) {
+  const Operand first = record_instruction(instruction, std::move(operands));
+  std::vector<Bit> bits;
+  for (uint16_t plane_index = 0; plane_index < instruction.plane_count; ++plane_index) {
+    bits.push_back({this, {first.node_index, plane_index}});
+  }
+  return bits;
+}
+
+Word Circuit::record_word(Instruction instruction, std::vector<Operand> operands) {
+  instruction.plane_count = kPlanesPerWord;
+  return {this, record_instruction(instruction, std::move(operands))};
+}
+
+Bit Circuit::get_constant_bit(bool value) {
+  return {this, record_instruction({.opcode = Opcode::kConstant, .argument = value ? kAllBitsSet : uint16_t{0}})};
+}
+
+Word Circuit::get_constant_word(uint16_t value) {
+  return record_word({.opcode = Opcode::kConstant, .argument = value});
+}
+
+CompiledCircuit Circuit::compile_rounds() const {
+  Compiler compiler(nodes_, round_index_ + 1);
+  CompiledCircuit compiled;
+  for (size_t round_index = 0; round_index <= round_index_; ++round_index) {
+    compiled.rounds.push_back(compiler.compile_round(round_index));
+  }
+  compiled.state_plane_count = compiler.get_state_plane_count();
+  return compiled;
+}
+
+Bit multiply_and_add(Bit a, Bit b, Bit addend) {
+  const Bit zero = a.circuit->get_constant_bit(false);
+  const Bit one = a.circuit->get_constant_bit(true);
+  if (a == zero || b == zero) {
+    return addend;
+  }
+  if (addend == zero && (a == one || b == one)) {
+    return a == one ? b : a;
+  }
+  return combine_bits(a, zero, b, addend);
+}
+
+Bit operator^(Bit a, Bit b) { return multiply_and_add(a, a.circuit->get_constant_bit(true), b); }
+Bit operator&(Bit a, Bit b) { return multiply_and_add(a, b, a.circuit->get_constant_bit(false)); }
+Bit operator~(Bit a) { return a ^ a.circuit->get_constant_bit(true); }
+Bit select_bit(Bit condition, Bit if_set, Bit if_clear) { return combine_bits(if_set, if_clear, condition, if_clear); }
+
+Word operator+(Word a, Word b) { return combine_words(Opcode::kAddWords, a, b); }
+Word operator-(Word a, Word b) { return combine_words(Opcode::kSubtractWords, a, b); }
+Word operator*(Word a, Word b) { return combine_words(Opcode::kMultiplyWords, a, b); }
+
+Word operator<<(Word word, unsigned shift) {
+  TWINFER_CHECK(shift < kPlanesPerWord);
+  return word.circuit->record_word({.opcode = Opcode::kShiftLeft, .argument = static_cast<uint16_t>(shift)},
+                                   {word.operand});
+}
+
+Word extract_bits(Word word, unsigned offset, unsigned bit_count) {
+  TWINFER_CHECK(offset < kPlanesPerWord && bit_count <= kPlanesPerWord);
+  return word.circuit->record_word({.opcode = Opcode::kExtractBits,
+                                    .bit_count = static_cast<uint8_t>(bit_count),
+                                    .argument = static_cast<uint16_t>(offset)},
+                                   {word.operand});
+}
+
+Word select_word(Bit condition, Word if_set, Word if_clear) {
+  TWINFER_CHECK(condition.circuit == if_set.circuit && condition.circuit == if_clear.circuit);
+  return condition.circuit->record_word({.opcode = Opcode::kSelectWords},
+                                        {condition.operand, if_set.operand, if_clear.operand});
+}
+
+Word operator*(Bit bit, Word word) { return select_word(bit, word, word.circuit->get_constant_word(0)); }
+
+Word convert_to_word(Bit bit) { return bit * bit.circuit->get_constant_word(1); }
+
+std::vector<Bit> slice_word(Word word) {
+  return word.circuit->record_bits({.opcode = Opcode::kSliceWord, .plane_count = kPlanesPerWord}, {word.operand});
+}
+
+}  // namespace twinfer::protocol

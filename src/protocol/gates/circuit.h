@@ -1,0 +1,92 @@
+// Records one participant's element-wise computation and compiles it to one BlockProgram per round. Compilation merges
+// equal expressions, drops unused ones, allocates registers and passes values between rounds through the state port.
+#pragma once
+
+#include <compare>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "protocol/gates/block_program.h"
+
+namespace twinfer::protocol {
+
+class Circuit;
+
+// A plane of the result of a recorded instruction.
+struct Operand {
+  uint32_t node_index = 0;
+  uint16_t plane_index = 0;
+
+  auto operator<=>(const Operand&) const = default;
+};
+
+// One bit per element. The operands of an operation must belong to the same circuit.
+struct Bit {
+  Circuit* circuit = nullptr;
+  Operand operand;
+
+  bool operator==(const Bit&) const = default;
+};
+
+// One element of Z_2^32 per element.
+struct Word {
+  Circuit* circuit = nullptr;
+  Operand operand;
+};
+
+struct CompiledCircuit {
+  std::vector<BlockProgram> rounds;
+  size_t state_plane_count = 0;
+};
+
+class Circuit {
+ public:
+  struct Node {
+    Instruction instruction;  // Without registers.
+    std::vector<Operand> operands;
+    size_t round_index = 0;
+  };
+
+  Circuit() = default;
+  Circuit(const Circuit&) = delete;
+  Circuit& operator=(const Circuit&) = delete;
+
+  Operand record_instruction(const Instruction& instruction, std::vector<Operand> operands = {});
+  // Returns the instruction's `plane_count` planes.
+  std::vector<Bit> record_bits(const Instruction& instruction, std::vector<Operand> operands = {});
+  Word record_word(Instruction instruction, std::vector<Operand> operands = {});
+
+  Bit get_constant_bit(bool value);
+  Word get_constant_word(uint16_t value);
+
+  void start_next_round() { ++round_index_; }
+  CompiledCircuit compile_rounds() const;
+
+ private:
+  std::vector<Node> nodes_;
+  std::map<std::pair<Instruction, std::vector<Operand>>, uint32_t> node_indexes_;
+  size_t round_index_ = 0;
+};
+
+Bit operator^(Bit a, Bit b);
+Bit operator&(Bit a, Bit b);
+Bit operator~(Bit a);
+// (a & b) ^ addend in one instruction.
+Bit multiply_and_add(Bit a, Bit b, Bit addend);
+Bit select_bit(Bit condition, Bit if_set, Bit if_clear);
+
+Word operator+(Word a, Word b);
+Word operator-(Word a, Word b);
+Word operator*(Word a, Word b);
+Word operator<<(Word word, unsigned shift);
+Word extract_bits(Word word, unsigned offset, unsigned bit_count);
+Word select_word(Bit condition, Word if_set, Word if_clear);
+// bit * word.
+Word operator*(Bit bit, Word word);
+// 0 or 1.
+Word convert_to_word(Bit bit);
+// The 32 bits of `word`, lowest first.
+std::vector<Bit> slice_word(Word word);
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,185 @@
+#include "protocol/gates/gate_builder.h"
+
+#include "base/check.h"
+
+namespace twinfer::protocol {
+namespace {
+
+// Indexes in TileBuffers::prgs. A party has only its own PRG, at index 0.
+constexpr uint8_t kSeededPrg = 0;
+constexpr uint8_t kCorrectedPrg = 1;
+
+Instruction describe_random(uint16_t stream_index, size_t plane_count, uint8_t prg_index = 0) {
+  return {.opcode = Opcode::kRandom,
+          .prg_index = prg_index,
+          .plane_count = static_cast<uint16_t>(plane_count),
+          .argument = stream_index};
+}
+
+Instruction describe_access(Opcode opcode, Port port, size_t port_offset, unsigned bit_count = 0) {
+  return {.opcode = opcode,
+          .port = port,
+          .bit_count = static_cast<uint8_t>(bit_count),
+          .port_offset = static_cast<uint16_t>(port_offset)};
+}
+
+Bytes view_bytes(std::span<const uint32_t> words) {
+  return {reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes()};
+}
+
+bool has_plane_count(Bytes buffer, ring::Range blocks, size_t plane_count) {
+  return buffer.size() == blocks.get_size() * plane_count * kPlaneBytes;
+}
+
+class CompiledGate final : public Gate {
+ public:
+  CompiledGate(GateCost cost, InputOffset input_offset, CompiledCircuit dealer, CompiledCircuit party)
+      : cost_(std::move(cost)), input_offset_(input_offset), dealer_(std::move(dealer)), party_(std::move(party)) {}
+
+  const GateCost& get_cost() const override { return cost_; }
+  size_t get_state_bytes_per_block() const override { return party_.state_plane_count * kPlaneBytes; }
+
+  void deal_tile(const DealerTile& tile) const override {
+    TileBuffers buffers{.gate_index = tile.gate_index, .blocks = tile.blocks};
+    buffers.prgs[kSeededPrg] = tile.seeded_prg;
+    buffers.prgs[kCorrectedPrg] = tile.corrected_prg;
+    buffers.inputs[kValuesPort] = view_bytes(tile.input_offset);
+    buffers.outputs[kCorrectionsPort] = tile.corrections;
+    TWINFER_CHECK(tile.input_offset.empty() ||
+                  (input_offset_ == InputOffset::kAllowed &&
+                   has_plane_count(buffers.inputs[kValuesPort], tile.blocks, kPlanesPerWord)));
+    TWINFER_CHECK(has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
+    run_block_program(dealer_.rounds.front(), buffers);
+  }
+
+  void evaluate_round(size_t round_index, const PartyTile& tile) const override {
+    const std::vector<unsigned>& flight_bits = cost_.online_bits_per_flight;
+    TWINFER_CHECK(round_index <= flight_bits.size());
+    const TileBuffers buffers{
+        .gate_index = tile.gate_index,
+        .blocks = tile.blocks,
+        .prgs = {tile.prg},
+        .holds_corrections = tile.holds_corrections,
+        .inputs = {view_bytes(tile.input), tile.corrections, tile.state, tile.received},
+        .outputs = {MutableBytes(reinterpret_cast<uint8_t*>(tile.output.data()), tile.output.size_bytes()),
+                    MutableBytes(), tile.state, tile.message}};
+    TWINFER_CHECK(has_plane_count(tile.state, tile.blocks, party_.state_plane_count));
+    TWINFER_CHECK(!tile.holds_corrections || has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
+    TWINFER_CHECK(round_index == 0 ? has_plane_count(buffers.inputs[kValuesPort], tile.blocks, kPlanesPerWord)
+                                   : has_plane_count(tile.received, tile.blocks, flight_bits[round_index - 1]));
+    TWINFER_CHECK(round_index == flight_bits.size()
+                      ? has_plane_count(buffers.outputs[kValuesPort], tile.blocks, kPlanesPerWord)
+                      : has_plane_count(tile.message, tile.blocks, flight_bits[round_index]));
+    run_block_program(party_.rounds[round_index], buffers);
+  }
+
+ private:
+  GateCost cost_;
+  InputOffset input_offset_;
+  CompiledCircuit dealer_;
+  CompiledCircuit party_;
+};
+
+}  // namespace
+
+MaskedInput GateBuilder::open_input(unsigned input_bits) {
+  TWINFER_CHECK(input_bits >= 1 && input_bits <= kPlanesPerWord && cost_.online_bits_per_flight.empty());
+  const uint16_t stream_index = allocate_stream();
+  const Instruction load_values = describe_access(Opcode::kLoad, kValuesPort, 0);
+  input_mask_ = dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kSeededPrg)) +
+                dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kCorrectedPrg));
+  if (input_offset_ == InputOffset::kAllowed) {
+    input_mask_ = input_mask_ - dealer_.record_word(load_values);
+  }
+
+  input_mask_share_ = party_.record_word(describe_random(stream_index, kPlanesPerWord));
+  const Word sent = party_.record_word(load_values) + input_mask_share_;
+  party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, 0, input_bits), {sent.operand});
+  party_.start_next_round();
+  cost_.online_bits_per_flight.push_back(input_bits);
+  const Word opened = sent + party_.record_word(describe_access(Opcode::kUnpack, kMessagePort, 0, input_bits));
+  return {opened, input_mask_, slice_word(opened), slice_word(input_mask_)};
+}
+
+std::vector<MaskedBit> GateBuilder::open_bits(const std::vector<SharedBit>& bits) {
+  const uint16_t stream_index = allocate_stream();
+  const auto seeded_masks = dealer_.record_bits(describe_random(stream_index, bits.size(), kSeededPrg));
+  const auto corrected_masks = dealer_.record_bits(describe_random(stream_index, bits.size(), kCorrectedPrg));
+  const auto mask_shares = party_.record_bits(describe_random(stream_index, bits.size()));
+  std::vector<Bit> sent;
+  for (size_t index = 0; index < bits.size(); ++index) {
+    sent.push_back(bits[index].share ^ mask_shares[index]);
+    party_.record_instruction(describe_access(Opcode::kStore, kMessagePort, index), {sent[index].operand});
+  }
+  party_.start_next_round();
+  cost_.online_bits_per_flight.push_back(bits.size());
+
+  std::vector<MaskedBit> masked_bits;
+  for (size_t index = 0; index < bits.size(); ++index) {
+    const Bit received = party_.record_bits(describe_access(Opcode::kLoad, kMessagePort, index)).front();
+    const Bit mask = seeded_masks[index] ^ corrected_masks[index];
+    masked_bits.push_back({sent[index] ^ received, mask ^ bits[index].secret_offset, mask_shares[index]});
+  }
+  return masked_bits;
+}
+
+uint16_t GateBuilder::allocate_corrections(unsigned bit_count) {
+  cost_.dealer_bits += bit_count;
+  TWINFER_CHECK(cost_.dealer_bits <= UINT16_MAX);
+  return cost_.dealer_bits - bit_count;
+}
+
+std::vector<Bit> GateBuilder::deal_bits(const std::vector<Bit>& secrets) {
+  Instruction load = describe_random(allocate_stream(), secrets.size(), kSeededPrg);
+  const std::vector<Bit> seeded_shares = dealer_.record_bits(load);
+  load.opcode = Opcode::kLoadShare;
+  load.port = kCorrectionsPort;
+  load.port_offset = allocate_corrections(secrets.size());
+  for (size_t index = 0; index < secrets.size(); ++index) {
+    dealer_.record_instruction(describe_access(Opcode::kStore, kCorrectionsPort, load.port_offset + index),
+                               {(seeded_shares[index] ^ secrets[index]).operand});
+  }
+  return party_.record_bits(load);
+}
+
+Word GateBuilder::deal_word(Word secret, unsigned bit_count) {
+  TWINFER_CHECK(bit_count >= 1 && bit_count <= kPlanesPerWord);
+  const uint16_t stream_index = allocate_stream();
+  const Word correction = secret - dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kSeededPrg));
+  Instruction access = describe_access(Opcode::kPack, kCorrectionsPort, allocate_corrections(bit_count), bit_count);
+  dealer_.record_instruction(access, {correction.operand});
+  access.opcode = Opcode::kUnpackShare;
+  access.argument = stream_index;
+  return party_.record_word(access);
+}
+
+Word GateBuilder::deal_input_mask(unsigned low_bit_count, unsigned bit_count) {
+  const Word low_mask = extract_bits(input_mask_, 0, low_bit_count);
+  if (input_offset_ == InputOffset::kAllowed) {
+    return deal_word(low_mask, bit_count);
+  }
+  if (bit_count <= low_bit_count) {
+    return input_mask_share_;
+  }
+  const unsigned high_bit_count = bit_count - low_bit_count;
+  const Word high_share = deal_word(extract_bits(input_mask_, low_bit_count, high_bit_count), high_bit_count);
+  return input_mask_share_ - (high_share << low_bit_count);
+}
+
+Word GateBuilder::convert_to_ring(const MaskedBit& bit, unsigned bit_count) {
+  const Word mask_share = deal_word(convert_to_word(bit.mask), bit_count);
+  const Word one_share = party_.record_word({.opcode = Opcode::kRoleConstant, .argument = 1});
+  return select_word(bit.opened, one_share - mask_share, mask_share);
+}
+
+Bit GateBuilder::share_constant(bool value) {
+  return value ? party_.record_bits({.opcode = Opcode::kRoleConstant, .argument = kAllBitsSet}).front()
+               : party_.get_constant_bit(false);
+}
+
+std::unique_ptr<Gate> GateBuilder::build_gate(Word output_share) {
+  party_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
+  return std::make_unique<CompiledGate>(cost_, input_offset_, dealer_.compile_rounds(), party_.compile_rounds());
+}
+
+}  // namespace twinfer::protocol

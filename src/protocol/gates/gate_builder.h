@@ -1,0 +1,78 @@
+// Builds a Gate from one description of its protocol. Each operation records the dealer's side and the parties' side
+// together, and assigns the PRG stream, the offset in the corrections and the cost, so that they cannot disagree.
+//
+// Values named `mask` or `secret` belong to the dealer's circuit. Opened values and shares belong to the parties'
+// circuit. Every stream is assigned once. A dealt value's share is a stream of the seeded party, and the correction
+// is the value minus that share, so the corrections are uniform for the party that receives them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/gates/circuit.h"
+#include "protocol/gates/gate.h"
+
+namespace twinfer::protocol {
+
+// opened = x + mask modulo 2^input_bits. The bits above input_bits are arbitrary.
+struct MaskedInput {
+  Word opened;
+  Word mask;
+  std::vector<Bit> opened_bits;
+  std::vector<Bit> mask_bits;
+};
+
+// share 0 ^ share 1 ^ secret_offset.
+struct SharedBit {
+  Bit share;
+  Bit secret_offset;
+};
+
+// opened ^ mask. The parties' `mask_share` values are shares of mask ^ secret_offset.
+struct MaskedBit {
+  Bit opened;
+  Bit mask;
+  Bit mask_share;
+};
+
+class GateBuilder {
+ public:
+  explicit GateBuilder(InputOffset input_offset) : input_offset_(input_offset) {}
+
+  // The first flight.
+  MaskedInput open_input(unsigned input_bits);
+  // One flight, which opens each bit under a fresh mask.
+  std::vector<MaskedBit> open_bits(const std::vector<SharedBit>& bits);
+
+  // Returns XOR shares. Costs one dealer bit each.
+  std::vector<Bit> deal_bits(const std::vector<Bit>& secrets);
+  // Returns additive shares modulo 2^bit_count. Costs bit_count dealer bits.
+  Word deal_word(Word secret, unsigned bit_count);
+  // Returns shares modulo 2^bit_count of the input mask's low `low_bit_count` bits. Without an input offset, the
+  // parties already have shares modulo 2^low_bit_count, and only the bits above are dealt.
+  Word deal_input_mask(unsigned low_bit_count, unsigned bit_count);
+  // Boolean-to-arithmetic conversion. Returns shares modulo 2^bit_count. Costs bit_count dealer bits.
+  Word convert_to_ring(const MaskedBit& bit, unsigned bit_count);
+
+  Bit share_constant(bool value);
+  Bit share_public_bit(Bit opened) { return opened & share_constant(true); }
+  Word share_public_word(Word opened) { return share_constant(true) * opened; }
+  Bit get_secret_constant(bool value) { return dealer_.get_constant_bit(value); }
+  Bit get_public_constant(bool value) { return party_.get_constant_bit(value); }
+
+  std::unique_ptr<Gate> build_gate(Word output_share);
+
+ private:
+  uint16_t allocate_stream() { return stream_count_++; }
+  uint16_t allocate_corrections(unsigned bit_count);
+
+  InputOffset input_offset_;
+  Circuit dealer_;
+  Circuit party_;
+  GateCost cost_;
+  uint16_t stream_count_ = 0;
+  Word input_mask_;
+  Word input_mask_share_;
+};
+
+}  // namespace twinfer::protocol

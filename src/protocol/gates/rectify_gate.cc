@@ -1,0 +1,69 @@
+#include "protocol/gates/rectify_gate.h"
+
+#include <numeric>
+
+#include "base/check.h"
+
+namespace twinfer::protocol {
+namespace {
+
+// The weighted bits per element that one flight less is worth. Inputs of up to 7 bits take two flights.
+constexpr uint64_t kFlightCost = 48;
+
+SharedBit compute_non_negative(GateBuilder& builder, const MaskedInput& input, unsigned input_bits,
+                               const DigitWidths& digits) {
+  PolynomialVariables variables;
+  Comparison rest(variables, Relation::kGreaterOrEqual);
+  rest.append_digits(builder, input, 0, digits);
+  Polynomial polynomial = rest.get_polynomial();
+  // The comparison of zero digits is true.
+  const Bit opened_top = input.opened_bits[input_bits - 1];
+  polynomial.push_back(variables.add_variable(builder.share_public_bit(digits.empty() ? ~opened_top : opened_top)));
+  const SharedBit bit = variables.evaluate_polynomials(builder, {polynomial}).front();
+  return {bit.share, bit.secret_offset ^ input.mask_bits[input_bits - 1]};
+}
+
+// [c_high - r_high = 1 modulo 4] for the two bits from `offset` on.
+SharedBit compute_high_is_one(GateBuilder& builder, const MaskedInput& input, unsigned offset) {
+  const ThresholdTable table(builder, std::span(input.mask_bits).subspan(offset, 2));
+  const auto digit = std::span(input.opened_bits).subspan(offset, 2);
+  const Bit previous_entry = table.look_up_entry(digit, -1);
+  return {previous_entry ^ table.look_up_entry(digit, 0), builder.get_secret_constant(false)};
+}
+
+}  // namespace
+
+std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset,
+                                          const DigitWidths& digits) {
+  TWINFER_CHECK(std::accumulate(digits.begin(), digits.end(), 1U) == input_bits);
+  // A signed input of one bit is never positive, so its result is zero in any ring.
+  const bool is_widening = output_bits > input_bits && input_bits > 1;
+  const unsigned low_bits = is_widening ? input_bits - 2 : input_bits;
+  GateBuilder builder(input_offset);
+  const MaskedInput input = builder.open_input(input_bits);
+  std::vector<SharedBit> shared_bits;
+  if (is_widening) {
+    shared_bits.push_back(compute_high_is_one(builder, input, low_bits));
+  }
+  shared_bits.push_back(compute_non_negative(builder, input, input_bits, digits));
+  const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
+  const MaskedBit& is_non_negative = masked_bits.back();
+
+  const Word product = builder.deal_word(is_non_negative.mask * extract_bits(input.mask, 0, low_bits), output_bits);
+  const Word complement = builder.deal_input_mask(low_bits, output_bits) - product;
+  const Word subtrahend = select_word(is_non_negative.opened, complement, product);
+  const Word non_negative_share = builder.convert_to_ring(is_non_negative, output_bits);
+  Word output = extract_bits(input.opened, 0, low_bits) * non_negative_share - subtrahend;
+  if (is_widening) {
+    output = output + (builder.convert_to_ring(masked_bits.front(), output_bits - low_bits) << low_bits);
+  }
+  return builder.build_gate(output);
+}
+
+std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset) {
+  TWINFER_CHECK(input_bits >= 1 && input_bits <= 32);
+  return create_rectify_gate(input_bits, output_bits, input_offset,
+                             choose_comparison_digits(input_bits - 1, kFlightCost));
+}
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,158 @@
+#include "protocol/gates/requantize_gate.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/check.h"
+
+namespace twinfer::protocol {
+namespace {
+
+unsigned sum_widths(const DigitWidths& widths) { return std::accumulate(widths.begin(), widths.end(), 0U); }
+
+void check_widths(const RequantizeWidths& widths) {
+  TWINFER_CHECK(widths.activation_bits >= 1 && widths.shift + widths.activation_bits + 3 <= widths.input_bits);
+  TWINFER_CHECK(widths.input_bits <= 32 && widths.output_bits >= 1 && widths.output_bits <= 32);
+}
+
+// The weighted cost of the polynomials is_in_range and is_positive, with their tables.
+uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high) {
+  const size_t online_bits = 2 * middle.size() + (high.size() > 1 ? high.size() : 0);
+  return count_table_bits(middle) + count_product_bits(middle.size() + high.size()) + kOnlineBitWeight * online_bits +
+         estimate_comparison_cost(high);
+}
+
+std::vector<Bit> decrement_bits(GateBuilder& builder, std::span<const Bit> bits) {
+  std::vector<Bit> result;
+  Bit borrow = builder.get_public_constant(true);
+  for (const Bit bit : bits) {
+    result.push_back(bit ^ borrow);
+    borrow = borrow & result.back();
+  }
+  return result;
+}
+
+struct RangeBits {
+  SharedBit is_in_range;
+  SharedBit is_positive;
+  SharedBit has_no_borrow;
+};
+
+RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, const RequantizeWidths& widths,
+                             const RequantizeDigits& digits) {
+  PolynomialVariables variables;
+  Comparison low(variables, Relation::kGreaterOrEqual);
+  low.append_digits(builder, input, 0, digits.low);
+  Comparison range(variables, Relation::kGreater);
+  range.append_digits(builder, input, widths.shift, digits.middle);
+
+  const unsigned high_offset = widths.shift + widths.activation_bits;
+  const auto opened_high = std::span(input.opened_bits).subspan(high_offset, widths.input_bits - high_offset);
+  const auto mask_high = std::span(input.mask_bits).subspan(high_offset, opened_high.size());
+  // H >= 1 exactly if the top bit of (c_high - 1) - r_high is clear.
+  const std::vector<Bit> decremented = decrement_bits(builder, opened_high);
+  Comparison sign(variables, Relation::kGreaterOrEqual);
+  // Because the digits overlap by one bit, H is 0 or 1 exactly if the difference of every digit is.
+  Monomial upper_digits_match = 0;
+  unsigned offset = 0;
+  for (const unsigned width : digits.high) {
+    const ThresholdTable table(builder, mask_high.subspan(offset, width));
+    const auto digit = opened_high.subspan(offset, width);
+    const Bit previous_entry = table.look_up_entry(digit, -1);
+    const Bit is_zero_or_one = previous_entry ^ table.look_up_entry(digit, 1);
+    if (offset == 0) {
+      range.append_shares(previous_entry ^ table.look_up_entry(digit, 0), is_zero_or_one);
+      sign.append_digit(table, std::span(decremented).first(width));
+    } else {
+      upper_digits_match |= variables.add_variable(is_zero_or_one);
+      sign.append_digit(table.drop_lowest_bit(), std::span(decremented).subspan(offset + 1, width - 1));
+    }
+    offset += width - 1;
+  }
+  TWINFER_CHECK(offset + 2 == opened_high.size());
+
+  const Bit opened_top_share = builder.share_public_bit(decremented.back());
+  Polynomial is_positive = sign.get_polynomial();
+  is_positive.push_back(variables.add_variable(opened_top_share));
+  std::vector<SharedBit> bits = variables.evaluate_polynomials(
+      builder, {multiply_polynomial(range.get_polynomial(), upper_digits_match), is_positive, low.get_polynomial()});
+  bits[1].secret_offset = bits[1].secret_offset ^ mask_high.back();
+  return {bits[0], bits[1], bits[2]};
+}
+
+// Shares of factor * secret, from a table with one dealt entry for each value of the opened bit.
+Word multiply_by_secret(GateBuilder& builder, const MaskedBit& factor, Word secret, unsigned bit_count) {
+  const Word product = factor.mask * secret;
+  const Word if_clear = builder.deal_word(product, bit_count);
+  const Word if_set = builder.deal_word(secret - product, bit_count);
+  return select_word(factor.opened, if_set, if_clear);
+}
+
+}  // namespace
+
+RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths) {
+  check_widths(widths);
+  RequantizeDigits best{.low = choose_comparison_digits(widths.shift, 0)};
+  uint64_t best_cost = UINT64_MAX;
+  const unsigned table_bits = widths.input_bits - widths.shift - widths.activation_bits - 1;
+  for (unsigned middle_count = 1; middle_count <= std::min(widths.activation_bits, kMaxDigitCount); ++middle_count) {
+    for (unsigned high_count = 1; high_count <= std::min(table_bits - 1, kMaxDigitCount); ++high_count) {
+      const DigitWidths middle = split_evenly(widths.activation_bits, middle_count);
+      const DigitWidths high = split_evenly(table_bits + high_count - 1, high_count);
+      if (const uint64_t cost = estimate_range_cost(middle, high); cost < best_cost) {
+        best.middle = middle;
+        best.high = high;
+        best_cost = cost;
+      }
+    }
+  }
+  return best;
+}
+
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits) {
+  check_widths(widths);
+  TWINFER_CHECK(sum_widths(digits.low) == widths.shift && sum_widths(digits.middle) == widths.activation_bits);
+  const unsigned output_bits = widths.output_bits;
+  GateBuilder builder(InputOffset::kAllowed);
+  const MaskedInput input = builder.open_input(widths.input_bits);
+  const RangeBits bits = compute_range_bits(builder, input, widths, digits);
+
+  // 2^activation_bits * is_positive vanishes in a ring of at most activation_bits bits.
+  const bool has_positive_term = output_bits > widths.activation_bits;
+  std::vector<SharedBit> shared_bits = {bits.is_in_range};
+  if (widths.shift > 0) {
+    shared_bits.push_back(bits.has_no_borrow);
+  }
+  if (has_positive_term) {
+    shared_bits.push_back(bits.is_positive);
+  }
+  const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
+  const MaskedBit& is_in_range = masked_bits.front();
+
+  // subtrahend = is_in_range * (r_middle + borrow), with the borrow for each value of its opened bit.
+  const Word mask_middle = extract_bits(input.mask, widths.shift, widths.activation_bits);
+  Word subtrahend;
+  if (widths.shift > 0) {
+    const MaskedBit& has_no_borrow = masked_bits[1];
+    const Word if_set =
+        multiply_by_secret(builder, is_in_range, mask_middle + convert_to_word(has_no_borrow.mask), output_bits);
+    const Word if_clear =
+        multiply_by_secret(builder, is_in_range, mask_middle + convert_to_word(~has_no_borrow.mask), output_bits);
+    subtrahend = select_word(has_no_borrow.opened, if_set, if_clear);
+  } else {
+    subtrahend = multiply_by_secret(builder, is_in_range, mask_middle, output_bits);
+  }
+  const Word in_range_share = builder.convert_to_ring(is_in_range, output_bits);
+  Word output = extract_bits(input.opened, widths.shift, widths.activation_bits) * in_range_share - subtrahend;
+  if (has_positive_term) {
+    const Word positive_share = builder.convert_to_ring(masked_bits.back(), output_bits - widths.activation_bits);
+    output = output + (positive_share << widths.activation_bits);
+  }
+  return builder.build_gate(output);
+}
+
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths) {
+  return create_requantize_gate(widths, choose_requantize_digits(widths));
+}
+
+}  // namespace twinfer::protocol

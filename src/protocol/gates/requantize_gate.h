@@ -1,0 +1,31 @@
+// y = clamp(floor(x / 2^shift), 0, 2^activation_bits) in three flights. docs/gates.md has the derivation.
+//
+// Input: additive shares of x modulo 2^input_bits. With range_size = 2^(shift + activation_bits), the result is exact
+// for -(2^(input_bits - 1) - 2 * range_size) <= x < 2^(input_bits - 1) - range_size.
+// Output: additive shares of y modulo 2^output_bits.
+//
+// Flight 1 opens c = x + r. Both c and r have a low field (the shifted-out bits), a middle field (the activation bits)
+// and a high field (headroom and sign). With the signed difference H = c_high - r_high,
+//   borrow      = [c_low < r_low]
+//   is_in_range = [H = 1] ^ ([H in {0, 1}] & [c_middle > r_middle])
+//   is_positive = [H >= 1]
+//   y           = is_in_range * (c_middle - r_middle - borrow) + 2^activation_bits * is_positive.
+// Flight 2 opens the digits' order and equality bits, and flight 3 the three bits above, each under a fresh mask.
+#pragma once
+
+#include "protocol/gates/comparison.h"
+#include "protocol/gates/gate.h"
+
+namespace twinfer::protocol {
+
+struct RequantizeDigits {
+  DigitWidths low;
+  DigitWidths middle;
+  // Cover the high field without its top bit. Each has at least 2 bits and includes the top bit of the one before.
+  DigitWidths high;
+};
+
+RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths);
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits);
+
+}  // namespace twinfer::protocol
