@@ -1,0 +1,182 @@
+#include "model/digest.h"
+#include "server/testing/pair_fixture.h"
+
+namespace twinfer::server::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+
+class SessionTest : public PairFixture, public ::testing::WithParamInterface<Party> {
+ protected:
+  size_t count_sessions() { return harness_->get_ledger(Party::kLeader).get_watermarks()->size(); }
+  void expect_equal_ledgers() {
+    EXPECT_TRUE(harness_->get_ledger(Party::kLeader).get_records() ==
+                harness_->get_ledger(Party::kFollower).get_records());
+  }
+  void restart_server(Party party) {
+    harness_->start_server(party);
+    hospital_->connect_to_server(party);
+    run_for(100ms);
+    ASSERT_TRUE(harness_->wait_until_ready());
+  }
+};
+
+TEST_P(SessionTest, NoFrameLeavesBeforeBothLedgersHoldItsRecord) {
+  start_pair({.configure_server = [](config::ServerConfig& config) { config.scans_per_weight_mask = 1; }});
+  size_t frame_count = 0;
+  harness_->get_internet().set_message_observer(
+      [&](const identity::Identity& sender, const identity::Identity& receiver, transport::Message& message) {
+        const auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+        if (sender.role != receiver.role || !header.is_ok()) {
+          return;
+        }
+        ++frame_count;
+        for (const Party party : {Party::kLeader, Party::kFollower}) {
+          if (const auto* mask_id = std::get_if<WeightMaskId>(&header->flow)) {
+            EXPECT_TRUE(harness_->get_ledger(party).has_weight_mask(*mask_id));
+          } else {
+            EXPECT_GT(count_records(party, RecordKind::kBatch),
+                      static_cast<uint64_t>(std::get<pipeline::ScanId>(header->flow).batch));
+          }
+        }
+      });
+  for (int index = 0; index < 5; ++index) {
+    harness_->get_process(GetParam()).ledger_disk.set_paused(true);
+    submit_scans(3, 100ms);
+    harness_->get_process(GetParam()).ledger_disk.set_paused(false);
+    run_for(100ms);
+  }
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_EQ(count_exact_results(), 15);
+  EXPECT_GT(frame_count, 100);
+}
+
+TEST_P(SessionTest, CrashAtAnyTimeFailsExplicitlyAndTheServiceReturns) {
+  for (Duration delay = 1ms; delay < 200ms; delay += 3ms) {
+    start_pair({.seed = static_cast<uint64_t>(delay.count()),
+                .configure_server = [](config::ServerConfig& config) { config.scans_per_weight_mask = 2; }});
+    const AttemptId attempt_id = submit_scan();
+    run_for(delay);
+    restart_server(GetParam());
+    EXPECT_EQ(hospital_->get_history(attempt_id).answers[get_party_index(get_partner(GetParam()))].final_update_count,
+              1);
+    expect_service();
+    run_for(1s);
+    expect_equal_ledgers();
+  }
+}
+
+TEST_P(SessionTest, EmptyLedgerCatchesUpBeforeThePairIsReady) {
+  start_pair();
+  submit_scans(10, 100ms);
+  std::vector<LedgerRecord> old_records(20000);
+  for (size_t index = 0; index < old_records.size(); ++index) {
+    old_records[index].session_id.bytes[0] = static_cast<uint8_t>(index % 3);
+    old_records[index].sequence_number = index / 3;
+    old_records[index].bundles = {{{}, BundleId::generate(harness_->get_random())}};
+  }
+  ASSERT_TRUE(harness_->get_ledger(get_partner(GetParam())).append_records(old_records).is_ok());
+  harness_->kill_server(GetParam());
+  harness_->get_ledger(GetParam()) = {};
+  restart_server(GetParam());
+  EXPECT_EQ(count_records(GetParam(), RecordKind::kBatch), 20010);
+  expect_service();
+}
+
+TEST_P(SessionTest, ShortPauseStopsAdmissionAndResumes) {
+  start_pair();
+  submit_scan();
+  run_for(70ms);
+  harness_->get_process(GetParam()).loop.set_paused(true);
+  run_for(600ms);
+  EXPECT_FALSE(hospital_->get_load(get_partner(GetParam())).is_ready());
+  EXPECT_TRUE(hospital_->get_load(get_partner(GetParam())).is_partner_silent());
+  const AttemptId attempt_id = submit_scan();
+  run_for(2s);
+  EXPECT_THAT(get_refusal(attempt_id, get_partner(GetParam())).error().message(), HasSubstr("silent"));
+  harness_->get_process(GetParam()).loop.set_paused(false);
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_EQ(count_exact_results(), 1);
+  ASSERT_TRUE(harness_->wait_until_ready());
+  expect_service();
+  EXPECT_EQ(count_sessions(), 1);
+}
+
+TEST_P(SessionTest, LongOneWayPartitionEndsTheSession) {
+  start_pair();
+  const AttemptId attempt_id = submit_scan();
+  run_for(70ms);
+  const std::string source = harness_->get_endpoint(GetParam()).address.host;
+  const std::string destination = harness_->get_endpoint(get_partner(GetParam())).address.host;
+  harness_->get_internet().set_partitioned(source, destination, true);
+  ASSERT_TRUE(hospital_->wait_for_answers(6s));
+  for (const AttemptHistory::Answer& answer : hospital_->get_history(attempt_id).answers) {
+    EXPECT_TRUE(answer.final_update.has_failed());
+  }
+  run_for(7s);
+  harness_->get_internet().set_partitioned(source, destination, false);
+  ASSERT_TRUE(harness_->wait_until_ready());
+  expect_service();
+  EXPECT_EQ(count_sessions(), 2);
+}
+
+TEST_P(SessionTest, FailingLedgerStopsAdmissionUntilItRecovers) {
+  start_pair();
+  harness_->get_ledger(GetParam()).set_failing(true);
+  const AttemptId attempt_id = submit_scan();
+  run_for(200ms);
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    EXPECT_THAT(hospital_->get_load(party).unready_reason(), HasSubstr("ledger"));
+  }
+  ASSERT_TRUE(hospital_->wait_for_answers(6s));
+  EXPECT_FALSE(hospital_->get_history(attempt_id).answers[0].is_accepted);
+  EXPECT_FALSE(harness_->wait_until_ready());
+  harness_->get_ledger(GetParam()).set_failing(false);
+  ASSERT_TRUE(harness_->wait_until_ready());
+  expect_service();
+  expect_equal_ledgers();
+}
+
+TEST_P(SessionTest, StalledLedgerStopsAdmission) {
+  start_pair();
+  harness_->get_process(GetParam()).ledger_disk.set_paused(true);
+  submit_scan();
+  run_for(1200ms);
+  EXPECT_THAT(hospital_->get_load(Party::kLeader).unready_reason(), HasSubstr("stalled"));
+  harness_->get_process(GetParam()).ledger_disk.set_paused(false);
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  ASSERT_TRUE(harness_->wait_until_ready());
+  expect_service();
+  EXPECT_EQ(count_sessions(), 1);
+}
+
+TEST_P(SessionTest, DrainFinishesAcceptedScansAndRefusesNewOnes) {
+  start_pair();
+  submit_scans(30, 7ms);
+  bool is_drained = false;
+  harness_->get_server(GetParam()).start_draining([&] { is_drained = true; });
+  const AttemptId attempt_id = submit_scan();
+  ASSERT_TRUE(harness_->get_loop().run_until([&] { return is_drained; }, 1s));
+  run_for(1ms);
+  harness_->kill_server(GetParam());
+  ASSERT_TRUE(hospital_->wait_for_answers(1s));
+  EXPECT_THAT(get_refusal(attempt_id, GetParam()).error().message(), HasSubstr("shutting down"));
+  EXPECT_GT(count_exact_results(), 15);
+  for (const auto& [id, history] : hospital_->get_histories()) {
+    EXPECT_FALSE(history.answers[0].final_update.has_failed() || history.answers[1].final_update.has_failed());
+  }
+}
+
+TEST_P(SessionTest, DifferentOptionsAreNamedAndStartNoSession) {
+  harness_.emplace(HarnessOptions{.configure_server = [](config::ServerConfig& config) {
+    config.scans_per_weight_mask = config.location.party == Party::kLeader ? 1 : 2;
+  }});
+  EXPECT_FALSE(harness_->wait_until_ready());
+  EXPECT_THAT(harness_->get_server(GetParam()).report_load().unready_reason(), HasSubstr("scans_per_weight_mask=2"));
+}
+
+INSTANTIATE_TEST_SUITE_P(EitherParty, SessionTest, ::testing::Values(Party::kLeader, Party::kFollower));
+
+}  // namespace
+}  // namespace twinfer::server::testing
