@@ -1,0 +1,64 @@
+// A SQLite connection with cached statements and typed parameters.
+#pragma once
+
+#include <sqlite3.h>
+
+#include <filesystem>
+#include <functional>
+#include <initializer_list>
+#include <map>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "base/ids.h"
+#include "base/result.h"
+
+namespace twinfer::server {
+
+// Not thread-safe. A violated constraint is kFailedPrecondition, a damaged file kDataLoss, and other errors kIoFailure.
+class SqliteDatabase {
+ public:
+  using Parameter = std::variant<uint64_t, Bytes, std::string_view>;
+
+  class Row {
+   public:
+    explicit Row(sqlite3_stmt* statement) : statement_(statement) {}
+
+    uint64_t get_integer(int column) const { return sqlite3_column_int64(statement_, column); }
+    bool is_null(int column) const { return sqlite3_column_type(statement_, column) == SQLITE_NULL; }
+    template <typename Tag>
+    Status read_id(int column, Id<Tag>& id) const {
+      const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_, column));
+      TWINFER_ASSIGN_OR_RETURN(id, Id<Tag>::parse_bytes({data, size_t(sqlite3_column_bytes(statement_, column))}));
+      return {};
+    }
+
+   private:
+    sqlite3_stmt* statement_;
+  };
+
+  // `flags` are those of sqlite3_open_v2().
+  static Result<SqliteDatabase> open_file(const std::filesystem::path& path, int flags);
+
+  // Runs any number of statements without parameters.
+  Status run_script(const std::string& sql);
+  // Runs one statement and calls `read_row` for each result.
+  Status run_statement(const std::string& sql, std::initializer_list<Parameter> parameters = {},
+                       const std::function<Status(const Row&)>& read_row = {});
+  // The first column of the last result, or 0 if there is none.
+  Result<uint64_t> query_integer(const std::string& sql, std::initializer_list<Parameter> parameters = {});
+  // Commits the writes of `body` if it succeeds, and otherwise rolls them back.
+  Status run_transaction(const std::function<Status()>& body);
+  // Fails if the open file is no longer at its path, in which case later writes would be lost.
+  Status check_file_exists();
+
+ private:
+  SqliteDatabase() = default;
+  Error get_last_error() const;
+
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> connection_{nullptr, sqlite3_close_v2};
+  std::map<std::string, std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)>> statements_;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,219 @@
+#include "server/sqlite_ledger.h"
+
+#include <optional>
+
+#include "base/file.h"
+#include "server/sqlite_database.h"
+
+namespace twinfer::server {
+namespace {
+
+constexpr uint64_t kMagic = 0x54574c47;  // "TWLG", stored as SQLite's application_id.
+constexpr uint64_t kFormatVersion = 1;   // Stored as SQLite's user_version.
+
+// The unique indices enforce single use. `kind` is a RecordKind.
+constexpr const char* kSchema = R"(
+  CREATE TABLE sessions (session_id BLOB PRIMARY KEY, record_count INTEGER NOT NULL) STRICT, WITHOUT ROWID;
+  CREATE TABLE records (
+    session_id BLOB, sequence_number INTEGER, kind INTEGER NOT NULL, version_id BLOB NOT NULL,
+    weight_mask_id BLOB NOT NULL, PRIMARY KEY (session_id, sequence_number)) STRICT, WITHOUT ROWID;
+  CREATE UNIQUE INDEX opened_weight_masks ON records (weight_mask_id) WHERE kind = 1;
+  CREATE TABLE consumed_bundles (
+    session_id BLOB, sequence_number INTEGER, bundle_index INTEGER, attempt_id BLOB NOT NULL,
+    bundle_id BLOB NOT NULL UNIQUE, PRIMARY KEY (session_id, sequence_number, bundle_index)) STRICT, WITHOUT ROWID;
+  CREATE TABLE refused_reuses (
+    session_id BLOB, sequence_number INTEGER, reused_id BLOB,
+    PRIMARY KEY (session_id, sequence_number, reused_id)) STRICT, WITHOUT ROWID;
+)";
+
+struct RefusedReuse {
+  const LedgerRecord* record = nullptr;
+  Bytes reused_id;
+};
+
+Status write_format_version(SqliteDatabase& database) {
+  return database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion));
+}
+
+class SqliteLedger final : public Ledger {
+ public:
+  SqliteLedger(SqliteDatabase database, const std::filesystem::path& path)
+      : database_(std::move(database)), context_(fmt::format("ledger {}", path.string())) {}
+
+  Status append_records(const std::vector<LedgerRecord>& records) override {
+    const Status status = commit_records(records);
+    return status.is_ok() ? status : add_context(status.get_error(), context_);
+  }
+
+  Result<std::vector<Watermark>> get_watermarks() override {
+    std::vector<Watermark> watermarks;
+    const Status status = database_.run_statement("SELECT session_id, record_count FROM sessions ORDER BY session_id",
+                                                  {}, [&](const SqliteDatabase::Row& row) {
+                                                    watermarks.push_back({.record_count = row.get_integer(1)});
+                                                    return row.read_id(0, watermarks.back().session_id);
+                                                  });
+    if (!status.is_ok()) {
+      return add_context(status.get_error(), context_);
+    }
+    return watermarks;
+  }
+
+  Result<std::vector<LedgerRecord>> read_records(Watermark start, size_t max_record_count) override {
+    // SQLite's integers are signed.
+    const uint64_t begin = std::min<uint64_t>(start.record_count, INT64_MAX);
+    const uint64_t end = begin + std::min<uint64_t>(max_record_count, INT64_MAX - begin);
+    std::vector<LedgerRecord> records;
+    const auto read_row = [&](const SqliteDatabase::Row& row) -> Status {
+      if (records.empty() || records.back().sequence_number != row.get_integer(0)) {
+        records.push_back({start.session_id, row.get_integer(0), static_cast<RecordKind>(row.get_integer(1))});
+        TWINFER_RETURN_IF_ERROR(row.read_id(2, records.back().version_id));
+        TWINFER_RETURN_IF_ERROR(row.read_id(3, records.back().weight_mask_id));
+      }
+      if (row.is_null(4)) {
+        return {};
+      }
+      ConsumedBundle& bundle = records.back().bundles.emplace_back();
+      TWINFER_RETURN_IF_ERROR(row.read_id(4, bundle.attempt_id));
+      return row.read_id(5, bundle.bundle_id);
+    };
+    const Status status = database_.run_statement(
+        "SELECT sequence_number, kind, version_id, weight_mask_id, attempt_id, bundle_id "
+        "FROM records LEFT JOIN consumed_bundles USING (session_id, sequence_number) "
+        "WHERE session_id = ? AND sequence_number >= ? AND sequence_number < ? ORDER BY sequence_number, bundle_index",
+        {start.session_id.bytes, begin, end}, read_row);
+    if (!status.is_ok()) {
+      return add_context(status.get_error(), context_);
+    }
+    return records;
+  }
+
+ private:
+  Status commit_records(const std::vector<LedgerRecord>& records) {
+    std::optional<RefusedReuse> reuse;
+    const Status status = database_.run_transaction([&]() -> Status {
+      for (const LedgerRecord& record : records) {
+        if (const Status appended = append_record(record, reuse); !appended.is_ok()) {
+          return add_context(appended.get_error(), fmt::format("record {} of session {}", record.sequence_number,
+                                                               record.session_id.to_hex()));
+        }
+      }
+      // This write forces a sync even if nothing is new. A skipped record may have been written by a process that was
+      // killed before its sync, and an empty call must test the disk.
+      return write_format_version(database_);
+    });
+    if (reuse.has_value()) {
+      const Status stored =
+          database_.run_statement("INSERT OR IGNORE INTO refused_reuses VALUES (?, ?, ?)",
+                                  {reuse->record->session_id.bytes, reuse->record->sequence_number, reuse->reused_id});
+      if (!stored.is_ok()) {
+        return make_error(ErrorCode::kFailedPrecondition, "{}; storing the refusal failed: {}",
+                          status.get_error().message, stored.get_error().message);
+      }
+    }
+    return status.is_ok() ? database_.check_file_exists() : status;
+  }
+
+  Status append_record(const LedgerRecord& record, std::optional<RefusedReuse>& reuse) {
+    TWINFER_ASSIGN_OR_RETURN(
+        const uint64_t record_count,
+        database_.query_integer("SELECT record_count FROM sessions WHERE session_id = ?", {record.session_id.bytes}));
+    if (record.sequence_number > record_count) {
+      return make_error(ErrorCode::kFailedPrecondition, "the next sequence number is {}", record_count);
+    }
+    if (record.sequence_number == record_count) {
+      return insert_record(record, reuse);
+    }
+    TWINFER_ASSIGN_OR_RETURN(const auto stored, read_records({record.session_id, record.sequence_number}, 1));
+    if (stored.empty() || stored.front() != record) {
+      return make_error(ErrorCode::kFailedPrecondition, "a different record is stored at this sequence number");
+    }
+    return {};
+  }
+
+  Status insert_record(const LedgerRecord& record, std::optional<RefusedReuse>& reuse) {
+    const auto check_single_use = [&](const Status& inserted, std::string_view noun, const auto& id) -> Status {
+      if (inserted.is_ok() || inserted.get_error().code != ErrorCode::kFailedPrecondition) {
+        return inserted;
+      }
+      reuse = RefusedReuse{&record, id.bytes};
+      return make_error(ErrorCode::kFailedPrecondition, "{} {} has already been used", noun, id.to_hex());
+    };
+    const Bytes session_id = record.session_id.bytes;
+    Status inserted = database_.run_statement("INSERT INTO records VALUES (?, ?, ?, ?, ?)",
+                                              {session_id, record.sequence_number, static_cast<uint64_t>(record.kind),
+                                               record.version_id.bytes, record.weight_mask_id.bytes});
+    TWINFER_RETURN_IF_ERROR(check_single_use(inserted, "weight mask", record.weight_mask_id));
+    for (uint64_t index = 0; index < record.bundles.size(); ++index) {
+      const ConsumedBundle& bundle = record.bundles[index];
+      inserted = database_.run_statement(
+          "INSERT INTO consumed_bundles VALUES (?, ?, ?, ?, ?)",
+          {session_id, record.sequence_number, index, bundle.attempt_id.bytes, bundle.bundle_id.bytes});
+      TWINFER_RETURN_IF_ERROR(check_single_use(inserted, "bundle", bundle.bundle_id));
+    }
+    return database_.run_statement("INSERT OR REPLACE INTO sessions VALUES (?, ?)",
+                                   {session_id, record.sequence_number + 1});
+  }
+
+  SqliteDatabase database_;
+  std::string context_;
+};
+
+Status create_schema_if_empty(SqliteDatabase& database) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t object_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
+  if (object_count > 0) {
+    return check_ledger_format(database, "main");
+  }
+  TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format("{} PRAGMA application_id = {}", kSchema, kMagic)));
+  return write_format_version(database);
+}
+
+Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory) {
+  std::error_code error;
+  std::filesystem::create_directories(data_directory, error);
+  if (error) {
+    return make_error(ErrorCode::kIoFailure, "cannot create the data directory: {}", error.message());
+  }
+  TWINFER_ASSIGN_OR_RETURN(
+      SqliteDatabase database,
+      SqliteDatabase::open_file(get_ledger_path(data_directory), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
+  TWINFER_RETURN_IF_ERROR(database.run_script("PRAGMA synchronous = FULL"));
+  TWINFER_RETURN_IF_ERROR(database.run_transaction([&] { return create_schema_if_empty(database); }));
+  TWINFER_RETURN_IF_ERROR(database.run_script("PRAGMA journal_mode = WAL"));
+  TWINFER_RETURN_IF_ERROR(sync_directory(data_directory));
+  TWINFER_RETURN_IF_ERROR(sync_directory(data_directory / ".."));
+  return database;
+}
+
+}  // namespace
+
+std::filesystem::path get_ledger_path(const std::filesystem::path& data_directory) {
+  return data_directory / "ledger.sqlite";
+}
+
+Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& data_directory) {
+  const std::filesystem::path path = get_ledger_path(data_directory);
+  Result<SqliteDatabase> database = open_database(data_directory);
+  if (!database.is_ok()) {
+    return add_context(database.get_error(), fmt::format("ledger {}", path.string()));
+  }
+  std::unique_ptr<Ledger> ledger = std::make_unique<SqliteLedger>(*std::move(database), path);
+  // Makes the recovered records durable before a watermark reports them.
+  TWINFER_RETURN_IF_ERROR(ledger->append_records({}));
+  return ledger;
+}
+
+Status check_ledger_format(SqliteDatabase& database, std::string_view schema_name) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t magic,
+                           database.query_integer(fmt::format("PRAGMA {}.application_id", schema_name)));
+  if (magic != kMagic) {
+    return make_error(ErrorCode::kDataLoss, "the file is not a twinfer ledger");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t version,
+                           database.query_integer(fmt::format("PRAGMA {}.user_version", schema_name)));
+  if (version != kFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version, kFormatVersion);
+  }
+  return {};
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,22 @@
+// The ledger as one SQLite file with a write-ahead log that is synced at every commit.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "server/ledger.h"
+
+namespace twinfer::server {
+
+class SqliteDatabase;
+
+std::filesystem::path get_ledger_path(const std::filesystem::path& data_directory);
+
+// Creates the directory and the ledger if they are absent. Leaves a file of another format or version unchanged and
+// fails. Each refused reuse is also stored, for the audit.
+Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& data_directory);
+
+// Checks the magic and the format version of the attached database `schema_name`.
+Status check_ledger_format(SqliteDatabase& database, std::string_view schema_name);
+
+}  // namespace twinfer::server

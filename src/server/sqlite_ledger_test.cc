@@ -1,0 +1,191 @@
+#include "server/sqlite_ledger.h"
+
+#include <gmock/gmock.h>
+
+#include "base/file.h"
+#include "base/testing/seeded_random.h"
+#include "server/audit.h"
+#include "server/sqlite_database.h"
+
+namespace twinfer::server {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+// Wraps SQLite's default VFS to track unsynced writes and to fail syncs of the write-ahead log.
+class LogMonitor {
+ public:
+  LogMonitor() : original_vfs_(sqlite3_vfs_find(nullptr)), vfs_(*original_vfs_) {
+    instance_ = this;
+    vfs_.zName = "log_monitor";
+    vfs_.xOpen = open_file;
+    sqlite3_vfs_register(&vfs_, 1);
+  }
+  ~LogMonitor() {
+    sqlite3_vfs_unregister(&vfs_);
+    sqlite3_vfs_register(original_vfs_, 1);
+  }
+
+  size_t sync_count = 0;
+  bool has_unsynced_writes = false;
+  bool is_sync_failing = false;
+
+ private:
+  static int open_file(sqlite3_vfs*, const char* name, sqlite3_file* file, int flags, int* output_flags) {
+    const int code = instance_->original_vfs_->xOpen(instance_->original_vfs_, name, file, flags, output_flags);
+    if (code == SQLITE_OK && (flags & SQLITE_OPEN_WAL) != 0) {
+      instance_->original_methods_ = file->pMethods;
+      instance_->methods_ = *file->pMethods;
+      instance_->methods_.xWrite = write_file;
+      instance_->methods_.xSync = sync_file;
+      file->pMethods = &instance_->methods_;
+    }
+    return code;
+  }
+  static int write_file(sqlite3_file* file, const void* data, int byte_count, sqlite3_int64 offset) {
+    instance_->has_unsynced_writes = true;
+    return instance_->original_methods_->xWrite(file, data, byte_count, offset);
+  }
+  static int sync_file(sqlite3_file* file, int flags) {
+    if (instance_->is_sync_failing) {
+      return SQLITE_IOERR_FSYNC;
+    }
+    ++instance_->sync_count;
+    instance_->has_unsynced_writes = false;
+    return instance_->original_methods_->xSync(file, flags);
+  }
+
+  static inline LogMonitor* instance_ = nullptr;
+  sqlite3_vfs* original_vfs_;
+  sqlite3_vfs vfs_;
+  const sqlite3_io_methods* original_methods_ = nullptr;
+  sqlite3_io_methods methods_{};
+};
+
+class SqliteLedgerTest : public ::testing::Test {
+ protected:
+  ~SqliteLedgerTest() override { std::filesystem::remove_all(root_); }
+
+  LedgerRecord create_record(uint64_t sequence_number, size_t bundle_count) {
+    LedgerRecord record{session_id_, sequence_number, bundle_count == 0 ? RecordKind::kWeightMask : RecordKind::kBatch,
+                        ModelVersionId::generate(random_), WeightMaskId::generate(random_)};
+    for (size_t index = 0; index < bundle_count; ++index) {
+      record.bundles.push_back({AttemptId::generate(random_), BundleId::generate(random_)});
+    }
+    return record;
+  }
+  LedgerRecord move_to_new_session(LedgerRecord record) {
+    record.session_id = SessionId::generate(random_);
+    record.sequence_number = 0;
+    return record;
+  }
+  void expect_refusal(const std::vector<LedgerRecord>& records, const std::string& cause) {
+    const std::vector<Watermark> watermarks = *ledger_->get_watermarks();
+    const Status status = ledger_->append_records(records);
+    ASSERT_FALSE(status.is_ok());
+    EXPECT_EQ(status.get_error().code, ErrorCode::kFailedPrecondition);
+    EXPECT_THAT(status.get_error().message, HasSubstr(cause));
+    EXPECT_EQ(*ledger_->get_watermarks(), watermarks);
+  }
+
+  LogMonitor log_;
+  twinfer::testing::SeededRandom random_{1};
+  SessionId session_id_ = SessionId::generate(random_);
+  std::filesystem::path root_ =
+      std::filesystem::temp_directory_path() / ("ledger 'test' " + SessionId::generate(get_system_random()).to_hex());
+  std::filesystem::path directory_ = root_ / "first";
+  std::unique_ptr<Ledger> ledger_ = *open_sqlite_ledger(directory_);
+  std::vector<LedgerRecord> records_{create_record(0, 0), create_record(1, 3), create_record(2, 1)};
+};
+
+TEST_F(SqliteLedgerTest, RecoversRecordsFromTheFilesOfAnUnclosedLedger) {
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok());
+  std::filesystem::copy(directory_, root_ / "copy");
+  const auto recovered = *open_sqlite_ledger(root_ / "copy");
+  EXPECT_THAT(*recovered->get_watermarks(), ElementsAre(Watermark{session_id_, 3}));
+  EXPECT_EQ(*recovered->read_records({session_id_, 0}, SIZE_MAX), records_);
+  EXPECT_THAT(*recovered->read_records({session_id_, 1}, 1), ElementsAre(records_[1]));
+  EXPECT_THAT(*recovered->read_records({session_id_, UINT64_MAX}, 5), ElementsAre());
+}
+
+TEST_F(SqliteLedgerTest, SyncsBeforeEverySuccessEvenWithoutNewRecords) {
+  for (const auto& records : {records_, records_, std::vector<LedgerRecord>()}) {
+    log_.sync_count = 0;
+    ASSERT_TRUE(ledger_->append_records(records).is_ok());
+    EXPECT_EQ(log_.sync_count, 1);
+    EXPECT_FALSE(log_.has_unsynced_writes);
+  }
+  EXPECT_EQ(*ledger_->read_records({session_id_, 0}, 10), records_);
+}
+
+TEST_F(SqliteLedgerTest, ReportsAFailedSyncAndRecovers) {
+  log_.is_sync_failing = true;
+  EXPECT_EQ(ledger_->append_records(records_).get_error().code, ErrorCode::kIoFailure);
+  EXPECT_THAT(*ledger_->get_watermarks(), ElementsAre());
+  log_.is_sync_failing = false;
+  EXPECT_TRUE(ledger_->append_records(records_).is_ok());
+}
+
+TEST_F(SqliteLedgerTest, FailsAfterItsFileIsDeleted) {
+  std::filesystem::remove_all(directory_);
+  EXPECT_EQ(ledger_->append_records(records_).get_error().code, ErrorCode::kIoFailure);
+}
+
+TEST_F(SqliteLedgerTest, RefusesGapsAndConflictsAtomically) {
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok());
+  expect_refusal({create_record(3, 1), create_record(5, 1)}, "the next sequence number is 4");
+  expect_refusal({create_record(UINT64_MAX, 1)}, "the next sequence number is 3");
+  expect_refusal({create_record(3, 1), create_record(1, 3)}, "a different record");
+}
+
+TEST_F(SqliteLedgerTest, RefusesReuseAfterARestartAndReportsItToTheAudit) {
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok());
+  ledger_.reset();
+  ledger_ = *open_sqlite_ledger(directory_);
+  expect_refusal({move_to_new_session(records_[0])}, "weight mask " + records_[0].weight_mask_id.to_hex());
+  expect_refusal({move_to_new_session(records_[2])}, "bundle " + records_[2].bundles[0].bundle_id.to_hex());
+  LedgerRecord repeating = create_record(3, 2);
+  repeating.bundles[1].bundle_id = repeating.bundles[0].bundle_id;
+  expect_refusal({repeating}, "has already been used");
+  EXPECT_EQ(*audit_ledgers({directory_}),
+            (AuditReport{.consumed_bundle_count = 4, .opened_weight_mask_count = 1, .refused_reuse_count = 3}));
+}
+
+TEST_F(SqliteLedgerTest, AuditMergesPartnersAndFindsReuseAcrossLedgers) {
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok());
+  ASSERT_TRUE((*open_sqlite_ledger(root_ / "partner"))->append_records({records_[0], records_[1]}).is_ok());
+  EXPECT_EQ(*audit_ledgers({directory_, root_ / "partner"}),
+            (AuditReport{.consumed_bundle_count = 4, .opened_weight_mask_count = 1}));
+
+  const std::vector<LedgerRecord> reused{move_to_new_session(records_[0]), move_to_new_session(records_[1])};
+  ASSERT_TRUE((*open_sqlite_ledger(root_ / "other"))->append_records(reused).is_ok());
+  const AuditReport report = *audit_ledgers({directory_, root_ / "partner", root_ / "other"});
+  EXPECT_EQ(report.reused_bundle_count, 3);
+  EXPECT_EQ(report.reused_weight_mask_count, 1);
+}
+
+TEST_F(SqliteLedgerTest, AuditFailsOnAMissingLedgerWithoutCreatingIt) {
+  EXPECT_THAT(audit_ledgers({directory_, root_}).get_error().message, HasSubstr(get_ledger_path(root_)));
+  EXPECT_FALSE(std::filesystem::exists(get_ledger_path(root_)));
+}
+
+TEST_F(SqliteLedgerTest, RefusesOtherFormatsAndLeavesThemUnchanged) {
+  ledger_.reset();
+  const std::filesystem::path path = get_ledger_path(directory_);
+  const auto expect_open_failure = [&](const std::string& cause) {
+    const std::string contents = *read_file(path, 1 << 20);
+    EXPECT_THAT(open_sqlite_ledger(directory_).get_error().message, HasSubstr(cause));
+    EXPECT_THAT(audit_ledgers({directory_}).get_error().message, HasSubstr(cause));
+    EXPECT_EQ(*read_file(path, 1 << 20), contents);
+  };
+  ASSERT_TRUE(SqliteDatabase::open_file(path, SQLITE_OPEN_READWRITE)->run_script("PRAGMA user_version = 2").is_ok());
+  expect_open_failure("format version is 2, expected 1");
+  ASSERT_TRUE(SqliteDatabase::open_file(path, SQLITE_OPEN_READWRITE)->run_script("PRAGMA application_id = 7").is_ok());
+  expect_open_failure("not a twinfer ledger");
+  ASSERT_TRUE(write_file_durably(path, std::string(4096, 'x')).is_ok());
+  expect_open_failure("not a database");
+}
+
+}  // namespace
+}  // namespace twinfer::server
