@@ -24,6 +24,8 @@ void add_compile_command(CLI::App& parent);
 
 // twinfer ...
 void add_cluster_command(CLI::App& parent);
+void add_dealer_command(CLI::App& parent);
+void add_shaper_command(CLI::App& parent);
 void add_reference_command(CLI::App& parent);
 void add_infer_command(CLI::App& parent);
 void add_load_command(CLI::App& parent);

@@ -26,6 +26,8 @@ int main(int argument_count, char** arguments) {
   add_cluster_command(application);
   add_inspect_command(model);
   add_lifecycle_commands(model);
+  add_dealer_command(application);
+  add_shaper_command(application);
   add_reference_command(application);
   add_infer_command(application);
   add_load_command(application);

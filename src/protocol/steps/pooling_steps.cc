@@ -53,13 +53,18 @@ std::vector<Expression> list_window_elements(PlanBuilder& builder, const Express
   return elements;
 }
 
+InputOffset classify_offset(const Expression& input) {
+  return has_offset(input) ? InputOffset::kAllowed : InputOffset::kAbsent;
+}
+
 Expression widen_ring(PlanBuilder& builder, const model::MaxPool& pool, const Expression& value, unsigned ring_bits) {
   if (ring_bits <= get_difference_bits(pool)) {
     return value;
   }
   const auto minimum = static_cast<uint32_t>(pool.minimum);
-  const Tensor extended = apply_gate(builder, "extend", create_extend_gate(get_difference_bits(pool), ring_bits),
-                                     add_constant(value, -minimum));
+  const Tensor extended =
+      apply_gate(builder, "extend", create_extend_gate(get_difference_bits(pool), ring_bits, classify_offset(value)),
+                 add_constant(value, -minimum));
   return add_constant(create_expression(extended), minimum);
 }
 
@@ -67,8 +72,9 @@ Expression select_larger(PlanBuilder& builder, const model::MaxPool& pool, Expre
                          unsigned ring_bits) {
   add_expression(left, right, ring::kMinusOne);
   const unsigned difference_bits = get_difference_bits(pool);
-  Expression larger = create_expression(
-      apply_gate(builder, "max", create_rectify_gate(difference_bits, std::max(difference_bits, ring_bits)), left));
+  Expression larger = create_expression(apply_gate(
+      builder, "max", create_rectify_gate(difference_bits, std::max(difference_bits, ring_bits), classify_offset(left)),
+      left));
   add_expression(larger, widen_ring(builder, pool, right, ring_bits), 1);
   return larger;
 }

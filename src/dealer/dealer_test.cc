@@ -1,0 +1,210 @@
+#include "dealer/dealer.h"
+
+#include <gmock/gmock.h>
+
+#include "base/testing/seeded_random.h"
+#include "base/testing/simulated_event_loop.h"
+#include "dealer/remote_bundle_source.h"
+#include "model/testing/test_models.h"
+#include "model/version.h"
+#include "transport/testing/simulated_network.h"
+
+namespace twinfer::dealer {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::HasSubstr;
+using Halves = std::array<std::optional<Result<protocol::BundleHalf>>, 2>;
+
+config::Endpoint create_endpoint(identity::Role role, const std::string& organisation, const std::string& name) {
+  return {{name, 7000}, {role, organisation, name}};
+}
+
+class DealerTest : public ::testing::Test {
+ protected:
+  struct Server {
+    std::unique_ptr<transport::Network> network;
+    std::unique_ptr<RemoteBundleSource> source;
+    Seed weight_mask_seed;
+  };
+
+  DealerTest() {
+    for (uint32_t pair = 0; pair < 2; ++pair) {
+      cluster_.pairs.push_back({pair,
+                                {create_endpoint(identity::Role::kServer, "east", fmt::format("leader{}", pair)),
+                                 create_endpoint(identity::Role::kServer, "west", fmt::format("follower{}", pair))}});
+    }
+    cluster_.dealers.push_back({create_endpoint(identity::Role::kDealer, "dealers", "dealer"), Party::kFollower});
+    for (size_t index = 0; index < servers_.size(); ++index) {
+      const config::Endpoint& endpoint = cluster_.pairs[index / 2].servers[index % 2];
+      Server& server = servers_[index];
+      server.network = internet_.create_network(endpoint.address.host, endpoint.identity);
+      server.source = std::make_unique<RemoteBundleSource>(
+          loop_, *server.network, random_, config::ServerLocation{index / 2, static_cast<Party>(index % 2)},
+          cluster_.dealers);
+      server.weight_mask_seed = random_.generate_seed();
+    }
+    start_dealer();
+  }
+
+  void start_dealer(double supply_limit_bundles_per_s = 0) {
+    dealer_.reset();
+    dealer_network_.reset();
+    const config::Endpoint& endpoint = cluster_.dealers[0].endpoint;
+    dealer_network_ = internet_.create_network(endpoint.address.host, endpoint.identity);
+    const config::DealerConfig config{
+        {.identity = endpoint.identity, .listen_address = endpoint.address, .cluster = cluster_},
+        Party::kFollower,
+        supply_limit_bundles_per_s};
+    dealer_ = std::make_unique<Dealer>(config, loop_, workers_, *dealer_network_, random_);
+    ASSERT_TRUE(dealer_->start_listening().is_ok());
+    loop_.run_for(1s);
+  }
+
+  BundleRequest create_request() {
+    return {.supplier_name = "dealer",
+            .bundle_id = BundleId::generate(random_),
+            .version_id = version_->id,
+            .version_description = {version_, &version_->description},
+            .plan = plan_};
+  }
+
+  void request_half(size_t server_index, BundleRequest request, Halves& halves) {
+    request.weight_mask_seed = servers_[server_index].weight_mask_seed;
+    servers_[server_index].source->request_bundle(
+        std::move(request), [&half = halves[server_index % 2]](auto result) { half.emplace(std::move(result)); });
+  }
+
+  void request_halves(size_t pair_index, const BundleRequest& request, Halves& halves) {
+    request_half(2 * pair_index, request, halves);
+    request_half(2 * pair_index + 1, request, halves);
+  }
+
+  bool wait_for_halves(const Halves& halves, Duration timeout = 2s) {
+    return loop_.run_until([&] { return halves[0] && halves[1]; }, timeout);
+  }
+
+  Halves fetch_halves(size_t pair_index, const BundleRequest& request) {
+    Halves halves;
+    request_halves(pair_index, request, halves);
+    TWINFER_CHECK(wait_for_halves(halves));
+    return halves;
+  }
+
+  testing::SimulatedEventLoop loop_;
+  testing::SimulatedExecutor workers_{loop_};
+  testing::SeededRandom random_{1};
+  transport::testing::SimulatedInternet internet_{loop_};
+  std::shared_ptr<const model::ModelVersion> version_ =
+      *model::create_version(model::testing::build_residual_model(1, 128, 32).manifest, {});
+  std::shared_ptr<const protocol::Plan> plan_ = *protocol::create_plan(version_->manifest.program);
+  config::ClusterConfig cluster_;
+  std::array<Server, 4> servers_;
+  std::unique_ptr<transport::Network> dealer_network_;
+  std::unique_ptr<Dealer> dealer_;
+};
+
+TEST_F(DealerTest, ServerInTheDealersRegionGetsTheCorrectionsOfBothSeeds) {
+  const Halves halves = fetch_halves(0, create_request());
+  const protocol::BundleHalf& seeded = **halves[0];
+  const protocol::BundleHalf& corrected = **halves[1];
+  EXPECT_FALSE(seeded.holds_corrections);
+  ASSERT_EQ(corrected.chunks.size(), plan_->chunk_byte_counts.size());
+  protocol::BundleGenerator expected(
+      plan_,
+      std::make_shared<protocol::DealerWeightMask>(*plan_, servers_[0].weight_mask_seed, servers_[1].weight_mask_seed,
+                                                   ring::WeightUse::kRepeated),
+      seeded.seed, corrected.seed);
+  for (const Buffer& chunk : corrected.chunks) {
+    EXPECT_TRUE(std::ranges::equal(chunk, expected.generate_next_chunk()));
+  }
+  EXPECT_EQ(dealer_->get_counters().correction_byte_count, plan_->cost.dealer_bytes);
+}
+
+TEST_F(DealerTest, RepeatedOrderGivesAnUnrelatedBundle) {
+  const BundleRequest request = create_request();
+  const Halves first = fetch_halves(0, request);
+  const Halves second = fetch_halves(0, request);
+  EXPECT_NE((*first[0])->seed.bytes, (*second[0])->seed.bytes);
+  EXPECT_NE((*first[1])->seed.bytes, (*second[1])->seed.bytes);
+}
+
+TEST_F(DealerTest, OrdersOfDifferentPairsDoNotMatch) {
+  const BundleRequest request = create_request();
+  Halves halves;
+  request_half(0, request, halves);
+  request_half(3, request, halves);
+  loop_.run_for(2s);
+  EXPECT_FALSE(halves[0] || halves[1]);
+}
+
+TEST_F(DealerTest, DifferentWeightMasksFailBothOrders) {
+  BundleRequest request = create_request();
+  Halves halves;
+  request_half(0, request, halves);
+  request.weight_mask_id = WeightMaskId::generate(random_);
+  request_half(1, request, halves);
+  ASSERT_TRUE(wait_for_halves(halves));
+  EXPECT_THAT(halves[0]->get_error().message, HasSubstr("but the follower ordered"));
+  EXPECT_FALSE(halves[1]->is_ok());
+}
+
+TEST_F(DealerTest, DescriptionOfAnotherVersionFailsTheBundle) {
+  BundleRequest request = create_request();
+  request.version_id = ModelVersionId::generate(random_);
+  EXPECT_FALSE(fetch_halves(0, request)[1]->is_ok());
+}
+
+TEST_F(DealerTest, CrashInTheMiddleOfABundleCostsOnlyThatBundle) {
+  internet_.set_link_conditions("dealer", "follower0", {.bandwidth_mbit_s = 100});
+  Halves halves;
+  request_halves(0, create_request(), halves);
+  loop_.run_for(100ms);
+  ASSERT_FALSE(halves[1]);
+  start_dealer();
+  ASSERT_TRUE(halves[1]);
+  EXPECT_FALSE(halves[1]->is_ok());
+  EXPECT_TRUE(fetch_halves(0, create_request())[1]->is_ok());
+}
+
+TEST_F(DealerTest, StalledServerDoesNotDelayAnotherPair) {
+  internet_.set_partitioned("dealer", "follower0", true);
+  std::array<Halves, 8> stalled;
+  for (Halves& halves : stalled) {
+    request_halves(0, create_request(), halves);
+  }
+  loop_.run_for(100ms);
+  Halves halves;
+  request_halves(1, create_request(), halves);
+  ASSERT_TRUE(wait_for_halves(halves, 100ms));
+  EXPECT_TRUE(halves[1]->is_ok());
+  EXPECT_GT(dealer_->get_counters().pending_bundle_count, 0U);
+  loop_.run_for(8s);
+  EXPECT_EQ(dealer_->get_counters().pending_bundle_count, 0U);
+}
+
+TEST_F(DealerTest, SupplyLimitPacesTheBundles) {
+  start_dealer(10);
+  std::array<Halves, 11> bundles;
+  const TimePoint start_time = loop_.get_time();
+  for (Halves& halves : bundles) {
+    request_halves(0, create_request(), halves);
+  }
+  ASSERT_TRUE(wait_for_halves(bundles.back()));
+  EXPECT_NEAR(to_seconds(loop_.get_time() - start_time), 1.0, 0.1);
+}
+
+TEST_F(DealerTest, HospitalIsDisconnected) {
+  const auto network = internet_.create_network("hospital", {identity::Role::kHospital, "clinic", "leader0"});
+  std::unique_ptr<transport::Connection> connection;
+  bool is_closed = false;
+  network->connect_to(cluster_.dealers[0].endpoint, [&](auto result) {
+    connection = *std::move(result);
+    connection->start_receiving({}, {[](transport::Message) {}, [&](const Error&) { is_closed = true; }});
+  });
+  EXPECT_TRUE(loop_.run_until([&] { return is_closed; }, 1s));
+  EXPECT_EQ(dealer_->get_counters().connected_server_count, servers_.size());
+}
+
+}  // namespace
+}  // namespace twinfer::dealer

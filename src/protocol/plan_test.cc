@@ -1,0 +1,138 @@
+#include "protocol/plan.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+#include "base/testing/seeded_random.h"
+#include "model/evaluator.h"
+#include "model/testing/test_models.h"
+#include "protocol/scan_evaluation.h"
+#include "protocol/tensor_store.h"
+#include "protocol/testing/dealing.h"
+
+namespace twinfer::protocol {
+namespace {
+
+// Runs both parties, one unit at a time. Each unit runs as late as the declared dependencies allow, so a missing
+// dependency reads a value that does not exist yet.
+class LazyEvaluation {
+ public:
+  LazyEvaluation(const Plan& plan, std::array<ScanEvaluation*, 2> parties) : plan_(plan), parties_(parties) {
+    for (const Stage& stage : plan.stages) {
+      is_done_.emplace_back(stage.unit_count);
+      const size_t byte_count = stage.unit_count * stage.message_bytes_per_unit;
+      messages_.push_back({Buffer(byte_count), Buffer(byte_count)});
+    }
+  }
+
+  void run_all_units(uint64_t seed) {
+    std::vector<std::pair<StageIndex, size_t>> units;
+    for (StageIndex stage = 0; stage < plan_.stages.size(); ++stage) {
+      for (size_t unit = 0; unit < plan_.stages[stage].unit_count; ++unit) {
+        units.emplace_back(stage, unit);
+      }
+    }
+    std::ranges::shuffle(units, std::mt19937_64(seed));
+    for (const auto& [stage, unit] : units) {
+      run_unit(stage, unit);
+    }
+  }
+
+  size_t get_sent_byte_count() const { return sent_byte_count_; }
+
+ private:
+  MutableBytes get_message(StageIndex stage, size_t party, size_t unit) {
+    return select_units(MutableBytes(messages_[stage][party]), {unit, unit + 1},
+                        plan_.stages[stage].message_bytes_per_unit);
+  }
+
+  void run_unit(StageIndex stage_index, size_t unit) {
+    if (is_done_[stage_index][unit]) {
+      return;
+    }
+    is_done_[stage_index][unit] = true;
+    const Stage& stage = plan_.stages[stage_index];
+    for (const Dependency& dependency : stage.dependencies) {
+      const ring::Range required = dependency.get_required_units({unit, unit + 1});
+      for (size_t index = required.begin; index < required.end; ++index) {
+        run_unit(dependency.stage, index);
+      }
+    }
+    for (size_t party = 0; party < 2; ++party) {
+      const Bytes received = stage.received_stage ? get_message(*stage.received_stage, 1 - party, unit) : Bytes{};
+      parties_[party]->run_stage(stage_index, {unit, unit + 1}, received, get_message(stage_index, party, unit));
+    }
+    sent_byte_count_ += stage.message_bytes_per_unit;
+  }
+
+  const Plan& plan_;
+  std::array<ScanEvaluation*, 2> parties_;
+  std::vector<std::vector<bool>> is_done_;
+  std::vector<std::array<Buffer, 2>> messages_;
+  size_t sent_byte_count_ = 0;
+};
+
+void expect_exact_result(const model::CompiledModel& model, uint64_t seed) {
+  SCOPED_TRACE(seed);
+  twinfer::testing::SeededRandom random(seed);
+  const model::Program& program = model.manifest.program;
+  const Party corrected_party = seed % 2 == 0 ? Party::kLeader : Party::kFollower;
+  const ring::WeightUse use = seed / 2 % 2 == 0 ? ring::WeightUse::kRepeated : ring::WeightUse::kOnce;
+  const std::shared_ptr<const Plan> plan = *create_plan(program);
+  const testing::PartyModels models = testing::create_party_models(model, random);
+  const std::array mask_seeds{random.generate_seed(), random.generate_seed()};
+  const auto weights = testing::open_weights(models, mask_seeds, use);
+  auto halves =
+      testing::deal_bundle(plan, std::make_shared<const DealerWeightMask>(*plan, mask_seeds[0], mask_seeds[1], use),
+                           corrected_party, random);
+  const std::vector<Buffer>& chunks = halves[get_party_index(corrected_party)].chunks;
+  EXPECT_EQ(std::transform_reduce(chunks.begin(), chunks.end(), size_t{0}, std::plus(), std::ranges::size),
+            plan->cost.dealer_bytes);
+
+  const RingArray input = model::testing::generate_input(program, seed);
+  auto input_shares = testing::share_values(input, random);
+  ScanEvaluation leader(models[0], weights[0], std::move(halves[0]), std::move(input_shares[0]));
+  ScanEvaluation follower(models[1], weights[1], std::move(halves[1]), std::move(input_shares[1]));
+  LazyEvaluation evaluation(*plan, {&leader, &follower});
+  evaluation.run_all_units(seed);
+
+  EXPECT_EQ(testing::combine_outputs(program, leader.get_output_share(), follower.get_output_share()),
+            *model::Evaluator::create(program, model.parameters)->evaluate_scan(input));
+  EXPECT_EQ(evaluation.get_sent_byte_count(), plan->cost.peer_bytes);
+}
+
+TEST(PlanTest, ResidualModelEqualsThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    expect_exact_result(model::testing::build_residual_model(seed), seed);
+  }
+}
+
+TEST(PlanTest, TensorsOfSeveralChunksEqualThePlaintextEvaluation) {
+  expect_exact_result(model::testing::build_residual_model(1, 112, 48), 1);
+}
+
+TEST(PlanTest, RandomGraphsEqualThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    expect_exact_result(model::testing::build_random_model(seed), seed);
+  }
+}
+
+TEST(PlanTest, ConvolutionsOfOneTensorShareOneOpening) {
+  model::testing::ModelBuilder builder(1, {16, 16, 4});
+  const model::TensorIndex wide = builder.add_convolution(0, 8, model::testing::make_window(3, 1, 1));
+  const model::TensorIndex narrow = builder.add_convolution(0, 8, model::testing::make_window(1));
+  const model::TensorIndex sum = builder.add_weighted_sum({wide, narrow}, {1, 1});
+  const model::CompiledModel model = std::move(builder).build_model("branches", {sum});
+  const std::shared_ptr<const Plan> plan = *create_plan(model.manifest.program);
+  EXPECT_EQ(plan->cost.flight_count, 1U);
+  EXPECT_EQ(plan->cost.peer_bytes, 16U * 16 * 4 * plan->program.outputs[0].ring_bits / 8);
+  expect_exact_result(model, 1);
+}
+
+TEST(PlanTest, InvalidProgramIsRefused) { EXPECT_FALSE(create_plan({}).is_ok()); }
+
+}  // namespace
+}  // namespace twinfer::protocol
