@@ -23,6 +23,7 @@ void add_lifecycle_commands(CLI::App& parent);
 void add_compile_command(CLI::App& parent);
 
 // twinfer ...
+void add_audit_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_dealer_command(CLI::App& parent);
 void add_shaper_command(CLI::App& parent);

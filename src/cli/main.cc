@@ -23,6 +23,7 @@ int main(int argument_count, char** arguments) {
   CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
   model.require_subcommand(1);
   add_compile_command(model);
+  add_audit_command(application);
   add_cluster_command(application);
   add_inspect_command(model);
   add_lifecycle_commands(model);

@@ -14,7 +14,7 @@ constexpr size_t kMaxRowSplitWeightCount = 200'000;
 constexpr size_t kProductsPerWeightLoad = 16;
 // Reading and writing an output costs about as much as this many products.
 constexpr size_t kProductsPerOutput = 32;
-// Bands consist of whole Winograd tiles.
+// Bands have enough pixels to fill the register blocks.
 constexpr size_t kRowAlignment = 4;
 
 }  // namespace

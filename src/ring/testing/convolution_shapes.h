@@ -24,22 +24,22 @@ inline ConvolutionShape create_square_shape(uint32_t input_size, uint32_t input_
 struct Layer {
   std::string name;
   ConvolutionShape shape;
-  size_t resnet18_count = 0;  // How often ResNet-18 at 1x224x224 has this shape.
 };
 
+// The layers of ResNet-18 at 1x224x224, then other kinds.
 inline std::vector<Layer> list_layers() {
-  return {{"7x7s2_224x1x64", create_square_shape(224, 1, 64, 7, 2), 1},
-          {"3x3_56x64", create_square_shape(56, 64, 64, 3, 1), 4},
-          {"3x3_28x128", create_square_shape(28, 128, 128, 3, 1), 3},
-          {"3x3_14x256", create_square_shape(14, 256, 256, 3, 1), 3},
-          {"3x3_7x512", create_square_shape(7, 512, 512, 3, 1), 3},
-          {"3x3s2_56x64x128", create_square_shape(56, 64, 128, 3, 2), 1},
-          {"3x3s2_28x128x256", create_square_shape(28, 128, 256, 3, 2), 1},
-          {"3x3s2_14x256x512", create_square_shape(14, 256, 512, 3, 2), 1},
-          {"1x1s2_56x64x128", create_square_shape(56, 64, 128, 1, 2), 1},
-          {"1x1s2_28x128x256", create_square_shape(28, 128, 256, 1, 2), 1},
-          {"1x1s2_14x256x512", create_square_shape(14, 256, 512, 1, 2), 1},
-          {"matrix_512x3", create_square_shape(1, 512, 3, 1, 1), 1},
+  return {{"7x7s2_224x1x64", create_square_shape(224, 1, 64, 7, 2)},
+          {"3x3_56x64", create_square_shape(56, 64, 64, 3, 1)},
+          {"3x3_28x128", create_square_shape(28, 128, 128, 3, 1)},
+          {"3x3_14x256", create_square_shape(14, 256, 256, 3, 1)},
+          {"3x3_7x512", create_square_shape(7, 512, 512, 3, 1)},
+          {"3x3s2_56x64x128", create_square_shape(56, 64, 128, 3, 2)},
+          {"3x3s2_28x128x256", create_square_shape(28, 128, 256, 3, 2)},
+          {"3x3s2_14x256x512", create_square_shape(14, 256, 512, 3, 2)},
+          {"1x1s2_56x64x128", create_square_shape(56, 64, 128, 1, 2)},
+          {"1x1s2_28x128x256", create_square_shape(28, 128, 256, 1, 2)},
+          {"1x1s2_14x256x512", create_square_shape(14, 256, 512, 1, 2)},
+          {"matrix_512x3", create_square_shape(1, 512, 3, 1, 1)},
           {"matrix_512x1000", create_square_shape(1, 512, 1000, 1, 1)},
           {"depthwise_56x144", create_square_shape(56, 144, 144, 3, 1, 144)},
           {"groups32_28x256", create_square_shape(28, 256, 256, 3, 1, 32)},

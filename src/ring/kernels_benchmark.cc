@@ -1,0 +1,67 @@
+// Set TWINFER_INSTRUCTION_SET to measure another instruction set.
+#include <benchmark/benchmark.h>
+
+#include "ring/bit_packing.h"
+#include "ring/convolution.h"
+#include "ring/instruction_set.h"
+#include "ring/prg.h"
+#include "ring/testing/convolution_shapes.h"
+
+namespace twinfer::ring {
+namespace {
+
+// The product rate includes taps in the padding, which the kernels skip.
+void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, WeightUse use) {
+  twinfer::testing::SeededRandom random(1);
+  const RingArray weights = testing::generate_words(shape.get_weight_count(), random);
+  const RingArray input = testing::generate_words(shape.input.get_element_count(), random);
+  RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
+  const std::vector<OutputRegion> regions = split_output(shape);
+  Convolution convolution(shape, weights, 30, use);
+  while (state.KeepRunning()) {
+    if (use == WeightUse::kOnce) {
+      convolution = Convolution(shape, weights, 30, use);
+    }
+    for (const OutputRegion& region : regions) {
+      convolution.accumulate_region(input, output, region);
+    }
+  }
+  state.SetItemsProcessed(state.iterations() * shape.get_weight_count() * shape.output.height * shape.output.width);
+  state.counters["region_count"] = regions.size();
+}
+
+void measure_prg(benchmark::State& state) {
+  const Prg prg(Seed{});
+  Buffer output(state.range(0));
+  while (state.KeepRunning()) {
+    prg.fill_bytes({}, 0, output);
+  }
+  state.SetBytesProcessed(state.iterations() * output.size());
+}
+
+void measure_packing_round_trip(benchmark::State& state) {
+  RingArray values = RingArray::create_zeroed(8 * kBlockElementCount);
+  Buffer packed(values.size() / 8 * state.range(0));
+  while (state.KeepRunning()) {
+    pack_bits(values, state.range(0), packed);
+    unpack_bits(packed, state.range(0), values);
+  }
+  state.SetItemsProcessed(state.iterations() * values.size());
+}
+
+bool register_convolutions() {
+  TWINFER_CHECK(restrict_instruction_set_from_environment().is_ok());
+  benchmark::AddCustomContext("target", std::string(get_active_target_name()));
+  for (const auto& [name, shape] : testing::list_layers()) {
+    benchmark::RegisterBenchmark(("repeated/" + name).c_str(), measure_convolution, shape, WeightUse::kRepeated);
+    benchmark::RegisterBenchmark(("once/" + name).c_str(), measure_convolution, shape, WeightUse::kOnce);
+  }
+  return true;
+}
+
+[[maybe_unused]] const bool kIsRegistered = register_convolutions();
+BENCHMARK(measure_prg)->Arg(64)->Arg(512)->Arg(4096);
+BENCHMARK(measure_packing_round_trip)->Arg(10)->Arg(28);
+
+}  // namespace
+}  // namespace twinfer::ring
