@@ -27,6 +27,7 @@ int main(int argument_count, char** arguments) {
   add_cluster_command(application);
   add_inspect_command(model);
   add_lifecycle_commands(model);
+  add_server_command(application);
   add_dealer_command(application);
   add_shaper_command(application);
   add_reference_command(application);

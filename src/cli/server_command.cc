@@ -1,0 +1,65 @@
+#include "base/worker_pool.h"
+#include "cli/command.h"
+#include "dealer/remote_bundle_source.h"
+#include "launcher/node_process.h"
+#include "server/server.h"
+#include "server/sqlite_ledger.h"
+
+namespace twinfer::cli {
+namespace {
+
+class ServerService final : public launcher::NodeService {
+ public:
+  ServerService(const config::ServerConfig& config, const launcher::NodeResources& resources)
+      : bundle_source_(resources.loop, resources.network, get_system_random(), config.location,
+                       config.node.cluster.dealers) {}
+
+  // `config` outlives the service, which verifies signatures with its trust store.
+  Status start_server(const config::ServerConfig& config, const launcher::NodeResources& resources) {
+    TWINFER_ASSIGN_OR_RETURN(std::shared_ptr<server::Ledger> ledger, server::open_sqlite_ledger(config.data_directory));
+    TWINFER_ASSIGN_OR_RETURN(auto model_disk, server::open_model_directory(config.data_directory / "models"));
+    TWINFER_ASSIGN_OR_RETURN(server_, server::Server::start_server(config, {.loop = resources.loop,
+                                                                            .workers = resources.workers,
+                                                                            .ledger_executor = resources.disk_executor,
+                                                                            .model_executor = model_executor_,
+                                                                            .random = get_system_random(),
+                                                                            .network = resources.network,
+                                                                            .bundle_source = bundle_source_,
+                                                                            .verifier = config.node.cluster.trust_store,
+                                                                            .metrics = resources.metrics,
+                                                                            .ledger = std::move(ledger),
+                                                                            .model_disk = std::move(model_disk)}));
+    return {};
+  }
+
+  Status check_readiness() const override { return server_->check_readiness(); }
+  void update_metrics() override { server_->update_metrics(); }
+  void start_draining(Task on_drained) override { server_->start_draining(std::move(on_drained)); }
+
+ private:
+  WorkerPool model_executor_{1};
+  dealer::RemoteBundleSource bundle_source_;
+  std::unique_ptr<server::Server> server_;
+};
+
+Status run_server(const std::string& config_path) {
+  TWINFER_ASSIGN_OR_RETURN(const config::ServerConfig config, config::load_server_config(config_path));
+  return launcher::run_node_process(
+      config.node, [&](const launcher::NodeResources& resources) -> Result<std::unique_ptr<launcher::NodeService>> {
+        auto service = std::make_unique<ServerService>(config, resources);
+        TWINFER_RETURN_IF_ERROR(service->start_server(config, resources));
+        return std::unique_ptr<launcher::NodeService>(std::move(service));
+      });
+}
+
+}  // namespace
+
+void add_server_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("server", "Run one server of a pair. SIGTERM drains it");
+  command.footer("Example:\n  twinfer server --config /etc/twinfer/server.toml");
+  const auto config_path = std::make_shared<std::string>();
+  command.add_option("--config", *config_path, "The server's node file")->required();
+  set_action(command, [config_path] { return run_server(*config_path); });
+}
+
+}  // namespace twinfer::cli
