@@ -1,0 +1,268 @@
+"""`twinfer model compile` and `twinfer reference` against ONNX Runtime in float32."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import onnx
+import onnxruntime
+import pytest
+from onnx import TensorProto, helper, numpy_helper
+from PIL import Image
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+TOLERANCE = 0.01
+SIZE = 16
+
+
+def generate_scans(directory, count, size, seed):
+    options = {"--output": directory, "--count": count, "--size": size, "--seed": seed}
+    arguments = [f"{name}={value}" for name, value in options.items()]
+    subprocess.run([sys.executable, REPOSITORY / "tools/generate_scans.py", *arguments], check=True)
+    return sorted(directory.iterdir())
+
+
+def compute_float_logits(model_path, scans, input_range=(0, 1)):
+    session = onnxruntime.InferenceSession(model_path)
+    model_input = session.get_inputs()[0]
+    logits = []
+    for scan in scans:
+        pixels = np.asarray(Image.open(scan).convert("L"), np.float32) / 255
+        tensor = np.tile(input_range[0] + pixels * (input_range[1] - input_range[0]), (1, model_input.shape[1], 1, 1))
+        logits.append(session.run(None, {model_input.name: tensor})[0].ravel())
+    return np.array(logits)
+
+
+def compute_softmax(logits):
+    exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
+    return exponentials / exponentials.sum(axis=1, keepdims=True)
+
+
+class GraphBuilder:
+    """Builds an ONNX model with seeded weights on the input "image"."""
+
+    def __init__(self, channel_count=1):
+        self.channel_count = channel_count
+        self.generator = np.random.default_rng(1)
+        self.nodes = []
+        self.initializers = []
+
+    def add_constant(self, values):
+        name = f"constant_{len(self.initializers)}"
+        self.initializers.append(numpy_helper.from_array(np.asarray(values, np.float32), name))
+        return name
+
+    def add_weights(self, *shape):
+        return self.add_constant(self.generator.normal(0, np.sqrt(1.5 / np.prod(shape[1:])), shape))
+
+    def add_node(self, operator, *inputs, **attributes):
+        name = f"{operator.lower()}_{len(self.nodes)}"
+        self.nodes.append(helper.make_node(operator, inputs, [name], name, **attributes))
+        return name
+
+    def add_convolution(self, tensor, *shape, **attributes):
+        bias = self.add_constant(self.generator.normal(0, 0.1, shape[0]))
+        return self.add_node("Conv", tensor, self.add_weights(*shape), bias, **attributes)
+
+    def add_stem(self):
+        return self.add_node("Relu", self.add_convolution("image", 8, self.channel_count, 3, 3, pads=[1] * 4))
+
+    def add_normalization(self, tensor):
+        limits = [(-2, 2), (-1, 1), (-1, 1), (0.5, 2)]
+        statistics = [self.add_constant(self.generator.uniform(*limit, 8)) for limit in limits]
+        return self.add_node("BatchNormalization", tensor, *statistics, epsilon=0.1)
+
+    def add_classifier(self, tensor):
+        features = self.add_node("Flatten", self.add_node("GlobalAveragePool", tensor))
+        return self.add_node("Gemm", features, self.add_weights(3, 8), transB=1)
+
+    def save_model(self, path, output, opset=17):
+        image = helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, self.channel_count, SIZE, SIZE])
+        logits = helper.make_tensor_value_info(output, TensorProto.FLOAT, None)
+        graph = helper.make_graph(self.nodes, "test", [image], [logits], self.initializers)
+        onnx.save(helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", opset)]), path)
+        return path
+
+
+@pytest.fixture(scope="module")
+def calibration_directory(tmp_path_factory):
+    return generate_scans(tmp_path_factory.mktemp("calibration"), 64, SIZE, seed=1)[0].parent
+
+
+@pytest.fixture(scope="module")
+def unseen_scans(tmp_path_factory):
+    return generate_scans(tmp_path_factory.mktemp("unseen"), 16, SIZE, seed=2)
+
+
+@pytest.fixture
+def compile_model(run_twinfer, tmp_path, calibration_directory):
+    """Compiles to tmp_path / "model.twm"."""
+
+    def run_compile(model_path, *arguments, calibration=calibration_directory, check=True):
+        options = ["--name", "test", "--calibration", calibration, "--output", tmp_path / "model.twm"]
+        return run_twinfer("model", "compile", model_path, *options, *arguments, check=check)
+
+    return run_compile
+
+
+@pytest.fixture
+def compute_logits(run_twinfer, tmp_path):
+    def run_reference(scans):
+        lines = run_twinfer("reference", tmp_path / "model.twm", *scans, "--json").stdout.splitlines()
+        assert len(lines) == len(scans)
+        return np.array([json.loads(line)["logits"] for line in lines])
+
+    return run_reference
+
+
+@pytest.fixture
+def get_refusal(compile_model, tmp_path):
+    def run_compile(*arguments, **options):
+        result = compile_model(*arguments, **options, check=False)
+        assert result.returncode == 1
+        assert not list(tmp_path.glob("model.twm*"))
+        return result.stderr
+
+    return run_compile
+
+
+def test_resnet18_matches_onnx_runtime(shared_data, compile_model, compute_logits, run_twinfer, tmp_path):
+    model_path = shared_data / "models/chest_resnet18.onnx"
+    compile_model(model_path, calibration=shared_data / "scans/calibration")
+    scans = sorted(shared_data.glob("scans/test/*/*.png"))
+    assert len(scans) == 310
+    errors = compute_softmax(compute_logits(scans)) - compute_softmax(compute_float_logits(model_path, scans))
+    print("largest probability error:", abs(errors).max())
+    assert abs(errors).max() <= TOLERANCE
+    layers = json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)["layers"]
+    assert sum(layer["operation"] == "requantize" for layer in layers) == 17
+
+
+def test_demo_model_matches_onnx_runtime(compile_model, compute_logits, tmp_path):
+    model_path = REPOSITORY / "models/chest_small.onnx"
+    generate_scans(tmp_path / "calibration", 64, 128, seed=0)
+    report = compile_model(model_path, calibration=tmp_path / "calibration").stdout
+    assert "16 held-out images" in report
+    assert "clamped activations" in report
+    scans = generate_scans(tmp_path / "unseen", 32, 128, seed=1)
+    errors = compute_softmax(compute_logits(scans)) - compute_softmax(compute_float_logits(model_path, scans))
+    assert abs(errors).max() <= TOLERANCE
+
+
+def build_residual_chain(builder):
+    tensor = builder.add_node("MaxPool", builder.add_stem(), kernel_shape=[3, 3], strides=[2, 2], pads=[1] * 4)
+    for _ in range(2):
+        branch = builder.add_normalization(builder.add_convolution(tensor, 8, 8, 3, 3, pads=[1] * 4))
+        tensor = builder.add_node("Relu", builder.add_node("Add", branch, tensor))
+    return builder.add_classifier(tensor)
+
+
+def build_signed_residual(builder):
+    tensor = builder.add_convolution(builder.add_stem(), 8, 8, 1, 1)
+    branch = builder.add_convolution(tensor, 8, 1, 3, 3, group=8, pads=[1] * 4)
+    return builder.add_classifier(builder.add_node("Add", tensor, branch))
+
+
+def build_preactivation(builder):
+    tensor = builder.add_node("AveragePool", builder.add_stem(), kernel_shape=[2, 2], strides=[2, 2])
+    branch = builder.add_node("Relu", builder.add_normalization(tensor))
+    return builder.add_classifier(builder.add_node("Add", branch, tensor))
+
+
+def build_irregular_windows(builder):
+    tensor = builder.add_convolution(builder.add_stem(), 8, 4, 3, 2, group=2, dilations=[2, 1], pads=[0, 1, 2, 0])
+    tensor = builder.add_node("MaxPool", tensor, kernel_shape=[3, 3], strides=[2, 2], ceil_mode=1)
+    tensor = builder.add_convolution(builder.add_node("Relu", tensor), 8, 8, 2, 2, auto_pad="SAME_LOWER")
+    tensor = builder.add_node("AveragePool", tensor, kernel_shape=[3, 3], pads=[1] * 4, count_include_pad=1)
+    return builder.add_node("GlobalAveragePool", tensor)
+
+
+def build_flattened_image(builder):
+    features = builder.add_node("Flatten", builder.add_stem())
+    hidden = builder.add_node("Gemm", features, builder.add_weights(12, 8 * SIZE * SIZE), transB=1)
+    weights, bias = builder.add_weights(12, 3), builder.add_constant([1, -1, 0.5])
+    return builder.add_node("Gemm", builder.add_node("Relu", hidden), weights, bias, alpha=0.5, beta=2.0)
+
+
+@pytest.mark.parametrize(("channel_count", "input_range"), [(1, (0, 1)), (3, (-1, 1)), (1, (-2.1179, 2.2489))])
+@pytest.mark.parametrize(
+    "build_graph",
+    [build_residual_chain, build_signed_residual, build_preactivation, build_irregular_windows, build_flattened_image],
+)
+def test_graph_matches_onnx_runtime(
+    build_graph, channel_count, input_range, compile_model, compute_logits, unseen_scans, tmp_path
+):
+    builder = GraphBuilder(channel_count)
+    path = builder.save_model(tmp_path / "model.onnx", build_graph(builder))
+    compile_model(path, "--input-range", "{},{}".format(*input_range), "--output-activation", "none")
+    expected = compute_float_logits(path, unseen_scans, input_range)
+    assert abs(compute_logits(unseen_scans) - expected).max() <= TOLERANCE
+
+
+def test_dropout_gives_the_same_model_at_every_opset(compile_model, tmp_path):
+    models = set()
+    for opset in (11, 13, 17, 18):
+        builder = GraphBuilder()
+        stem = builder.add_stem()
+        if opset == 11:
+            tensor = builder.add_node("Dropout", stem, ratio=0.5)
+        else:
+            tensor = builder.add_node("Dropout", stem, builder.add_constant(0.5))
+        compile_model(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor), opset))
+        models.add((tmp_path / "model.twm").read_bytes())
+    assert len(models) == 1
+
+
+def test_one_error_lists_every_unsupported_node(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    noise = builder.add_node("RandomUniform", shape=[1])
+    comparison = builder.add_node("GreaterOrEqual", builder.add_stem(), noise)
+    mismatched = builder.add_convolution("image", 8, 5, 3, 3)
+    message = get_refusal(builder.save_model(tmp_path / "model.onnx", comparison))
+    assert "3 node(s)" in message
+    for expected in (f"{noise} (RandomUniform)", f"{comparison} (GreaterOrEqual)", f"{mismatched} (Conv)"):
+        assert expected in message
+
+
+def test_precision_beyond_32_bits_is_refused(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", build_residual_chain(builder))
+    message = get_refusal(path, "--tolerance", 2.0**-32)
+    assert "32-bit rings" in message
+    assert any(f"Node '{node.name}'" in message for node in builder.nodes)
+
+
+def test_large_product_is_right_or_refused(compile_model, compute_logits, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    features = builder.add_node("Flatten", builder.add_node("GlobalMaxPool", "image"))
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("Gemm", features, builder.add_constant([[1231235]])))
+    options = ["--input-range", "0,1231234", "--output-activation", "none"]
+    assert "32-bit ring" in get_refusal(path, *options)
+    compile_model(path, *options, "--tolerance", "1e8")
+    Image.new("L", (SIZE, SIZE), 255).save(tmp_path / "white.png")
+    assert compute_logits([tmp_path / "white.png"])[0, 0] == pytest.approx(1231235 * 1231234, abs=1e8)
+
+
+def test_missed_tolerance_on_held_out_images_is_refused(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_stem()))
+    directory = tmp_path / "scans"
+    directory.mkdir()
+    for index in range(8):
+        Image.new("L", (SIZE, SIZE), 255 if index % 4 == 3 else index).save(directory / f"{index}.png")
+    assert "held-out images" in get_refusal(path, calibration=directory)
+
+
+def test_bad_arguments_name_their_cause(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_stem()))
+    assert "2 labels" in get_refusal(path, "--labels", "a,b")
+    assert "MIN < MAX" in get_refusal(path, "--input-range", "1,0")
+    generate_scans(tmp_path / "scans", 3, SIZE, seed=0)
+    assert "at least 8" in get_refusal(path, calibration=tmp_path / "scans")
+    (tmp_path / "scans/notes.txt").write_text("not an image")
+    assert "notes.txt" in get_refusal(path, calibration=tmp_path / "scans")
+    path.write_bytes(path.read_bytes()[:200])
+    assert "not an ONNX model" in get_refusal(path)
