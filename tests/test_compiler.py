@@ -237,7 +237,9 @@ def test_precision_beyond_32_bits_is_refused(get_refusal, tmp_path):
 def test_large_product_is_right_or_refused(compile_model, compute_logits, get_refusal, tmp_path):
     builder = GraphBuilder()
     features = builder.add_node("Flatten", builder.add_node("GlobalMaxPool", "image"))
-    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("Gemm", features, builder.add_constant([[1231235]])))
+    path = builder.save_model(
+        tmp_path / "model.onnx", builder.add_node("Gemm", features, builder.add_constant([[1231235]]))
+    )
     options = ["--input-range", "0,1231234", "--output-activation", "none"]
     assert "32-bit ring" in get_refusal(path, *options)
     compile_model(path, *options, "--tolerance", "1e8")

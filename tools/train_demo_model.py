@@ -85,7 +85,7 @@ def train_network(network: nn.Module, images: Tensor, targets: Tensor, epoch_cou
     network.train()
     for epoch_index in range(epoch_count):
         loss_sum = 0.0
-        for indices in torch.randperm(len(images)).split(BATCH_SIZE)[:batch_count]:
+        for indices in torch.split(torch.randperm(len(images)), BATCH_SIZE)[:batch_count]:
             logits = network(augment_images(images[indices]).contiguous(memory_format=torch.channels_last))
             loss = functional.cross_entropy(logits, targets[indices], class_weights, label_smoothing=0.05)
             optimizer.zero_grad()

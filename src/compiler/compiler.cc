@@ -17,9 +17,9 @@ constexpr size_t kHoldOutPeriod = 4;
 constexpr size_t kTuningImageCount = 48;
 constexpr int kMaxTuningRoundCount = 5;
 // The allowed RMS error of a logit, relative to the tolerance. A probability moves by at most half the largest logit
-// error, and a score without an activation by all of it, so either way the tolerance is five standard deviations.
-constexpr double kProbabilityErrorRatio = 0.4;
-constexpr double kLogitErrorRatio = 0.2;
+// error, and a score without an activation by all of it, so either way the tolerance is six standard deviations.
+constexpr double kProbabilityErrorRatio = 0.33;
+constexpr double kLogitErrorRatio = 0.165;
 
 // The integers for black and white. The ONNX value 0 is the integer 0, as zero padding needs.
 struct InputEncoding {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <limits>
-#include <ranges>
 
 #include "base/file.h"
 #include "compiler/onnx_operators.h"
@@ -14,6 +13,14 @@ namespace {
 constexpr int64_t kMinOpset = 11;
 
 bool is_default_domain(const std::string& domain) { return domain.empty() || domain == "ai.onnx"; }
+
+std::vector<std::string> list_operators() {
+  std::vector<std::string> names;
+  for (const auto& [name, importer] : get_operator_importers()) {
+    names.push_back(name);
+  }
+  return names;
+}
 
 class Importer {
  public:
@@ -36,7 +43,7 @@ class Importer {
     }
     if (!problems.empty()) {
       return make_model_error("{} node(s) cannot be compiled:\n{}\nSupported operators: {}", problems.size(),
-                              fmt::join(problems, "\n"), fmt::join(std::views::keys(get_operator_importers()), ", "));
+                              fmt::join(problems, "\n"), fmt::join(list_operators(), ", "));
     }
     for (const auto& output : proto.output()) {
       TWINFER_RETURN_IF_ERROR(import_output(output.name()));
