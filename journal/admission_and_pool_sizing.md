@@ -51,3 +51,16 @@ the pool is capped at half of the memory. Under pressure, memory therefore moves
 With `scans_per_weight_mask = 1`, F could be sent during its scan or while the bundle waits. Opening at commit is the
 same code as for 4096 and takes F off the scan's critical path while the link has room. It costs one opened mask in
 memory per pool slot, which the slot count accounts for.
+
+## First runs on real processes
+
+ResNet-18, 30 ms and 1 Gbit/s through the shaper, all five processes on 8 cores of a busy machine, one run each. Every
+result equalled the reference.
+
+| Load | Result |
+|---|---|
+| One scan | 1.48 s; 1.63 s with one scan per mask |
+| 12 scans/s offered for 10 s | 5.6 scans/s served, 14 of 115 refused, peak resident memory 1.2 GiB per server |
+
+The median latency of the overload run was 5.5 s. The server lets an attempt queue until the deadline that its client
+names, so results stay within 3 s under overload only for clients that name 3 s.
