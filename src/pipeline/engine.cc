@@ -236,9 +236,9 @@ class Engine::State {
       return false;
     }
     ScheduledFlow& flow = *selection->flow;
-    // A weight mask that runs on its minimum share has no batch's priority, and must not wait behind all of them.
-    const uint64_t urgent_priority = flow.priority == kIdlePriority ? 0 : flow.priority;
-    runner_.submit_task(selection->is_urgent ? urgent_priority : kIdlePriority, &flow,
+    // A queued task cannot be promoted, so one that is not urgent yet also gets its flow's priority, and a weight mask
+    // without a batch goes first. Otherwise a busy executor would still hold the task when a scan needs it.
+    runner_.submit_task(flow.priority == kIdlePriority ? 0 : flow.priority, &flow,
                         {flow.graph, selection->node, flow.evaluation, flow.weights, flow.progress.take_task()});
     return true;
   }
