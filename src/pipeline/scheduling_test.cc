@@ -1,0 +1,123 @@
+// Latency, priorities and memory bounds, in simulated time.
+#include <gtest/gtest.h>
+
+#include "model/testing/test_models.h"
+#include "pipeline/testing/engine_pair.h"
+#include "pipeline/tile_graph.h"
+
+namespace twinfer::pipeline::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kDelay = 15ms;
+
+// The time for `batch_count` batches of one scan, including the opening of their weight mask.
+Duration measure_latency(const model::CompiledModel& model, const PairOptions& options, size_t batch_count = 1) {
+  EnginePair pair(model, options);
+  const WeightMask mask = pair.announce_weight_mask();
+  pair.open_weight_mask(mask);
+  for (size_t index = 0; index < batch_count; ++index) {
+    pair.submit_batch(pair.generate_scans(mask, 1));
+  }
+  pair.expect_exact_outputs();
+  return pair.get_completion_time(BatchId{batch_count}).time_since_epoch();
+}
+
+int64_t measure_flight_count(const model::CompiledModel& model, const Options& options, size_t batch_count = 1) {
+  return measure_latency(model, {.engine = options, .link = {.delay = kDelay}}, batch_count) / kDelay;
+}
+
+int64_t get_declared_flight_count(const model::CompiledModel& model) {
+  return (*protocol::create_plan(model.manifest.program))->cost.flight_count;
+}
+
+class SchedulingTest : public ::testing::Test {
+ protected:
+  const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16);
+  const int64_t flight_count_ = get_declared_flight_count(model_);
+};
+
+TEST_F(SchedulingTest, LatencyEqualsTheDeclaredFlightCount) {
+  EXPECT_EQ(measure_flight_count(model_, {}), flight_count_);
+  EXPECT_EQ(measure_flight_count(model_, {.tile_element_count = 512}), flight_count_);
+  EXPECT_EQ(measure_flight_count(model_, {.tiling = false}), flight_count_);
+}
+
+// Credits follow the plan's order, so they can delay a branch that runs beside an earlier one.
+TEST_F(SchedulingTest, LatencyOfRandomGraphsEqualsTheDeclaredFlightCountWithoutCreditLimit) {
+  for (uint64_t seed = 0; seed < 50; ++seed) {
+    const model::CompiledModel model = model::testing::build_random_model(seed);
+    EXPECT_EQ(measure_flight_count(model, {.scan_credit_percent = 1'000'000}), get_declared_flight_count(model))
+        << "seed " << seed;
+  }
+}
+
+TEST_F(SchedulingTest, WithoutEarlySendTheWeightMaskAddsFlights) {
+  EXPECT_GT(measure_flight_count(model_, {.early_send = false}), flight_count_);
+}
+
+TEST_F(SchedulingTest, InterleavedBatchesShareTheirFlights) {
+  EXPECT_EQ(measure_flight_count(model_, {}, 3), flight_count_);
+  EXPECT_EQ(measure_flight_count(model_, {.interleaving = false}, 3), 3 * flight_count_);
+}
+
+TEST_F(SchedulingTest, TilingOverlapsComputationWithFlights) {
+  PairOptions options{.engine = {.tile_element_count = 512}, .link = {.delay = kDelay}, .task_durations = {1ms, 1ms}};
+  const Duration tiled_latency = measure_latency(model_, options);
+  options.engine.tiling = false;
+  EXPECT_LT(tiled_latency, measure_latency(model_, options));
+}
+
+// The weight mask's first tasks are queued before any batch needs them.
+TEST_F(SchedulingTest, BatchWithTheLowestPriorityValueCompletesFirst) {
+  EnginePair pair(model_, {.engine = {.tile_element_count = 512}, .task_durations = {1ms, 1ms}});
+  const WeightMask mask = pair.announce_weight_mask();
+  pair.open_weight_mask(mask);
+  const BatchId background = pair.submit_batch(pair.generate_scans(mask, 3), 2);
+  const BatchId urgent = pair.submit_batch(pair.generate_scans(mask, 1), 1);
+  pair.expect_exact_outputs();
+  EXPECT_LT(2 * pair.get_completion_time(urgent).time_since_epoch(),
+            pair.get_completion_time(background).time_since_epoch());
+}
+
+TEST_F(SchedulingTest, BatchesDoNotStarveAnUnusedWeightMask) {
+  EnginePair pair(model_, {.engine = {.tile_element_count = 512}, .task_durations = {1ms, 1ms}});
+  const WeightMask mask = pair.announce_weight_mask();
+  pair.open_weight_mask(mask);
+  ASSERT_TRUE(pair.run_until_idle());
+  pair.submit_batch(pair.generate_scans(mask, 6));
+  pair.open_weight_mask(pair.announce_weight_mask());
+  const Counters& counters = pair.get_engine(0).get_counters();
+  const uint64_t mask_task_count = counters.task_count;
+  ASSERT_TRUE(pair.run_until([&] { return pair.get_pending_callback_count() <= 2; }));
+  EXPECT_LE(counters.task_count - mask_task_count, 9 * mask_task_count);
+  pair.expect_exact_outputs();
+}
+
+TEST_F(SchedulingTest, PausedPartnerBuffersAtMostTheCreditWindows) {
+  EnginePair pair(model_, {.engine = {.tile_element_count = 512, .weight_credit_bytes = 8192}});
+  const WeightMask mask = pair.announce_weight_mask();
+  const BatchId batch = pair.announce_batch(pair.generate_scans(mask, 1));
+  const TiledModel& tiled = *pair.get_tiled_model(0);
+  const size_t window_bytes = tiled.scan_graph->credit.window_bytes + tiled.weight_graph->credit.window_bytes;
+  ASSERT_GT(tiled.scan_graph->credit.grant_count, 0U);
+  ASSERT_GT(tiled.weight_graph->credit.grant_count, 0U);
+
+  ASSERT_TRUE(pair.get_engine(0).open_weight_mask(mask.id, {}).is_ok());
+  pair.start_batch_at_party(0, batch, 1);
+  ASSERT_FALSE(pair.run_until_idle());
+  const Counters& counters = pair.get_engine(1).get_counters();
+  EXPECT_EQ(counters.sent.frame_count, 0U);
+  EXPECT_GT(counters.received.weight_payload_bytes, 0U);
+  EXPECT_LE(counters.received.weight_payload_bytes, tiled.weight_graph->credit.window_bytes);
+  EXPECT_LE(counters.buffered_bytes, window_bytes);
+
+  ASSERT_TRUE(pair.get_engine(1).open_weight_mask(mask.id, {}).is_ok());
+  pair.start_batch_at_party(1, batch, 1);
+  pair.expect_exact_outputs();
+  EXPECT_LE(counters.peak_buffered_bytes, 2 * window_bytes);
+}
+
+}  // namespace
+}  // namespace twinfer::pipeline::testing
