@@ -177,7 +177,7 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
       }
     }
     std::ranges::sort(pieces);
-    return std::ranges::unique(pieces).size();
+    return pieces.end() - std::unique(pieces.begin(), pieces.end());
   }
 
   const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16);

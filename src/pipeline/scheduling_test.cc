@@ -44,12 +44,10 @@ TEST_F(SchedulingTest, LatencyEqualsTheDeclaredFlightCount) {
   EXPECT_EQ(measure_flight_count(model_, {.tiling = false}), flight_count_);
 }
 
-// Credits follow the plan's order, so they can delay a branch that runs beside an earlier one.
-TEST_F(SchedulingTest, LatencyOfRandomGraphsEqualsTheDeclaredFlightCountWithoutCreditLimit) {
+TEST_F(SchedulingTest, LatencyOfRandomGraphsEqualsTheDeclaredFlightCount) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     const model::CompiledModel model = model::testing::build_random_model(seed);
-    EXPECT_EQ(measure_flight_count(model, {.scan_credit_percent = 1'000'000}), get_declared_flight_count(model))
-        << "seed " << seed;
+    EXPECT_EQ(measure_flight_count(model, {}), get_declared_flight_count(model)) << "seed " << seed;
   }
 }
 
