@@ -1,0 +1,175 @@
+// Tests of the bytes that gates send: their count, their distribution and their independence of the CPU.
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <cmath>
+#include <string>
+
+#include "protocol/gates/gate.h"
+#include "protocol/testing/gate_runner.h"
+#include "ring/bit_packing.h"
+#include "ring/testing/targets.h"
+
+namespace twinfer::protocol {
+namespace {
+
+using ring::kBlockBytesPerBit;
+using ring::kBlockElementCount;
+using testing::GateRunner;
+
+struct GateCase {
+  std::string name;
+  std::shared_ptr<const Gate> gate;
+  unsigned input_bits = 0;
+  bool has_input_offset = false;
+  bool opens_input = true;  // The first flight opens a ring element. All other flights open bits.
+};
+
+std::vector<GateCase> list_gate_cases() {
+  return {{"requantize", create_requantize_gate({28, 12, 10, 28}), 28, true},
+          {"requantize with a wide headroom", create_requantize_gate({32, 0, 10, 12}), 32, true},
+          {"rectify", create_rectify_gate(12, 12, InputOffset::kAbsent), 12},
+          {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
+          {"extend", create_extend_gate(12, 28, InputOffset::kAbsent), 12}};
+}
+
+// Every message of both parties, and the corrections.
+std::vector<uint8_t> record_transcript(const GateCase& gate_case, uint8_t initial_byte) {
+  GateRunner runner(*gate_case.gate, std::vector<int64_t>(3 * kBlockElementCount, 1), gate_case.input_bits,
+                    {.has_input_offset = gate_case.has_input_offset, .initial_byte = initial_byte});
+  runner.run_protocol();
+  std::vector<uint8_t> transcript(runner.get_corrections().begin(), runner.get_corrections().end());
+  for (size_t flight = 0; flight < gate_case.gate->get_cost().online_bits_per_flight.size(); ++flight) {
+    for (const size_t party : {0, 1}) {
+      transcript.insert(transcript.end(), runner.get_message(party, flight).begin(),
+                        runner.get_message(party, flight).end());
+    }
+  }
+  return transcript;
+}
+
+// One bit of every element.
+using Samples = std::vector<uint64_t>;
+
+void append_planes(Bytes bytes, size_t plane_count, std::vector<Samples>& planes) {
+  for (size_t plane = 0; plane < plane_count; ++plane) {
+    Samples& samples = planes.emplace_back(bytes.size() / plane_count / sizeof(uint64_t));
+    for (size_t block = 0; block < bytes.size() / plane_count / kBlockBytesPerBit; ++block) {
+      std::memcpy(&samples[block * kBlockBytesPerBit / sizeof(uint64_t)],
+                  &bytes[(block * plane_count + plane) * kBlockBytesPerBit], kBlockBytesPerBit);
+    }
+  }
+}
+
+// The sum of two packed messages, with each block as `bit_count` planes.
+std::vector<uint8_t> open_ring_elements(Bytes first, Bytes second, unsigned bit_count) {
+  std::vector<uint32_t> left(first.size() * 8 / bit_count);
+  std::vector<uint32_t> right(left.size());
+  ring::unpack_bits(first, bit_count, left);
+  ring::unpack_bits(second, bit_count, right);
+  std::vector<uint8_t> planes(first.size());
+  for (size_t index = 0; index < left.size(); ++index) {
+    const size_t bit_index = index % 16 * 32 + index % kBlockElementCount / 16;
+    for (unsigned bit = 0; bit < bit_count; ++bit) {
+      planes[(index / kBlockElementCount * bit_count + bit) * kBlockBytesPerBit + bit_index / 8] |=
+          (((left[index] + right[index]) >> bit) & 1) << (bit_index % 8);
+    }
+  }
+  return planes;
+}
+
+// The opened values and the corrections, for a constant input.
+std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
+  GateRunner runner(*gate_case.gate, std::vector<int64_t>(64 * kBlockElementCount, input), gate_case.input_bits,
+                    {.has_input_offset = gate_case.has_input_offset});
+  runner.run_protocol();
+  const GateCost& cost = gate_case.gate->get_cost();
+  std::vector<Samples> planes;
+  append_planes(runner.get_corrections(), cost.dealer_bits, planes);
+  for (size_t flight = 0; flight < cost.online_bits_per_flight.size(); ++flight) {
+    const Bytes first = runner.get_message(0, flight);
+    const Bytes second = runner.get_message(1, flight);
+    std::vector<uint8_t> opened(first.size());
+    if (flight == 0 && gate_case.opens_input) {
+      opened = open_ring_elements(first, second, cost.online_bits_per_flight[flight]);
+    } else {
+      std::ranges::transform(first, second, opened.begin(), std::bit_xor());
+    }
+    append_planes(opened, cost.online_bits_per_flight[flight], planes);
+  }
+  return planes;
+}
+
+// The largest bias of a plane or of the XOR of two planes, in standard deviations. A reused mask biases an XOR.
+double measure_largest_bias(std::vector<Samples> planes) {
+  const size_t word_count = planes.front().size();
+  planes.emplace_back(word_count);
+  double largest_bias = 0;
+  for (size_t first = 0; first < planes.size(); ++first) {
+    for (size_t second = 0; second < first; ++second) {
+      int64_t excess = 0;
+      for (size_t index = 0; index < word_count; ++index) {
+        excess += 2 * std::popcount(planes[first][index] ^ planes[second][index]) - 64;
+      }
+      largest_bias = std::max(largest_bias, std::abs(excess) / std::sqrt(64.0 * word_count));
+    }
+  }
+  return largest_bias;
+}
+
+// Exceeded with probability 2e-9 by each of the fewer than 10^7 statistics.
+constexpr double kMaxBias = 6;
+
+TEST(GateTranscriptTest, EveryInstructionSetWritesTheSameBytes) {
+  for (const GateCase& gate_case : list_gate_cases()) {
+    const std::vector<uint8_t> expected = record_transcript(gate_case, 0);
+    ring::testing::for_each_target([&] { EXPECT_TRUE(record_transcript(gate_case, 0) == expected) << gate_case.name; });
+  }
+}
+
+TEST(GateTranscriptTest, EveryInstructionSetGivesTheExactOutput) {
+  const auto gate = create_requantize_gate({28, 12, 10, 28});
+  std::vector<int64_t> inputs;
+  std::vector<uint32_t> expected;
+  for (int64_t x = -(1 << 20); x < 5 << 20; x += 1021) {
+    inputs.push_back(x);
+    expected.push_back(std::clamp<int64_t>(x >> 12, 0, 1 << 10));
+  }
+  ring::testing::for_each_target([&] {
+    GateRunner runner(*gate, inputs, 28, {.has_input_offset = true});
+    runner.run_protocol();
+    EXPECT_EQ(runner.reconstruct_outputs(28), expected);
+  });
+}
+
+// The buffers have the declared sizes, which a gate checks. No byte may keep its initial value.
+TEST(GateTranscriptTest, EveryDeclaredByteIsWritten) {
+  for (const GateCase& gate_case : list_gate_cases()) {
+    EXPECT_TRUE(record_transcript(gate_case, 0x00) == record_transcript(gate_case, 0xff)) << gate_case.name;
+  }
+}
+
+TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
+  const auto expect_cost = [](const Gate& gate, const std::vector<unsigned>& online_bits, unsigned dealer_bits) {
+    EXPECT_EQ(gate.get_cost().online_bits_per_flight, online_bits);
+    EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
+  };
+  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {28, 12, 3}, 266);
+}
+
+TEST(GateTranscriptTest, OpenedValuesAndCorrectionsAreUniformAndPairwiseIndependent) {
+  for (const GateCase& gate_case : list_gate_cases()) {
+    for (const int64_t input : {int64_t{0}, int64_t{777}, int64_t{1} << (gate_case.input_bits - 2)}) {
+      EXPECT_LT(measure_largest_bias(record_view(gate_case, input)), kMaxBias) << gate_case.name << " x=" << input;
+    }
+  }
+}
+
+TEST(GateTranscriptTest, BiasStatisticDetectsAMissingMaskAndAReusedMask) {
+  const std::vector<Samples> planes = record_view(list_gate_cases().front(), 0);
+  EXPECT_GT(measure_largest_bias({planes[0], Samples(planes[0].size())}), kMaxBias);
+  EXPECT_GT(measure_largest_bias({planes[0], planes[1], planes[0]}), kMaxBias);
+}
+
+}  // namespace
+}  // namespace twinfer::protocol
