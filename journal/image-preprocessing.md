@@ -23,9 +23,25 @@ PNG 82 to 90 ms, 16-bit PNG 119 to 161 ms. The resize is thus below 19 ms, and l
 
 **16-bit PNG.** Pillow's `convert("L")` clips 16-bit values at 255, which makes a radiograph white. Dividing by 257 makes
 unscaled 12-bit data nearly black (at most 16 of 255). Both give a confident wrong score with no error. Stretching from
-minimum to maximum makes a 16-bit copy differ from its 8-bit original. We take the narrowest of 8, 10, 12, 14 and 16
-bits that holds every sample, except that multiples of 257 are a scaled 8-bit image. The remaining risk is a true
-16-bit image whose brightest pixel is below a quarter of white: it is brightened.
+minimum to maximum makes a 16-bit copy differ from its 8-bit original.
+
+| Rule | Unscaled 12-bit data | Dark true 16-bit image |
+|---|---|---|
+| The standard's: white is 65535 | Nearly black, no error | Right |
+| The narrowest of 8, 10, 12, 14 and 16 bits that holds every sample (our first rule) | Right, unless it is dark | Up to 257 times too bright, no error |
+| sBIT if present; otherwise the standard's, but refuse an image that stays below a quarter of white (current) | Right with sBIT, else an error | Right with sBIT, else an error |
+
+The first rule also made the reading depend on one pixel: a burned-in marker changed the whole image's brightness
+fourfold. The two kinds of file can be equal byte for byte, so no guess is right for both, and a wrong guess gives a
+plausible score. A radiograph below a quarter of white is rare, so the refusal costs little. An 8-bit image that was
+scaled up is recognised by its low byte, and is accepted however dark it is. Some writers set sBIT but do not scale. We
+tell them from a dark conforming file by the low bits, which a scaled image derives from the high ones. Unscaled 15-bit
+data still gets the standard's reading, half as bright.
+
+**12-bit and lossless JPEG.** Debian 12's libjpeg-turbo 2.1 reads only 8-bit DCT streams. DCMTK wraps its own builds of
+libjpeg in a class that only logs warnings, so a corrupt stream would decode to made-up pixels. GDCM installs the headers
+of its builds, with renamed symbols. So one strict reader is compiled three times: against libjpeg-turbo, GDCM's 12-bit
+build, and its 16-bit build, which reads lossless streams of every precision.
 
 **JPEG warnings.** libjpeg treats truncation and bad entropy data as warnings, and fills in gray. We make each warning an
 error, except for an unknown JFIF version, unusual scan parameters, and stray bytes in the header.

@@ -9,6 +9,7 @@ import zlib
 
 import numpy as np
 import pytest
+from dicom_files import compress_with_dcmtk, create_image_dataset, get_compressed_frame
 from PIL import Image, ImageOps
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -50,10 +51,10 @@ def assert_same_pixels(run_reference, tmp_path, model_mode):
     return compare_logits
 
 
-def encode_png(width, height, data, is_interlaced=False):
-    """An 8-bit gray PNG with the filtered rows `data`."""
-    header = struct.pack(">IIBBBBB", width, height, 8, 0, 0, 0, is_interlaced)
-    chunks = [b"IHDR" + header, b"IDAT" + zlib.compress(data), b"IEND"]
+def encode_png(width, height, data, is_interlaced=False, bit_depth=8, extra_chunks=()):
+    """A gray PNG with the filtered rows `data`."""
+    header = struct.pack(">IIBBBBB", width, height, bit_depth, 0, 0, 0, is_interlaced)
+    chunks = [b"IHDR" + header, *extra_chunks, b"IDAT" + zlib.compress(data), b"IEND"]
     return b"\x89PNG\r\n\x1a\n" + b"".join(
         struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk)) for chunk in chunks
     )
@@ -87,11 +88,63 @@ def test_pixel_formats_with_any_extension(assert_same_pixels, tmp_path, image_fo
     assert_same_pixels(tmp_path / "scan.dat")
 
 
-@pytest.mark.parametrize("bit_depth", [8, 10, 12, 14, 16])
-def test_16_bit_png_is_scaled_by_its_used_bits(assert_same_pixels, tmp_path, bit_depth):
-    image = generate_image(75, 50)
-    Image.fromarray(np.round(np.asarray(image) / 255 * (2**bit_depth - 1)).astype(np.uint16)).save(tmp_path / "a.png")
-    assert_same_pixels(tmp_path / "a.png", image)
+def write_16_bit_png(path, samples, significant_bits=None):
+    data = b"".join(b"\0" + row.astype(">u2").tobytes() for row in samples)
+    chunks = [b"sBIT" + bytes([significant_bits])] if significant_bits else []
+    path.write_bytes(encode_png(*samples.shape[::-1], data, bit_depth=16, extra_chunks=chunks))
+    return path
+
+
+def scale_samples(samples, source_bits, target_bits):
+    return np.round(np.asarray(samples) / (2**source_bits - 1) * (2**target_bits - 1)).astype(np.uint16)
+
+
+@pytest.mark.parametrize("divisor", [1, 40])
+@pytest.mark.parametrize("storage", ["multiplied", "shifted", "unscaled"])
+@pytest.mark.parametrize("bit_depth", [10, 12, 14, 16])
+def test_16_bit_png_honours_sbit(assert_same_pixels, tmp_path, bit_depth, storage, divisor):
+    pixels = np.asarray(generate_image(75, 50)) // divisor
+    samples = scale_samples(pixels, 8, bit_depth)
+    if storage != "unscaled":
+        samples = samples << (16 - bit_depth) if storage == "shifted" else scale_samples(samples, bit_depth, 16)
+    elif bit_depth >= 12:
+        samples += 2  # Below half a gray level. Without it, the low bits could equal those of a scaled image.
+    assert_same_pixels(write_16_bit_png(tmp_path / "scan.png", samples, bit_depth), Image.fromarray(pixels))
+
+
+def test_16_bit_png_without_sbit_has_the_standard_white(assert_same_pixels, tmp_path):
+    pixels = np.asarray(generate_image(75, 50)) // 3
+    samples = scale_samples(pixels, 8, 16) + 100
+    assert_same_pixels(write_16_bit_png(tmp_path / "scan.png", samples), Image.fromarray(pixels))
+
+
+@pytest.mark.parametrize("bit_depth", [8, 10, 12, 14])
+def test_ambiguous_16_bit_png_is_refused(run_reference, tmp_path, bit_depth):
+    samples = scale_samples(generate_image(75, 50), 8, bit_depth)
+    (result,) = run_reference(write_16_bit_png(tmp_path / "scan.png", samples))
+    assert "white level is ambiguous" in result["error"]
+
+
+@pytest.mark.parametrize(("bit_depth", "mode"), [(8, "L"), (8, "RGB"), (16, "L")])
+@pytest.mark.parametrize("predictor", [1, 6])
+def test_lossless_jpeg(assert_same_pixels, tmp_path, bit_depth, mode, predictor):
+    image = generate_image(75, 50, mode)
+    dataset = create_image_dataset(scale_samples(image, 8, bit_depth), bit_depth)
+    stream = get_compressed_frame(compress_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+el", "+sv", predictor))
+    (tmp_path / "scan.jpg").write_bytes(stream)
+    assert_same_pixels(tmp_path / "scan.jpg", image)
+
+
+def test_12_bit_jpeg(assert_same_pixels, run_reference, tmp_path):
+    image = ImageOps.autocontrast(generate_image(75, 50))  # dcmcjpeg would stretch a narrower range.
+    # At quality 100 the coding error is a few units of 4095, so it vanishes in the reduction to 8 bits.
+    dataset = create_image_dataset(scale_samples(image, 8, 12), 12)
+    stream = get_compressed_frame(compress_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+ee", "+q", 100, "+bt"))
+    assert b"\xff\xc1\x00\x0b\x0c" in stream
+    (tmp_path / "scan.jpg").write_bytes(stream)
+    assert_same_pixels(tmp_path / "scan.jpg", image)
+    (tmp_path / "truncated.jpg").write_bytes(stream[:-500])
+    assert "truncated" in run_reference(tmp_path / "truncated.jpg")[0]["error"].rpartition(".jpg")[2]
 
 
 def test_dark_image_stays_dark_in_16_bits(assert_same_pixels, tmp_path):

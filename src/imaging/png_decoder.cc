@@ -6,39 +6,10 @@
 #include <string>
 
 #include "imaging/decoders.h"
+#include "imaging/raw_image.h"
 
 namespace twinfer::imaging {
 namespace {
-
-// Detectors give 10 to 14 bits, and many exporters store them in a 16-bit PNG without scaling. Returns the largest
-// value of the narrowest common bit depth that holds every sample, or 65535 for 8-bit samples that were scaled up.
-uint32_t detect_white_level(const std::vector<uint8_t>& big_endian_samples) {
-  uint8_t high_bits = 0;
-  uint8_t byte_differences = 0;
-  for (size_t offset = 0; offset < big_endian_samples.size(); offset += 2) {
-    high_bits |= big_endian_samples[offset];
-    byte_differences |= big_endian_samples[offset] ^ big_endian_samples[offset + 1];
-  }
-  for (const uint32_t bit_depth : {8, 10, 12, 14}) {
-    if (byte_differences != 0 && (high_bits >> (bit_depth - 8)) == 0) {
-      return (1U << bit_depth) - 1;
-    }
-  }
-  return UINT16_MAX;
-}
-
-std::vector<uint8_t> reduce_to_8_bits(const std::vector<uint8_t>& big_endian_samples) {
-  const uint32_t white_level = detect_white_level(big_endian_samples);
-  std::vector<uint8_t> table(white_level + 1);
-  for (uint32_t value = 0; value <= white_level; ++value) {
-    table[value] = (value * 255 + white_level / 2) / white_level;
-  }
-  std::vector<uint8_t> samples(big_endian_samples.size() / 2);
-  for (size_t index = 0; index < samples.size(); ++index) {
-    samples[index] = table[big_endian_samples[2 * index] << 8 | big_endian_samples[2 * index + 1]];
-  }
-  return samples;
-}
 
 // libpng reports an error by longjmp, so no object with a destructor is live in a local variable during its calls.
 class PngDecoder {
@@ -61,7 +32,7 @@ class PngDecoder {
     TWINFER_RETURN_IF_ERROR(check_image_size(png_get_image_height(png_, info_), png_get_image_width(png_, info_)));
     read_samples();
     if (png_get_bit_depth(png_, info_) == 16) {
-      image_.samples = reduce_to_8_bits(image_.samples);
+      TWINFER_ASSIGN_OR_RETURN(image_, reduce_to_8_bits(join_16_bit_samples(), get_significant_bits()));
     }
     png_uint_32 exif_size = 0;
     png_bytep exif_data = nullptr;
@@ -100,6 +71,24 @@ class PngDecoder {
       }
     }
     png_read_end(png_, info_);
+  }
+
+  RawImage join_16_bit_samples() const {
+    RawImage raw = {image_.height, image_.width, image_.channel_count, 16,
+                    std::vector<uint16_t>(image_.samples.size() / 2)};
+    for (size_t index = 0; index < raw.samples.size(); ++index) {
+      raw.samples[index] = image_.samples[2 * index] << 8 | image_.samples[2 * index + 1];
+    }
+    return raw;
+  }
+
+  // libpng drops an sBIT chunk with a value outside 1 to 16, and copies a gray image's value to the colours.
+  std::optional<uint32_t> get_significant_bits() const {
+    png_color_8p bits = nullptr;
+    if (png_get_sBIT(png_, info_, &bits) == 0) {
+      return std::nullopt;
+    }
+    return std::max({bits->red, bits->green, bits->blue});
   }
 
   std::string_view remaining_input_;

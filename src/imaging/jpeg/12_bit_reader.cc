@@ -1,0 +1,20 @@
+// GDCM's 12-bit build of libjpeg.
+#include <cstdio>
+
+// jpeglib.h needs <cstdio> before it, and jerror.h needs jpeglib.h.
+// clang-format off
+extern "C" {
+#include <gdcmjpeg/12/jpeglib.h>
+#include <gdcmjpeg/12/jerror.h>
+}
+// clang-format on
+
+#include "imaging/jpeg/libjpeg_reader.h"
+
+namespace twinfer::imaging {
+
+Result<JpegImage> read_12_bit_jpeg(std::string_view stream) {
+  return LibjpegReader(/*converts_colors=*/true).read_image(stream);
+}
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,60 @@
+#include "imaging/raw_image.h"
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+
+namespace twinfer::imaging {
+namespace {
+
+uint32_t get_max_value(uint32_t bit_depth) { return (1U << bit_depth) - 1; }
+
+// Whether every sample is a value of `source_bits` bits that was shifted or multiplied up to the image's bit depth.
+bool is_scaled_up(const RawImage& image, uint32_t source_bits) {
+  const uint32_t shift = image.bit_depth - source_bits;
+  return std::ranges::all_of(image.samples, [&](uint16_t sample) {
+    const int64_t source = sample >> shift;
+    const int64_t multiplied = source * get_max_value(image.bit_depth) / get_max_value(source_bits);
+    return sample == source << shift || std::abs(sample - multiplied) <= 1;
+  });
+}
+
+// Black is 0, and white is `white_level` after `shift` low bits are dropped.
+Image scale_samples(const RawImage& image, uint32_t shift, uint32_t white_level) {
+  std::array<uint8_t, kRawValueCount> table{};
+  for (uint32_t value = 0; value <= get_max_value(image.bit_depth); ++value) {
+    table[value] = (std::min(value >> shift, white_level) * 255 + white_level / 2) / white_level;
+  }
+  return map_samples(image, table);
+}
+
+}  // namespace
+
+Image map_samples(const RawImage& image, std::span<const uint8_t, kRawValueCount> table) {
+  Image mapped = allocate_image(image.height, image.width, image.channel_count);
+  std::ranges::transform(image.samples, mapped.samples.begin(), [table](uint16_t sample) { return table[sample]; });
+  return mapped;
+}
+
+Result<Image> reduce_to_8_bits(const RawImage& image, std::optional<uint32_t> significant_bits) {
+  const uint32_t white_level = get_max_value(image.bit_depth);
+  if (image.bit_depth <= 8) {
+    return scale_samples(image, 0, white_level);
+  }
+  const uint32_t max_sample = std::ranges::max(image.samples);
+  if (significant_bits) {
+    const bool is_unscaled = max_sample <= get_max_value(*significant_bits) && !is_scaled_up(image, *significant_bits);
+    return scale_samples(image, is_unscaled ? 0 : image.bit_depth - *significant_bits,
+                         get_max_value(*significant_bits));
+  }
+  if (max_sample <= white_level / 4 && !is_scaled_up(image, 8)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the white level is ambiguous: every sample of this {}-bit image is below a quarter of {}, so it "
+                      "is either very dark or holds unscaled values of fewer bits. Scale it to the full range, or save "
+                      "it as a PNG whose sBIT chunk gives the bit depth",
+                      image.bit_depth, white_level);
+  }
+  return scale_samples(image, 0, white_level);
+}
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,59 @@
+"""Generated DICOM images for tests and benchmarks."""
+
+import subprocess
+
+import numpy as np
+import pydicom
+from pydicom.dataset import Dataset, FileMetaDataset
+from pydicom.encaps import generate_frames
+from pydicom.uid import ComputedRadiographyImageStorage, ExplicitVRLittleEndian, generate_uid
+
+
+def create_image_dataset(samples, bits_stored, **attributes):
+    """A frontal chest radiograph with new UIDs. `samples` is gray or RGB, and signed if its type is."""
+    dataset = Dataset()
+    dataset.file_meta = FileMetaDataset()
+    dataset.file_meta.TransferSyntaxUID = ExplicitVRLittleEndian
+    is_signed = np.issubdtype(samples.dtype, np.signedinteger)
+    byte_count = 1 if bits_stored <= 8 else 2
+    defaults = {
+        "SOPClassUID": ComputedRadiographyImageStorage,
+        "SOPInstanceUID": generate_uid(),
+        "SeriesInstanceUID": generate_uid(),
+        "StudyInstanceUID": generate_uid(),
+        "PatientName": "Testpatient^Generated",
+        "PatientID": "TESTID4711",
+        "Modality": "CR",
+        "BodyPartExamined": "CHEST",
+        "ViewPosition": "PA",
+        "Rows": samples.shape[0],
+        "Columns": samples.shape[1],
+        "SamplesPerPixel": 1,
+        "PhotometricInterpretation": "MONOCHROME2",
+        "BitsAllocated": 8 * byte_count,
+        "BitsStored": bits_stored,
+        "HighBit": bits_stored - 1,
+        "PixelRepresentation": int(is_signed),
+        "PixelData": samples.astype(f"<{'i' if is_signed else 'u'}{byte_count}").tobytes(),
+    }
+    if samples.ndim == 3:
+        defaults |= {"SamplesPerPixel": 3, "PhotometricInterpretation": "RGB", "PlanarConfiguration": 0}
+    dataset.update(defaults | attributes)
+    return dataset
+
+
+def write_dataset(dataset, path):
+    dataset.save_as(path, enforce_file_format=True)
+    return path
+
+
+def compress_with_dcmtk(dataset, directory, *command):
+    """Returns `dataset` after a DCMTK converter such as dcmcjpeg."""
+    output_path = directory / "dcmtk_output.dcm"
+    input_path = write_dataset(dataset, directory / "dcmtk_input.dcm")
+    subprocess.run([*map(str, command), input_path, output_path], check=True)
+    return pydicom.dcmread(output_path)
+
+
+def get_compressed_frame(dataset):
+    return next(generate_frames(dataset.PixelData, number_of_frames=1))
