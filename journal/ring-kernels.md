@@ -31,6 +31,37 @@ The layers of ResNet-18 add up to 26 and 28 ms per pass. In one run, AVX2 gave 1
 2.8. Preparing the 9.4 MB of a 7x7x512 layer takes about 7.5 ms, several times the convolution. The likely cause, not
 profiled, is page faults and wiping of the fresh allocation.
 
+## Winograd
+
+Direct convolution was at its roofline, so only fewer products could help. The starting design allowed F(2x2, 3x3),
+which needs 4 products per output instead of 9 and loses 2 bits of the ring. F(4x4, 3x3) needs 2.25, but its usual
+points 0, 1, -1, 2, -2 and infinity lose 6 bits, and ResNet-18's rings have up to 29. The loss is the number of factors
+of two in the differences of the points. Modulo 2 there are only three points (0, 1 and infinity), so six points lose
+least when they fall two into each class: 0 and 2, 1 and -1, infinity and 1/2. Odd factors are invertible, so this
+F(4x4, 3x3) also loses only 2 bits. In floating point these points would be a question of rounding; in a ring the result
+is exact.
+
+The first benchmark reused one copy of the weights, which stayed in the cache. A server reads each layer's weights once
+per scan, from memory, and that decides the choice. It now cycles through 128 MB of copies. Times are microseconds per
+layer on one core, as minimum / median / maximum of 7 alternated runs on a busy machine
+(`ring_benchmark --benchmark_filter=repeated/3x3 --benchmark_min_time=0.03`):
+
+| layer | direct | F(2x2) | F(2x2), prefetch | F(4x4) | F(4x4), prefetch |
+|---|---|---|---|---|---|
+| 56x56x64 | 1211 / 1820 / 3056 | 816 / 1291 / 2001 | 1005 / 1404 / 1527 | 504 / 1043 / 1439 | **512 / 877 / 1071** |
+| 28x28x128 | 1214 / 1992 / 2766 | 765 / 1409 / 1585 | 806 / 1075 / 1417 | 560 / 900 / 1474 | **498 / 793 / 1112** |
+| 14x14x256 | 1159 / 2602 / 2761 | 875 / 1523 / 2030 | 886 / 1285 / 1509 | 842 / 2033 / 2669 | **880 / 1061 / 1130** |
+| 7x7x512 | 1446 / 1899 / 4155 | 1999 / 2672 / 4523 | **1127 / 1335 / 2162** | 1796 / 4341 / 7174 | 2196 / 3336 / 4688 |
+
+- Without prefetching, Winograd lost on the deep layers, and we nearly kept direct convolution there. The first block
+  of pixels read the weights in a burst at memory speed while the second block left the memory idle. Now each block
+  prefetches half of the next matrix.
+- The same prefetch in the direct kernel gained nothing (median 2788 against 1899 at 7x7x512, within the noise), and was
+  removed.
+- With preparation included (`kOnce`, one run), F(4x4) wins at 56 and 28 pixels (0.9 against 1.8 ms) and loses at 14
+  (4.4 against 3.1 ms) and 7 (41 against 7.5 ms), so single-use weights take it only from 400 pixels.
+- The cost is memory: ResNet-18's prepared weights grow from 45 MB to about 95 MB, per model share and per weight mask.
+
 ## PRG and bit packing
 
 | bytes per call | VAES, GiB/s | AES-NI | OpenSSL (portable) |
@@ -47,11 +78,5 @@ run at 4.5 to 10 billion elements per second.
 
 All figures here are arithmetic, not measurements.
 
-- **Winograd.** F(2x2, 3x3) needs 4 products per output instead of 9 and loses 2 bits. F(4x4, 3x3) needs 2.25. Its usual
-  points 0, 1, -1, 2, -2 and infinity lose 6 bits, but with 0, 2, 1, -1, 1/2 and infinity each denominator has one
-  factor of two, and odd factors are invertible, so it too should be exact for 30-bit rings. It makes the weights four
-  times as large, which probably rules it out at 7x7 pixels and for `kOnce` on deep layers. Row bands are already
-  multiples of 4, and `Convolution` already receives `ring_bits` and `WeightUse`, which it ignores today.
 - **16-bit dot products (VNNI).** A 32-bit product takes 1.5 `vpdpwssd`, against one `vpmulld`. That can only win where
   `vpmulld` takes two micro-operations, as on Intel.
-- **Prefetching** the next panel, for layers whose weights come from memory.

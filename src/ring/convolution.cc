@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "ring/direct_convolution.h"
+#include "ring/winograd_convolution.h"
 
 namespace twinfer::ring {
 namespace {
@@ -16,18 +17,42 @@ constexpr size_t kProductsPerWeightLoad = 16;
 constexpr size_t kProductsPerOutput = 32;
 // Bands have enough pixels to fill the register blocks.
 constexpr size_t kRowAlignment = 4;
+// Winograd's weights are 4 or 1.8 times as large. On fewer pixels, loading or preparing them costs more than it saves.
+constexpr size_t kMin4x4PixelCount = 100;
+constexpr size_t kMin2x2PixelCount = 36;
+constexpr size_t kMinSingleUsePixelCount = 400;
 
 }  // namespace
 
+Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use) {
+  const size_t pixel_count = size_t{shape.output.height} * shape.output.width;
+  if (ring_bits > kMaxWinogradRingBits || !supports_winograd(shape) ||
+      pixel_count < (use == WeightUse::kOnce ? kMinSingleUsePixelCount : kMin2x2PixelCount)) {
+    return Algorithm::kDirect;
+  }
+  return pixel_count >= kMin4x4PixelCount ? Algorithm::kWinograd4x4 : Algorithm::kWinograd2x2;
+}
+
+size_t get_prepared_byte_count(const ConvolutionShape& shape, Algorithm algorithm) {
+  return sizeof(uint32_t) * (algorithm == Algorithm::kDirect
+                                 ? count_direct_weights(shape)
+                                 : count_winograd_weights(shape, static_cast<size_t>(algorithm)));
+}
+
 struct Convolution::State {
   ConvolutionShape shape;
+  Algorithm algorithm;
   RingArray weights;
 };
 
-Convolution::Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned, WeightUse) {
+Convolution::Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, Algorithm algorithm) {
   TWINFER_CHECK(weights.size() >= shape.get_weight_count());
-  state_ =
-      std::make_unique<State>(State{shape, prepare_direct_weights(shape, weights.first(shape.get_weight_count()))});
+  TWINFER_CHECK(algorithm == Algorithm::kDirect || supports_winograd(shape));
+  weights = weights.first(shape.get_weight_count());
+  state_ = std::make_unique<State>(State{
+      shape, algorithm,
+      algorithm == Algorithm::kDirect ? prepare_direct_weights(shape, weights)
+                                      : prepare_winograd_weights(shape, static_cast<size_t>(algorithm), weights)});
 }
 
 Convolution::Convolution(Convolution&&) noexcept = default;
@@ -39,7 +64,12 @@ void Convolution::accumulate_region(std::span<const uint32_t> input, std::span<u
   const ConvolutionShape& shape = state_->shape;
   TWINFER_CHECK(input.size() >= shape.input.get_element_count() && output.size() >= shape.output.get_element_count());
   TWINFER_CHECK(region.rows.end <= shape.output.height && region.channels.end <= shape.output.channel_count);
-  accumulate_direct(shape, state_->weights.data(), input.data(), output.data(), region);
+  if (state_->algorithm == Algorithm::kDirect) {
+    accumulate_direct(shape, state_->weights.data(), input.data(), output.data(), region);
+  } else {
+    accumulate_winograd(shape, static_cast<size_t>(state_->algorithm), state_->weights.data(), input.data(),
+                        output.data(), region);
+  }
 }
 
 size_t Convolution::get_byte_count() const { return state_->weights.size() * sizeof(uint32_t); }

@@ -19,11 +19,22 @@ struct OutputRegion {
 // How often the weights will be applied, which decides how much preparation pays off.
 enum class WeightUse { kOnce, kRepeated };
 
+// The value is the size of the output tiles.
+enum class Algorithm { kDirect = 1, kWinograd2x2 = 2, kWinograd4x4 = 4 };
+
+// The fastest algorithm that is exact in the low `ring_bits` bits.
+Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use);
+
+// The memory of a Convolution with this algorithm.
+size_t get_prepared_byte_count(const ConvolutionShape& shape, Algorithm algorithm);
+
 // Weights in the kernels' layout. Immutable, thread-safe and wiped at destruction.
 class Convolution {
  public:
   // Only the low `ring_bits` bits of each output are defined.
-  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits, WeightUse use);
+  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits, WeightUse use)
+      : Convolution(shape, weights, select_algorithm(shape, ring_bits, use)) {}
+  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, Algorithm algorithm);
   Convolution(Convolution&&) noexcept;
   Convolution& operator=(Convolution&&) noexcept;
   ~Convolution();

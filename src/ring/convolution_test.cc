@@ -6,6 +6,7 @@
 
 #include "ring/testing/convolution_shapes.h"
 #include "ring/testing/targets.h"
+#include "ring/winograd_convolution.h"
 
 namespace twinfer::ring {
 namespace {
@@ -36,7 +37,8 @@ void accumulate_pixel_naively(const ConvolutionShape& shape, const RingArray& we
 }
 
 // Checks the whole output, and each region on an input whose other rows hold different values.
-void expect_naive_result(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use) {
+void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm) {
+  const unsigned ring_bits = algorithm == Algorithm::kDirect ? 32 : kMaxWinogradRingBits;
   twinfer::testing::SeededRandom random(shape.get_weight_count());
   const RingArray weights = generate_words(shape.get_weight_count(), random);
   const RingArray input = generate_words(shape.input.get_element_count(), random);
@@ -53,7 +55,8 @@ void expect_naive_result(const ConvolutionShape& shape, unsigned ring_bits, Weig
   }
 
   testing::for_each_target([&] {
-    const Convolution convolution(shape, weights, ring_bits, use);
+    const Convolution convolution(shape, weights, algorithm);
+    EXPECT_EQ(convolution.get_byte_count(), get_prepared_byte_count(shape, algorithm));
     for (const OutputRegion& region : regions) {
       const Range input_rows = get_input_rows(shape.window.rows, shape.input.height, region.rows);
       const size_t row_size = size_t{shape.input.width} * shape.input.channel_count;
@@ -96,7 +99,7 @@ ConvolutionShape draw_shape(std::mt19937& generator) {
 TEST(ConvolutionTest, MatchesNaiveLoopOnNetworkLayers) {
   for (const testing::Layer& layer : testing::list_layers()) {
     SCOPED_TRACE(layer.name);
-    expect_naive_result(layer.shape, 30, WeightUse::kRepeated);
+    expect_naive_result(layer.shape, select_algorithm(layer.shape, 30, WeightUse::kRepeated));
   }
 }
 
@@ -104,8 +107,26 @@ TEST(ConvolutionTest, MatchesNaiveLoopOnRandomShapes) {
   for (uint32_t seed = 0; seed < 400; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 generator(seed);
-    expect_naive_result(draw_shape(generator), 32, WeightUse::kOnce);
+    expect_naive_result(draw_shape(generator), Algorithm::kDirect);
   }
+}
+
+TEST(ConvolutionTest, WinogradMatchesNaiveLoopOnRandomShapes) {
+  for (uint32_t seed = 0; seed < 60; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    const auto draw = [&](uint32_t minimum, uint32_t maximum) { return draw_integer(generator, minimum, maximum); };
+    const ConvolutionShape shape{.input = {draw(1, 22), draw(1, 22), 16 * draw(1, 3)},
+                                 .output = {draw(1, 22), draw(1, 22), 32 * draw(1, 2)},
+                                 .window = {{3, 1, 1, draw(0, 3)}, {3, 1, 1, draw(0, 3)}}};
+    expect_naive_result(shape, seed % 2 == 0 ? Algorithm::kWinograd4x4 : Algorithm::kWinograd2x2);
+  }
+}
+
+TEST(ConvolutionTest, WideRingsUseDirectConvolution) {
+  const ConvolutionShape shape = testing::create_square_shape(56, 64, 64, 3, 1);
+  EXPECT_EQ(select_algorithm(shape, 30, WeightUse::kRepeated), Algorithm::kWinograd4x4);
+  EXPECT_EQ(select_algorithm(shape, 31, WeightUse::kRepeated), Algorithm::kDirect);
 }
 
 TEST(SplitOutputTest, CoversEachOutputOnceInRowOrder) {

@@ -107,13 +107,18 @@ std::vector<Range> list_panel_channels(const ConvolutionShape& shape) {
   return panels;
 }
 
+size_t count_direct_weights(const ConvolutionShape& shape) {
+  return is_depthwise(shape) ? shape.get_weight_count()
+                             : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
+}
+
 RingArray prepare_direct_weights(const ConvolutionShape& shape, std::span<const uint32_t> weights) {
   if (is_depthwise(shape)) {
     return RingArray::copy_from(weights);
   }
   const std::vector<Range> panels = list_panel_channels(shape);
   const size_t row_count = get_panel_row_count(shape);
-  RingArray prepared(panels.size() * row_count * kPanelWidth);
+  RingArray prepared(count_direct_weights(shape));
   // Blocks of rows stay in the cache while they are distributed over the panels.
   constexpr size_t kBlockRowCount = 16;
   for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {

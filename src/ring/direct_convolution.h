@@ -12,6 +12,7 @@ bool is_depthwise(const ConvolutionShape& shape);
 // The output channels of each panel, in order. No panel spans two groups.
 std::vector<Range> list_panel_channels(const ConvolutionShape& shape);
 
+size_t count_direct_weights(const ConvolutionShape& shape);
 RingArray prepare_direct_weights(const ConvolutionShape& shape, std::span<const uint32_t> weights);
 
 // `region.channels` consists of whole panels.

@@ -6,21 +6,31 @@
 #include "ring/instruction_set.h"
 #include "ring/prg.h"
 #include "ring/testing/convolution_shapes.h"
+#include "ring/winograd_convolution.h"
 
 namespace twinfer::ring {
 namespace {
 
+// A server applies each layer's weights once per scan, so they come from memory. The benchmark cycles through copies.
+constexpr size_t kColdByteCount = 128 << 20;
+constexpr size_t kMaxCopyCount = 1024;
+
 // The product rate includes taps in the padding, which the kernels skip.
-void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, WeightUse use) {
+void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, Algorithm algorithm, WeightUse use) {
   twinfer::testing::SeededRandom random(1);
   const RingArray weights = testing::generate_words(shape.get_weight_count(), random);
   const RingArray input = testing::generate_words(shape.input.get_element_count(), random);
   RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
   const std::vector<OutputRegion> regions = split_output(shape);
-  Convolution convolution(shape, weights, 30, use);
+  std::vector<Convolution> copies;
+  while (copies.size() <
+         std::min<size_t>(kMaxCopyCount, kColdByteCount / get_prepared_byte_count(shape, algorithm) + 1)) {
+    copies.emplace_back(shape, weights, algorithm);
+  }
   while (state.KeepRunning()) {
+    Convolution& convolution = copies[state.iterations() % copies.size()];
     if (use == WeightUse::kOnce) {
-      convolution = Convolution(shape, weights, 30, use);
+      convolution = Convolution(shape, weights, algorithm);
     }
     for (const OutputRegion& region : regions) {
       convolution.accumulate_region(input, output, region);
@@ -53,8 +63,17 @@ bool register_convolutions() {
   TWINFER_CHECK(restrict_instruction_set_from_environment().is_ok());
   benchmark::AddCustomContext("target", std::string(get_active_target_name()));
   for (const auto& [name, shape] : testing::list_layers()) {
-    benchmark::RegisterBenchmark(("repeated/" + name).c_str(), measure_convolution, shape, WeightUse::kRepeated);
-    benchmark::RegisterBenchmark(("once/" + name).c_str(), measure_convolution, shape, WeightUse::kOnce);
+    for (const auto& [algorithm_name, algorithm] :
+         {std::pair{"direct", Algorithm::kDirect}, std::pair{"winograd2", Algorithm::kWinograd2x2},
+          std::pair{"winograd4", Algorithm::kWinograd4x4}}) {
+      if (algorithm == Algorithm::kDirect || supports_winograd(shape)) {
+        const std::string suffix = name + "/" + algorithm_name;
+        benchmark::RegisterBenchmark(("repeated/" + suffix).c_str(), measure_convolution, shape, algorithm,
+                                     WeightUse::kRepeated);
+        benchmark::RegisterBenchmark(("once/" + suffix).c_str(), measure_convolution, shape, algorithm,
+                                     WeightUse::kOnce);
+      }
+    }
   }
   return true;
 }

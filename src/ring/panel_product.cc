@@ -34,6 +34,9 @@ HWY_INLINE void store_sum(Vector sum, size_t channel_count, bool is_accumulating
 
 template <size_t kPixelCount, size_t kVectorCount>
 HWY_NOINLINE void multiply_block(const PanelProduct& product, const PixelOffsets* pixels, size_t first_channel) {
+  // A row has two cache lines, and consecutive blocks of pixels fetch one each.
+  const size_t block_index = static_cast<size_t>(pixels - product.pixels.data() + kMaxPixelCount - 1) / kMaxPixelCount;
+  const size_t prefetch_distance = product.prefetch_distance + block_index % 2 * (kPanelWidth / 2);
   const Tag tag;
   Vector sums[kPixelCount][kVectorCount];
   const uint32_t* inputs[kPixelCount];
@@ -48,6 +51,7 @@ HWY_NOINLINE void multiply_block(const PanelProduct& product, const PixelOffsets
     const uint32_t* row = product.panel + segment.panel_row * kPanelWidth + first_channel;
     const size_t end = segment.input_offset + segment.length;
     for (size_t offset = segment.input_offset; offset != end; ++offset, row += kPanelWidth) {
+      __builtin_prefetch(row + prefetch_distance, 0, 2);
       Vector weights[kVectorCount];
       for (size_t vector = 0; vector < kVectorCount; ++vector) {
         weights[vector] = hn::Load(tag, row + vector * kLaneCount);

@@ -32,7 +32,8 @@ struct PanelProduct {
   std::span<const Segment> segments;
   std::span<const PixelOffsets> pixels;
   size_t channel_count = kPanelWidth;
-  bool is_accumulating = true;  // Whether the sum is added to the output or replaces it.
+  bool is_accumulating = true;   // Whether the sum is added to the output or replaces it.
+  size_t prefetch_distance = 0;  // From `panel` to the one that will be used next.
 };
 
 void compute_panel_product(const PanelProduct& product);
