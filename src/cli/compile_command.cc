@@ -15,12 +15,16 @@ struct CompileArguments {
   std::string output_path;
   std::pair<double, double> input_range = {0, 1};
   std::string output_activation;
+  std::string conversion = "table";
   compiler::CompileOptions options;
 };
 
 const std::map<std::string, model::OutputActivation> kActivations = {{"softmax", model::OutputActivation::kSoftmax},
                                                                      {"sigmoid", model::OutputActivation::kSigmoid},
                                                                      {"none", model::OutputActivation::kNone}};
+
+const std::map<std::string, model::Conversion> kConversions = {{"table", model::Conversion::kTable},
+                                                               {"adder", model::Conversion::kAdder}};
 
 Status run_compile(CompileArguments arguments) {
   compiler::CompileOptions& options = arguments.options;
@@ -32,8 +36,9 @@ Status run_compile(CompileArguments arguments) {
     return make_error(ErrorCode::kInvalidArgument, "--output would overwrite the ONNX model {}", arguments.onnx_path);
   }
   fmt::print(stderr, "Compiling {}\n", arguments.onnx_path);
-  TWINFER_ASSIGN_OR_RETURN(const auto compilation,
+  TWINFER_ASSIGN_OR_RETURN(auto compilation,
                            compiler::compile_model(arguments.onnx_path, arguments.calibration_directory, options));
+  compilation.model.manifest.program.conversion = kConversions.at(arguments.conversion);
   TWINFER_RETURN_IF_ERROR(model::write_model_file(arguments.output_path, compilation.model));
   const compiler::AccuracyReport& accuracy = compilation.accuracy;
   fmt::print(
@@ -70,6 +75,11 @@ void add_compile_command(CLI::App& parent) {
                   "Turns logits into scores (default: softmax, or sigmoid for a single logit)")
       ->check(CLI::IsMember(kActivations));
   command.add_option("--tolerance", arguments->options.tolerance, "Largest allowed score error against float32")
+      ->capture_default_str();
+  command
+      .add_option("--conversion", arguments->conversion,
+                  "Protocol of the non-linear layers; adder gives the same scores more slowly, as a benchmark baseline")
+      ->check(CLI::IsMember(kConversions))
       ->capture_default_str();
   command.footer(
       "Example:\n  twinfer model compile models/chest_small.onnx --name chest --calibration scans \\\n"

@@ -124,6 +124,7 @@ Status decode_input(const wire::Manifest& message, Manifest& manifest) {
 wire::Manifest encode_manifest(const Manifest& manifest) {
   wire::Manifest message;
   message.set_name(manifest.name);
+  message.set_conversion(static_cast<uint32_t>(manifest.program.conversion));
   for (const Node& node : manifest.program.nodes) {
     encode_node(node, *message.add_nodes());
   }
@@ -161,6 +162,8 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
                                       {node.shape().height(), node.shape().width(), node.shape().channel_count()}});
   }
   TWINFER_RETURN_IF_ERROR(decode_input(message, manifest));
+  TWINFER_RETURN_IF_ERROR(
+      decode_enumeration("conversion", message.conversion(), Conversion::kAdder, manifest.program.conversion));
   for (const wire::Manifest::Output& output : message.outputs()) {
     manifest.program.outputs.push_back({output.tensor(), output.ring_bits()});
     manifest.outputs.push_back({output.name(), {output.scales().begin(), output.scales().end()}});

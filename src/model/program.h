@@ -81,10 +81,19 @@ struct Output {
   uint32_t ring_bits = 32;
 };
 
+// How the servers evaluate Requantize and MaxPool. The results are identical.
+enum class Conversion {
+  kTable,
+  // The conventional parallel-prefix adder. It gains nothing: it takes about three times the flights and four times
+  // the bytes between the servers. Use it only as a baseline in benchmarks. See journal/adder-conversion.md.
+  kAdder,
+};
+
 // Node 0 is the only Input. A scan's result is the elements of all outputs, in order.
 struct Program {
   std::vector<Node> nodes;
   std::vector<Output> outputs;
+  Conversion conversion = Conversion::kTable;
 };
 
 // The secret values of one node, or one party's shares of them, modulo 2^32. Empty for nodes without any.

@@ -5,6 +5,7 @@
 #include <bit>
 #include <map>
 
+#include "protocol/gates/adder_gates.h"
 #include "protocol/steps/convolution_step.h"
 #include "protocol/steps/gate_step.h"
 #include "protocol/steps/local_steps.h"
@@ -127,7 +128,9 @@ class Lowering {
   Expression lower_node(const model::Requantize& requantize) {
     const auto minimum = static_cast<uint32_t>(requantize.minimum);
     const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
-    const Tensor output = apply_gate(builder_, "requantize", create_requantize_gate(widths),
+    const bool uses_adder = builder_.get_program().conversion == model::Conversion::kAdder;
+    const Tensor output = apply_gate(builder_, "requantize",
+                                     uses_adder ? create_adder_requantize_gate(widths) : create_requantize_gate(widths),
                                      add_constant(get_input(), -(minimum << requantize.shift)));
     return add_constant(create_expression(output), minimum);
   }

@@ -120,6 +120,21 @@ TEST(PlanTest, RandomGraphsEqualThePlaintextEvaluation) {
   }
 }
 
+TEST(PlanTest, AdderConversionEqualsThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    model::CompiledModel model = model::testing::build_random_model(seed);
+    model.manifest.program.conversion = model::Conversion::kAdder;
+    expect_exact_result(model, seed);
+  }
+}
+
+TEST(PlanTest, AdderConversionTakesMoreFlights) {
+  model::Program program = model::testing::build_residual_model(1).manifest.program;
+  const uint32_t table_flight_count = (*create_plan(program))->cost.flight_count;
+  program.conversion = model::Conversion::kAdder;
+  EXPECT_GT((*create_plan(program))->cost.flight_count, 2 * table_flight_count);
+}
+
 TEST(PlanTest, ConvolutionsOfOneTensorShareOneOpening) {
   model::testing::ModelBuilder builder(1, {16, 16, 4});
   const model::TensorIndex wide = builder.add_convolution(0, 8, model::testing::make_window(3, 1, 1));

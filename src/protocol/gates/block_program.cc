@@ -68,6 +68,19 @@ HWY_INLINE void slice_word(const uint32_t* word, uint32_t* planes) {
   swap_squares<1>(planes, planes);
 }
 
+HWY_INLINE void extract_plane(const uint32_t* word, unsigned bit_index, uint32_t* plane) {
+  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+    Vector bits = hn::Zero(kTag);
+#pragma GCC unroll 32
+    for (size_t row = 0; row < kPlanesPerWord; ++row) {
+      const auto is_set =
+          hn::TestBit(hn::Load(kTag, word + row * kLanesPerPlane + lane), hn::Set(kTag, 1U << bit_index));
+      bits = hn::Or(bits, hn::IfThenElseZero(is_set, hn::Set(kTag, 1U << row)));
+    }
+    hn::Store(bits, kTag, plane + lane);
+  }
+}
+
 HWY_INLINE void select_words(const uint32_t* plane, const uint32_t* if_set, const uint32_t* if_clear,
                              uint32_t* result) {
   for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
@@ -191,6 +204,8 @@ HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockP
       return ports.pack_word(instruction, a);
     case Opcode::kSliceWord:
       return slice_word(a, result);
+    case Opcode::kExtractPlane:
+      return extract_plane(a, instruction.argument, result);
     case Opcode::kAddWords:
       return transform_words<Opcode::kAddWords>(instruction, a, b, result);
     case Opcode::kSubtractWords:

@@ -35,6 +35,7 @@ enum class Opcode : uint8_t {
   kPack,          // The low `bit_count` bits of word a to `port`.
   kCombineBits,   // ((a ^ b) & c) ^ d, which covers XOR, AND and the multiplexer.
   kSliceWord,     // Plane k is bit k of word a.
+  kExtractPlane,  // Bit `argument` of word a.
   kAddWords,
   kSubtractWords,
   kMultiplyWords,

@@ -264,6 +264,13 @@ Word operator*(Bit bit, Word word) { return select_word(bit, word, word.circuit-
 
 Word convert_to_word(Bit bit) { return bit * bit.circuit->get_constant_word(1); }
 
+Bit extract_plane(Word word, unsigned bit_index) {
+  TWINFER_CHECK(bit_index < kPlanesPerWord);
+  return {word.circuit,
+          word.circuit->record_instruction(
+              {.opcode = Opcode::kExtractPlane, .argument = static_cast<uint16_t>(bit_index)}, {word.operand})};
+}
+
 std::vector<Bit> slice_word(Word word) {
   return word.circuit->record_bits({.opcode = Opcode::kSliceWord, .plane_count = kPlanesPerWord}, {word.operand});
 }

@@ -88,5 +88,6 @@ Word operator*(Bit bit, Word word);
 Word convert_to_word(Bit bit);
 // The 32 bits of `word`, lowest first.
 std::vector<Bit> slice_word(Word word);
+Bit extract_plane(Word word, unsigned bit_index);
 
 }  // namespace twinfer::protocol

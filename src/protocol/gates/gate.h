@@ -70,8 +70,8 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths);
 // Whether DealerTile::input_offset may be non-empty. kAbsent saves about input_bits dealer bits.
 enum class InputOffset { kAllowed, kAbsent };
 
-// max(x, 0) modulo 2^output_bits for a signed x of `input_bits` bits. If output_bits > input_bits, requires
-// |x| <= 2^(input_bits - 2).
+// max(x, 0) modulo 2^output_bits for |x| < 2^(input_bits - 1), with input_bits >= 2. If output_bits > input_bits,
+// requires |x| <= 2^(input_bits - 2).
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits,
                                           InputOffset input_offset = InputOffset::kAllowed);
 

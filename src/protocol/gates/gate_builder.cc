@@ -82,6 +82,13 @@ class CompiledGate final : public Gate {
 
 }  // namespace
 
+Word GateBuilder::share_input(unsigned input_bits) {
+  const Instruction load_values = describe_access(Opcode::kLoad, kValuesPort, 0);
+  const Word share = party_.record_word(load_values);
+  return input_offset_ == InputOffset::kAbsent ? share
+                                               : share + deal_word(dealer_.record_word(load_values), input_bits);
+}
+
 MaskedInput GateBuilder::open_input(unsigned input_bits) {
   TWINFER_CHECK(input_bits >= 1 && input_bits <= kPlanesPerWord && cost_.online_bits_per_flight.empty());
   const uint16_t stream_index = allocate_stream();
@@ -95,10 +102,15 @@ MaskedInput GateBuilder::open_input(unsigned input_bits) {
   input_mask_share_ = party_.record_word(describe_random(stream_index, kPlanesPerWord));
   const Word sent = party_.record_word(load_values) + input_mask_share_;
   party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, 0, input_bits), {sent.operand});
+  const unsigned next_bit_index = input_bits % kPlanesPerWord;
+  const Bit own_next_bit = extract_plane(sent, next_bit_index);
   party_.start_next_round();
   cost_.online_bits_per_flight.push_back(input_bits);
   const Word opened = sent + party_.record_word(describe_access(Opcode::kUnpack, kMessagePort, 0, input_bits));
-  return {opened, input_mask_, slice_word(opened), slice_word(input_mask_)};
+  const std::vector<Bit> opened_bits = slice_word(opened);
+  // The next bit of `opened` is the party's own bit plus the carry from the opened bits. One party adds the carry.
+  return {opened, input_mask_, opened_bits, slice_word(input_mask_),
+          select_bit(share_constant(true), opened_bits[next_bit_index], own_next_bit)};
 }
 
 std::vector<MaskedBit> GateBuilder::open_bits(const std::vector<SharedBit>& bits) {

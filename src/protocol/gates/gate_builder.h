@@ -20,6 +20,8 @@ struct MaskedInput {
   Word mask;
   std::vector<Bit> opened_bits;
   std::vector<Bit> mask_bits;
+  // XOR shares of bit `input_bits` of x + mask, which is not sent. Requires input_bits < 32.
+  Bit next_bit_share;
 };
 
 // share 0 ^ share 1 ^ secret_offset.
@@ -39,6 +41,8 @@ class GateBuilder {
  public:
   explicit GateBuilder(InputOffset input_offset) : input_offset_(input_offset) {}
 
+  // Additive shares of the input modulo 2^input_bits. Costs input_bits dealer bits if there may be an input offset.
+  Word share_input(unsigned input_bits);
   // The first flight.
   MaskedInput open_input(unsigned input_bits);
   // One flight, which opens each bit under a fresh mask.

@@ -5,6 +5,7 @@
 #include <random>
 #include <string>
 
+#include "protocol/gates/adder_gates.h"
 #include "protocol/gates/rectify_gate.h"
 #include "protocol/gates/requantize_gate.h"
 #include "protocol/testing/gate_runner.h"
@@ -39,7 +40,7 @@ Specification specify_rectify(unsigned input_bits, unsigned output_bits) {
   return {"rectify",
           input_bits,
           output_bits,
-          is_widening ? -(half_ring / 2) : -half_ring,
+          is_widening ? -(half_ring / 2) : 1 - half_ring,
           is_widening ? half_ring / 2 : half_ring - 1,
           [](int64_t x) { return std::max<int64_t>(x, 0); }};
 }
@@ -109,6 +110,7 @@ TEST_F(GateExactnessTest, RequantizeMatchesForEveryInputAtSmallWidths) {
         const RequantizeWidths widths{input_bits, shift, activation_bits, 12};
         const Specification specification = specify_requantize(widths);
         expect_exact(*create_requantize_gate(widths), specification, enumerate_inputs(specification));
+        expect_exact(*create_adder_requantize_gate(widths), specification, enumerate_inputs(specification));
       }
     }
   }
@@ -133,6 +135,7 @@ TEST_F(GateExactnessTest, RequantizeMatchesOnSamplesAtEveryLegalWidth) {
         const RequantizeWidths widths{input_bits, shift, activation_bits, static_cast<unsigned>(draw_number(1, 32))};
         const Specification specification = specify_requantize(widths);
         expect_exact(*create_requantize_gate(widths), specification, sample_inputs(specification, 4000));
+        expect_exact(*create_adder_requantize_gate(widths), specification, sample_inputs(specification, 512));
       }
     }
   }
@@ -148,7 +151,7 @@ TEST_F(GateExactnessTest, RequantizeMatchesOnManySamplesAtModelWidths) {
 
 TEST_F(GateExactnessTest, RectifyAndExtendMatchAtEveryWidth) {
   for (const InputOffset input_offset : {InputOffset::kAllowed, InputOffset::kAbsent}) {
-    for (unsigned input_bits = 1; input_bits <= 32; ++input_bits) {
+    for (unsigned input_bits = 2; input_bits <= 32; ++input_bits) {
       for (unsigned output_bits = 1; output_bits <= 32; ++output_bits) {
         const auto check_gate = [&](const Gate& gate, const Specification& specification) {
           expect_exact(gate, specification,
@@ -156,6 +159,8 @@ TEST_F(GateExactnessTest, RectifyAndExtendMatchAtEveryWidth) {
                        input_offset);
         };
         check_gate(*create_rectify_gate(input_bits, output_bits, input_offset),
+                   specify_rectify(input_bits, output_bits));
+        check_gate(*create_adder_rectify_gate(input_bits, output_bits, input_offset),
                    specify_rectify(input_bits, output_bits));
         if (output_bits > input_bits) {
           check_gate(*create_extend_gate(input_bits, output_bits, input_offset),
@@ -168,7 +173,7 @@ TEST_F(GateExactnessTest, RectifyAndExtendMatchAtEveryWidth) {
 
 TEST_F(GateExactnessTest, RectifyMatchesForEveryInputWithSeveralDigits) {
   for (const unsigned output_bits : {8, 9, 32}) {
-    for (const DigitWidths& digits : {DigitWidths{3, 4}, {2, 3, 2}, {1, 2, 1, 2, 1}}) {
+    for (const DigitWidths& digits : {DigitWidths{2, 4}, {2, 3, 1}, {1, 2, 1, 1, 1}}) {
       const Specification specification = specify_rectify(8, output_bits);
       expect_exact(*create_rectify_gate(8, output_bits, InputOffset::kAbsent, digits), specification,
                    enumerate_inputs(specification), InputOffset::kAbsent);

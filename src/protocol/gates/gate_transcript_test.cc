@@ -5,7 +5,7 @@
 #include <cmath>
 #include <string>
 
-#include "protocol/gates/gate.h"
+#include "protocol/gates/adder_gates.h"
 #include "protocol/testing/gate_runner.h"
 #include "ring/bit_packing.h"
 #include "ring/testing/targets.h"
@@ -30,7 +30,9 @@ std::vector<GateCase> list_gate_cases() {
           {"requantize with a wide headroom", create_requantize_gate({32, 0, 10, 12}), 32, true},
           {"rectify", create_rectify_gate(12, 12, InputOffset::kAbsent), 12},
           {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
-          {"extend", create_extend_gate(12, 28, InputOffset::kAbsent), 12}};
+          {"extend", create_extend_gate(12, 28, InputOffset::kAllowed), 12, true, false},
+          {"adder requantize", create_adder_requantize_gate({28, 12, 10, 28}), 28, true, false},
+          {"adder rectify", create_adder_rectify_gate(12, 12, InputOffset::kAbsent), 12, false, false}};
 }
 
 // Every message of both parties, and the corrections.
@@ -154,7 +156,7 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().online_bits_per_flight, online_bits);
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
-  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {28, 12, 3}, 266);
+  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 12, 3}, 264);
 }
 
 TEST(GateTranscriptTest, OpenedValuesAndCorrectionsAreUniformAndPairwiseIndependent) {

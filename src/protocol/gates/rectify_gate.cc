@@ -7,20 +7,22 @@
 namespace twinfer::protocol {
 namespace {
 
-// The weighted bits per element that one flight less is worth. Inputs of up to 7 bits take two flights.
+// The weighted bits per element that one flight less is worth. Inputs of up to 8 bits take two flights.
 constexpr uint64_t kFlightCost = 48;
 
 SharedBit compute_non_negative(GateBuilder& builder, const MaskedInput& input, unsigned input_bits,
                                const DigitWidths& digits) {
   PolynomialVariables variables;
   Comparison rest(variables, Relation::kGreaterOrEqual);
-  rest.append_digits(builder, input, 0, digits);
+  MaskedInput rounded = input;
+  rounded.mask_bits = slice_word(input.mask + convert_to_word(builder.get_secret_constant(true)));
+  rest.append_digits(builder, rounded, 1, digits);
   Polynomial polynomial = rest.get_polynomial();
   // The comparison of zero digits is true.
   const Bit opened_top = input.opened_bits[input_bits - 1];
   polynomial.push_back(variables.add_variable(builder.share_public_bit(digits.empty() ? ~opened_top : opened_top)));
   const SharedBit bit = variables.evaluate_polynomials(builder, {polynomial}).front();
-  return {bit.share, bit.secret_offset ^ input.mask_bits[input_bits - 1]};
+  return {bit.share, bit.secret_offset ^ rounded.mask_bits[input_bits - 1]};
 }
 
 // [c_high - r_high = 1 modulo 4] for the two bits from `offset` on.
@@ -35,9 +37,8 @@ SharedBit compute_high_is_one(GateBuilder& builder, const MaskedInput& input, un
 
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset,
                                           const DigitWidths& digits) {
-  TWINFER_CHECK(std::accumulate(digits.begin(), digits.end(), 1U) == input_bits);
-  // A signed input of one bit is never positive, so its result is zero in any ring.
-  const bool is_widening = output_bits > input_bits && input_bits > 1;
+  TWINFER_CHECK(std::accumulate(digits.begin(), digits.end(), 2U) == input_bits);
+  const bool is_widening = output_bits > input_bits;
   const unsigned low_bits = is_widening ? input_bits - 2 : input_bits;
   GateBuilder builder(input_offset);
   const MaskedInput input = builder.open_input(input_bits);
@@ -61,9 +62,9 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
 }
 
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset) {
-  TWINFER_CHECK(input_bits >= 1 && input_bits <= 32);
+  TWINFER_CHECK(input_bits >= 2 && input_bits <= 32);
   return create_rectify_gate(input_bits, output_bits, input_offset,
-                             choose_comparison_digits(input_bits - 1, kFlightCost));
+                             choose_comparison_digits(input_bits - 2, kFlightCost));
 }
 
 }  // namespace twinfer::protocol

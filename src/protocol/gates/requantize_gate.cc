@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <optional>
 
 #include "base/check.h"
 
@@ -22,6 +23,7 @@ uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high)
          estimate_comparison_cost(high);
 }
 
+// Returns the bits of the difference, and then the borrow.
 std::vector<Bit> decrement_bits(GateBuilder& builder, std::span<const Bit> bits) {
   std::vector<Bit> result;
   Bit borrow = builder.get_public_constant(true);
@@ -29,6 +31,7 @@ std::vector<Bit> decrement_bits(GateBuilder& builder, std::span<const Bit> bits)
     result.push_back(bit ^ borrow);
     borrow = borrow & result.back();
   }
+  result.push_back(borrow);
   return result;
 }
 
@@ -47,8 +50,8 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
   range.append_digits(builder, input, widths.shift, digits.middle);
 
   const unsigned high_offset = widths.shift + widths.activation_bits;
-  const auto opened_high = std::span(input.opened_bits).subspan(high_offset, widths.input_bits - high_offset);
-  const auto mask_high = std::span(input.mask_bits).subspan(high_offset, opened_high.size());
+  const auto opened_high = std::span(input.opened_bits).subspan(high_offset, widths.input_bits - 1 - high_offset);
+  const auto mask_high = std::span(input.mask_bits).subspan(high_offset, opened_high.size() + 1);
   // H >= 1 exactly if the top bit of (c_high - 1) - r_high is clear.
   const std::vector<Bit> decremented = decrement_bits(builder, opened_high);
   Comparison sign(variables, Relation::kGreaterOrEqual);
@@ -69,11 +72,11 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
     }
     offset += width - 1;
   }
-  TWINFER_CHECK(offset + 2 == opened_high.size());
+  TWINFER_CHECK(offset + 1 == opened_high.size());
 
-  const Bit opened_top_share = builder.share_public_bit(decremented.back());
+  const Bit top_share = input.next_bit_share ^ builder.share_public_bit(decremented.back());
   Polynomial is_positive = sign.get_polynomial();
-  is_positive.push_back(variables.add_variable(opened_top_share));
+  is_positive.push_back(variables.add_variable(top_share));
   std::vector<SharedBit> bits = variables.evaluate_polynomials(
       builder, {multiply_polynomial(range.get_polynomial(), upper_digits_match), is_positive, low.get_polynomial()});
   bits[1].secret_offset = bits[1].secret_offset ^ mask_high.back();
@@ -114,7 +117,7 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   TWINFER_CHECK(sum_widths(digits.low) == widths.shift && sum_widths(digits.middle) == widths.activation_bits);
   const unsigned output_bits = widths.output_bits;
   GateBuilder builder(InputOffset::kAllowed);
-  const MaskedInput input = builder.open_input(widths.input_bits);
+  const MaskedInput input = builder.open_input(widths.input_bits - 1);
   const RangeBits bits = compute_range_bits(builder, input, widths, digits);
 
   // 2^activation_bits * is_positive vanishes in a ring of at most activation_bits bits.
@@ -129,21 +132,22 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
   const MaskedBit& is_in_range = masked_bits.front();
 
-  // subtrahend = is_in_range * (r_middle + borrow), with the borrow for each value of its opened bit.
-  const Word mask_middle = extract_bits(input.mask, widths.shift, widths.activation_bits);
-  Word subtrahend;
+  Word opened_middle = extract_bits(input.opened, widths.shift, widths.activation_bits);
+  Word mask_middle = extract_bits(input.mask, widths.shift, widths.activation_bits);
+  std::optional<Word> cross_term;
   if (widths.shift > 0) {
-    const MaskedBit& has_no_borrow = masked_bits[1];
-    const Word if_set =
-        multiply_by_secret(builder, is_in_range, mask_middle + convert_to_word(has_no_borrow.mask), output_bits);
-    const Word if_clear =
-        multiply_by_secret(builder, is_in_range, mask_middle + convert_to_word(~has_no_borrow.mask), output_bits);
-    subtrahend = select_word(has_no_borrow.opened, if_set, if_clear);
-  } else {
-    subtrahend = multiply_by_secret(builder, is_in_range, mask_middle, output_bits);
+    // borrow = opened + mask - 2 * opened * mask. The factor 2 saves the top bit of the last term's shares.
+    const Bit opened_borrow = ~masked_bits[1].opened;
+    const Word borrow_mask = convert_to_word(masked_bits[1].mask);
+    opened_middle = opened_middle - convert_to_word(opened_borrow);
+    mask_middle = mask_middle + borrow_mask;
+    cross_term = opened_borrow * multiply_by_secret(builder, is_in_range, borrow_mask, std::max(output_bits - 1, 1U));
   }
-  const Word in_range_share = builder.convert_to_ring(is_in_range, output_bits);
-  Word output = extract_bits(input.opened, widths.shift, widths.activation_bits) * in_range_share - subtrahend;
+  Word output = opened_middle * builder.convert_to_ring(is_in_range, output_bits);
+  output = output - multiply_by_secret(builder, is_in_range, mask_middle, output_bits);
+  if (cross_term) {
+    output = output + (*cross_term << 1);
+  }
   if (has_positive_term) {
     const Word positive_share = builder.convert_to_ring(masked_bits.back(), output_bits - widths.activation_bits);
     output = output + (positive_share << widths.activation_bits);

@@ -10,6 +10,7 @@
 //   is_in_range = [H = 1] ^ ([H in {0, 1}] & [c_middle > r_middle])
 //   is_positive = [H >= 1]
 //   y           = is_in_range * (c_middle - r_middle - borrow) + 2^activation_bits * is_positive.
+// The top bit of c enters only is_positive, and linearly, so it stays shared and is not sent.
 // Flight 2 opens the digits' order and equality bits, and flight 3 the three bits above, each under a fresh mask.
 #pragma once
 

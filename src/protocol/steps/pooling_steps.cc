@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/gates/adder_gates.h"
 #include "protocol/steps/gate_step.h"
 #include "protocol/steps/local_steps.h"
 #include "ring/elementwise.h"
@@ -72,9 +73,12 @@ Expression select_larger(PlanBuilder& builder, const model::MaxPool& pool, Expre
                          unsigned ring_bits) {
   add_expression(left, right, ring::kMinusOne);
   const unsigned difference_bits = get_difference_bits(pool);
-  Expression larger = create_expression(apply_gate(
-      builder, "max", create_rectify_gate(difference_bits, std::max(difference_bits, ring_bits), classify_offset(left)),
-      left));
+  const unsigned output_bits = std::max(difference_bits, ring_bits);
+  const std::shared_ptr<const Gate> gate =
+      builder.get_program().conversion == model::Conversion::kAdder
+          ? create_adder_rectify_gate(difference_bits, output_bits, classify_offset(left))
+          : create_rectify_gate(difference_bits, output_bits, classify_offset(left));
+  Expression larger = create_expression(apply_gate(builder, "max", gate, left));
   add_expression(larger, widen_ring(builder, pool, right, ring_bits), 1);
   return larger;
 }
