@@ -24,8 +24,9 @@ namespace twinfer::transport {
 using config::Address;
 using config::Endpoint;
 
-// The version of the framing and of the messages in proto/. The handshake fails between different versions.
-constexpr int kProtocolVersion = 1;
+// The version of the framing, of the messages in proto/ and of the gates' messages and corrections. The handshake fails
+// between different versions.
+constexpr int kProtocolVersion = 2;
 
 // Bytes to send, which stay alive and unchanged until the last copy of the Payload is destroyed, on any thread.
 class Payload {
