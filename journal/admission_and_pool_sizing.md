@@ -33,6 +33,20 @@ scans/s offered for 60 s, one seed. The late results include the start, when the
 | 3 deviations | 16 | 264 | 20 |
 | **3 deviations** | **12** | 263 | 11 |
 
+The 11 were luck. When the gates became 3% smaller, the same test gave 30, in bursts about 9 s apart: the deviation,
+smoothed over 8 batches, forgot each convoy before the next. Sums over ten link rates from 0.88 to 1.2 times the test's:
+
+| Smoothing of the deviation, up and down | Results | Later than 3 s | Worst rate |
+|---|---|---|---|
+| 8 and 8 | 2,677 | 216 | 11.5% |
+| 8 and 8, starting at a quarter of the first latency | 2,666 | 167 | 10.8% |
+| 4 and 8 | 2,661 | 141 | 12.0% |
+| 4 and 16 | 2,657 | 49 | 4.9% |
+| 4 and 32 | 2,671 | 27 | 4.8% |
+| **8 and 32** | 2,668 | 40 | 6.1% |
+
+8 and 32 lets one slow batch widen the margin no more than before.
+
 ## Refill
 
 One order at a time per dealer allows one bundle per round trip plus generation time. Ordering the whole deficit from

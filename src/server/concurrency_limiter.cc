@@ -41,7 +41,9 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   const Duration elapsed = std::max(update_time_ - ticket.start_time, Duration(1));
   Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed, {}}).first->second;
   latency.minimum = std::min(latency.minimum, elapsed);
-  latency.deviation += (std::chrono::abs(elapsed - latency.mean) - latency.deviation) / 8;
+  // The deviation decays slowly, so that it outlasts the interval between two convoys of slow scans.
+  const Duration deviation_error = std::chrono::abs(elapsed - latency.mean) - latency.deviation;
+  latency.deviation += deviation_error / (deviation_error > Duration::zero() ? 8 : 32);
   latency.mean += (elapsed - latency.mean) / 8;
 
   // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
