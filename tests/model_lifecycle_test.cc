@@ -1,10 +1,12 @@
 // The production publisher, model service and store on a simulated network and simulated disks.
 #include <gmock/gmock.h>
 
+#include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "client/publisher.h"
 #include "identity/testing/fake_signature.h"
 #include "model/testing/test_models.h"
+#include "server/models/replicator.h"
 #include "server/models/service.h"
 #include "server/testing/simulated_model_disk.h"
 #include "transport/testing/simulated_network.h"
@@ -30,6 +32,8 @@ class ModelLifecycleTest : public ::testing::Test {
     std::unique_ptr<server::ModelStore> store;
     std::unique_ptr<server::ModelService> service;
     std::unique_ptr<transport::Listener> listener;
+    config::NodeConfig config;
+    std::unique_ptr<server::ModelReplicator> replicator;
   };
 
   ModelLifecycleTest() {
@@ -50,10 +54,31 @@ class ModelLifecycleTest : public ::testing::Test {
     process.network = internet_.create_network(endpoint.address.host, endpoint.identity);
     process.store = std::make_unique<server::ModelStore>(loop_, *process.executor, disks_[index], verifier_,
                                                          static_cast<Party>(index % 2), process.catalog);
-    process.service = std::make_unique<server::ModelService>(loop_, *process.store);
+    process.service = std::make_unique<server::ModelService>(loop_, *process.store, endpoint.identity.organisation);
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
     loop_.run_for(1ms);
+  }
+  void start_replication(size_t index) {
+    Process& process = *processes_[index];
+    process.config = {.identity = pairs_[index / 2].servers[index % 2].identity, .cluster = {.pairs = pairs_}};
+    process.replicator =
+        std::make_unique<server::ModelReplicator>(loop_, *process.network, random_, process.config, *process.store);
+  }
+  // Returns the error that ends the request.
+  std::string request_chunk(const identity::Identity& peer, size_t index, const Shares& shares) {
+    const auto network = internet_.create_network("reader", peer);
+    std::unique_ptr<transport::ModelStoreLink> link;
+    return wait_for_result<std::string>([&](auto on_done) {
+      const auto send_request = [&, on_done] {
+        wire::VendorRequest request;
+        request.mutable_read_chunk()->set_version_id(shares[0].version->id.to_bytes());
+        link->send_request(request, {}, [on_done](const auto&, Buffer) { on_done(""); });
+      };
+      link = std::make_unique<transport::ModelStoreLink>(loop_, *network, pairs_[index / 2].servers[index % 2], 1s,
+                                                         send_request,
+                                                         [on_done](const Error& error) { on_done(error.message); });
+    });
   }
   void cut_power() {
     for (size_t index = 0; index < kServerCount; ++index) {
@@ -92,6 +117,7 @@ class ModelLifecycleTest : public ::testing::Test {
   const identity::Identity vendor_{Role::kVendor, "vendor", "vendor"};
   const identity::testing::FakeSigner signer_{vendor_};
   const identity::testing::FakeSignatureVerifier verifier_{};
+  testing::SeededRandom random_{1};
   testing::SimulatedEventLoop loop_;
   transport::testing::SimulatedInternet internet_{loop_};
   std::vector<config::PairEntry> pairs_{kServerCount / 2};
@@ -165,6 +191,39 @@ TEST_F(ModelLifecycleTest, UploadResumesAndCorruptDataIsSentAgain) {
   EXPECT_TRUE(processes_[0]->catalog.get_versions().empty());
   EXPECT_TRUE(publish_version(shares)->failures.empty());
   EXPECT_EQ(processes_[0]->catalog.get_versions().size(), 1);
+}
+
+TEST_F(ModelLifecycleTest, EmptyOldAndCorruptDisksAreRepairedFromTheSameOperator) {
+  const Shares shares = *model::share_model(model::testing::build_residual_model(1, 16, 128), Seed{});
+  const std::string share_name = shares[0].version->id.to_hex() + ".share";
+  ASSERT_TRUE(publish_version(first_).is_ok() && change_version(RecordKind::kActivation, first_).is_ok());
+  const auto old_files = disks_[1]->files;
+  ASSERT_TRUE(publish_version(shares).is_ok() && change_version(RecordKind::kActivation, shares).is_ok());
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, first_).is_ok());
+  disks_[0]->durable_files.clear();
+  disks_[1]->durable_files = old_files;
+  disks_[3]->durable_files.at(share_name).back() ^= 1;
+  cut_power();
+  // A source whose disk fails while it runs.
+  disks_[2]->files.at(share_name).back() ^= 1;
+  for (size_t index = 0; index < kServerCount; ++index) {
+    start_replication(index);
+  }
+  loop_.run_for(30s);
+  cut_power();
+  for (size_t index = 0; index < kServerCount; ++index) {
+    EXPECT_TRUE(is_serving(index, shares)) << index;
+    EXPECT_EQ(processes_[index]->catalog.get_versions().size(), 1);
+    EXPECT_EQ(internet_.get_sent_byte_count(fmt::format("server{}", index), fmt::format("server{}", index ^ 1)), 0);
+  }
+}
+
+TEST_F(ModelLifecycleTest, OnlyServersOfTheSameOperatorReadAShare) {
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  EXPECT_EQ(request_chunk(pairs_[1].servers[0].identity, 0, first_), "");
+  EXPECT_THAT(request_chunk(pairs_[0].servers[1].identity, 0, first_), HasSubstr("nor a server of operator0"));
+  EXPECT_THAT(request_chunk({Role::kHospital, "operator0", "clinic"}, 0, first_), HasSubstr("neither a vendor"));
+  EXPECT_THAT(request_chunk(vendor_, 0, first_), HasSubstr("may not read"));
 }
 
 TEST_F(ModelLifecycleTest, WrongRoleAndWrongPartyAreRefused) {

@@ -63,10 +63,11 @@ Status run_list(const VendorOptions& options) {
     versions.push_back({{"name", status.model_name},
                         {"model_version", version_id.to_hex()},
                         {"state", state},
-                        {"ready_pair_count", status.ready_pair_count},
+                        {"ready_pair_count", status.ready_pair_ids.size()},
+                        {"ready_pair_ids", status.ready_pair_ids},
                         {"server_counts", status.server_counts}});
-    table +=
-        fmt::format("{}  {:<9}  {:>11}  {}\n", version_id.to_hex(), state, status.ready_pair_count, status.model_name);
+    table += fmt::format("{}  {:<9}  {:>11}  {}\n", version_id.to_hex(), state, status.ready_pair_ids.size(),
+                         status.model_name);
   }
   const Json result = {{"versions", versions}, {"failed_server_count", listing.report.failures.size()}};
   fmt::print("{}", options.prints_json ? format_json_line(result) + "\n" : table);

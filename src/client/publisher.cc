@@ -7,6 +7,7 @@ namespace {
 
 // 8 MiB of chunks fill 2 Gbit/s at a round trip of 30 ms.
 constexpr size_t kMaxPendingRequestCount = 8;
+constexpr Duration kResponseTimeout = std::chrono::seconds(60);
 constexpr int kMaxAttemptCount = 3;
 
 bool is_transient(ErrorCode code) {
@@ -32,8 +33,8 @@ Publisher::Publisher(EventLoop& loop, transport::Network& network, const std::ve
                      const identity::Signer& signer, const identity::SignatureVerifier& verifier)
     : loop_(loop), network_(network), signer_(signer), verifier_(verifier) {
   for (const config::PairEntry& pair : pairs) {
-    servers_.push_back({pair.servers[0], 0});
-    servers_.push_back({pair.servers[1], 1});
+    servers_.push_back({pair.servers[0], pair.id, 0});
+    servers_.push_back({pair.servers[1], pair.id, 1});
   }
 }
 
@@ -43,7 +44,7 @@ void Publisher::run_on_servers(std::function<void(Server&)> start, Callback<void
   on_servers_done_ = std::move(on_done);
   report_ = {};
   for (Server& server : servers_) {
-    server = {server.endpoint, server.party_index};
+    server = {server.endpoint, server.pair_id, server.party_index};
     connect_server(server);
   }
 }
@@ -52,8 +53,8 @@ void Publisher::connect_server(Server& server) {
   ++server.attempt_count;
   server.was_connected = false;
   server.sent_count = 0;
-  server.link = std::make_unique<VendorLink>(
-      loop_, network_, server.endpoint,
+  server.link = std::make_unique<transport::ModelStoreLink>(
+      loop_, network_, server.endpoint, kResponseTimeout,
       [this, &server] {
         server.was_connected = true;
         start_server_(server);
@@ -114,7 +115,7 @@ void Publisher::begin_upload(Server& server) {
   const size_t file_size = share_files_[server.party_index]->size();
   wire::VendorRequest request;
   set_upload(*request.mutable_begin_upload(), upload_version_id_, file_size);
-  server.link->send_request(request, {}, [this, &server, file_size](const wire::VendorResponse& response) {
+  server.link->send_request(request, {}, [this, &server, file_size](const wire::VendorResponse& response, Buffer) {
     server.received_byte_count = std::min<size_t>(response.progress().received_byte_count(), file_size);
     server.sent_count = server.received_byte_count;
     continue_upload(server);
@@ -130,14 +131,14 @@ void Publisher::continue_upload(Server& server) {
     set_upload(*request.mutable_upload_chunk(), upload_version_id_, server.sent_count);
     server.sent_count += chunk.size();
     server.link->send_request(request, {file, chunk},
-                              [this, &server, end = server.sent_count](const auto& /*response*/) {
+                              [this, &server, end = server.sent_count](const auto& /*response*/, Buffer) {
                                 server.received_byte_count = end;
                                 continue_upload(server);
                               });
   }
   if (server.link->get_pending_count() == 0) {
     set_upload(*request.mutable_finish_upload(), upload_version_id_, 0);
-    server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response) {
+    server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
       finish_server(server, response.progress().is_stored()
                                 ? Status()
                                 : make_error(ErrorCode::kProtocolViolation, "the server did not confirm the share"));
@@ -150,7 +151,7 @@ void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
       [this](Server& server) {
         wire::VendorRequest request;
         request.set_get_inventory(true);
-        server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response) {
+        server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
           server.inventory = response.inventory();
           finish_server(server, {});
         });
@@ -174,7 +175,9 @@ Result<ModelListing> Publisher::merge_inventories(ServerReport report) const {
         VersionStatus& status = listing.versions[*version_id];
         status.model_name = version.model_name();
         ++status.server_counts[servers_[index].party_index];
-        status.ready_pair_count += pair_versions.emplace(index / 2, *version_id).second ? 0 : 1;
+        if (!pair_versions.emplace(index / 2, *version_id).second) {
+          status.ready_pair_ids.push_back(servers_[index].pair_id);
+        }
       }
     }
     for (const wire::SignedRecord& signed_record : servers_[index].inventory.records()) {
@@ -205,7 +208,7 @@ Status Publisher::check_activation(const VersionStatus& status, ModelVersionId v
     return make_error(ErrorCode::kFailedPrecondition, "version {} is retired; publish with --new-version",
                       version_id.to_hex());
   }
-  if (!has_quorum(status.server_counts) || status.ready_pair_count == 0) {
+  if (!has_quorum(status.server_counts) || status.ready_pair_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "version {} is on only {} reachable servers of party 0 and {} of party 1; publish it again",
                       version_id.to_hex(), status.server_counts[0], status.server_counts[1]);
@@ -246,7 +249,7 @@ void Publisher::send_records(Server& server) {
   while (server.sent_count < outgoing_records_.size() && server.link->get_pending_count() < kMaxPendingRequestCount) {
     wire::VendorRequest request;
     *request.mutable_apply_record() = outgoing_records_[server.sent_count++];
-    server.link->send_request(request, {}, [this, &server](const auto& /*response*/) { send_records(server); });
+    server.link->send_request(request, {}, [this, &server](const auto& /*response*/, Buffer) { send_records(server); });
   }
   if (server.link->get_pending_count() == 0) {
     finish_server(server, {});

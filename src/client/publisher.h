@@ -8,10 +8,10 @@
 #include <string>
 #include <vector>
 
-#include "client/vendor_link.h"
 #include "config/cluster_config.h"
 #include "model/lifecycle.h"
 #include "model/sharing.h"
+#include "transport/model_store_link.h"
 
 namespace twinfer::client {
 
@@ -26,7 +26,7 @@ struct VersionStatus {
   bool is_active = false;
   bool is_retired = false;
   std::array<size_t, 2> server_counts{};  // The servers that hold a share, by party.
-  size_t ready_pair_count = 0;            // The pairs that hold both shares.
+  std::vector<uint32_t> ready_pair_ids;   // The pairs that hold both shares.
 };
 
 struct ModelListing {
@@ -62,8 +62,9 @@ class Publisher {
  private:
   struct Server {
     config::Endpoint endpoint;
+    uint32_t pair_id = 0;
     size_t party_index = 0;
-    std::unique_ptr<VendorLink> link;
+    std::unique_ptr<transport::ModelStoreLink> link;
     int attempt_count = 0;
     bool was_connected = false;
     size_t sent_count = 0;  // Bytes of the share, or records.

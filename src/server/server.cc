@@ -34,7 +34,8 @@ Server::Server(config::ServerConfig config, const ServerResources& resources)
       metrics_(resources.metrics),
       model_store_(resources.loop, resources.model_executor, resources.model_disk, resources.verifier,
                    config_.location.party, catalog_),
-      model_service_(resources.loop, model_store_),
+      model_service_(resources.loop, model_store_, config_.node.identity.organisation),
+      model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       context_{.config = config_,
                .pipeline_options = get_pipeline_options(config_),
@@ -65,10 +66,11 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
   const identity::Identity& peer = connection->get_peer();
   if (peer.role == identity::Role::kHospital) {
     client_service_.accept_connection(std::move(connection));
-  } else if (peer.role == identity::Role::kVendor) {
+  } else if (model_service_.serves_peer(peer)) {
     model_service_.accept_connection(std::move(connection));
   } else if (context_.is_leader() || peer != context_.get_partner_endpoint().identity) {
-    const Error error = make_error(ErrorCode::kPermissionDenied, "{} accepts hospitals, vendors and its leader, not {}",
+    const Error error = make_error(ErrorCode::kPermissionDenied,
+                                   "{} accepts hospitals, vendors, its operator's servers and its leader, not {}",
                                    config_.node.identity.name, peer.to_string());
     spdlog::warn("{}", error.message);
     send_connection_error(*connection, error);

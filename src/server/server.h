@@ -5,6 +5,7 @@
 
 #include "server/client_service.h"
 #include "server/connector.h"
+#include "server/models/replicator.h"
 #include "server/models/service.h"
 #include "server/session.h"
 
@@ -53,6 +54,7 @@ class Server {
   ModelCatalog catalog_;
   ModelStore model_store_;
   ModelService model_service_;
+  ModelReplicator model_replicator_;
   LedgerWriter ledger_writer_;
   ServerContext context_;
   ClientService client_service_;

@@ -5,6 +5,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <fstream>
+
 #include "base/file.h"
 #include "model/model_file.h"
 
@@ -36,6 +38,14 @@ class DirectoryDisk final : public ModelDisk {
 
   Result<std::string> read_file(const std::string& name) override {
     return twinfer::read_file(directory_ / name, model::kMaxModelFileBytes);
+  }
+
+  Status read_at(const std::string& name, size_t offset, MutableBytes output) override {
+    std::ifstream file(directory_ / name, std::ios::binary);
+    if (!file.seekg(offset).read(reinterpret_cast<char*>(output.data()), output.size())) {
+      return make_error(ErrorCode::kDataLoss, "cannot read {} bytes at offset {} of {}", output.size(), offset, name);
+    }
+    return {};
   }
 
   Status write_at(const std::string& name, size_t offset, Bytes bytes) override {

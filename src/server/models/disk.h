@@ -19,6 +19,8 @@ class ModelDisk {
   // The size of each file, by name.
   virtual Result<std::map<std::string, size_t>> list_files() = 0;
   virtual Result<std::string> read_file(const std::string& name) = 0;
+  // Fills `output`, or fails.
+  virtual Status read_at(const std::string& name, size_t offset, MutableBytes output) = 0;
   // Creates the file if needed, and refuses an offset past its end. Does not sync.
   virtual Status write_at(const std::string& name, size_t offset, Bytes bytes) = 0;
   // Syncs the file and atomically renames it. After a successful return `final_name` survives a power loss.

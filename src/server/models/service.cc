@@ -3,8 +3,8 @@
 namespace twinfer::server {
 namespace {
 
-// A vendor that does not read its responses is disconnected.
-constexpr size_t kMaxQueuedResponseBytes = size_t{1} << 20;
+// A peer that does not read its responses is disconnected.
+constexpr size_t kMaxQueuedResponseBytes = 8 * model::kUploadChunkBytes;
 
 void encode_error(const Error& error, wire::Error& message) {
   message.set_code(static_cast<uint32_t>(error.code));
@@ -44,46 +44,59 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
 
 }  // namespace
 
+bool ModelService::serves_peer(const identity::Identity& peer) const {
+  return peer.role == identity::Role::kVendor ||
+         (peer.role == identity::Role::kServer && peer.organisation == organisation_);
+}
+
 void ModelService::accept_connection(std::unique_ptr<transport::Connection> connection) {
-  if (connection->get_peer().role != identity::Role::kVendor) {
-    connection->send_message(make_response(
-        make_error(ErrorCode::kPermissionDenied, "{} is not a vendor", connection->get_peer().to_string())));
-    return;
-  }
-  if (vendors_.size() >= kMaxConnectionCount) {
+  const identity::Identity& peer = connection->get_peer();
+  if (!serves_peer(peer)) {
     connection->send_message(make_response(make_error(
-        ErrorCode::kResourceExhausted, "the server already has {} vendor connections", kMaxConnectionCount)));
+        ErrorCode::kPermissionDenied, "{} is neither a vendor nor a server of {}", peer.to_string(), organisation_)));
     return;
   }
-  const uint64_t vendor_id = next_vendor_id_++;
+  const auto has_same_role = [&](const auto& entry) { return entry.second.connection->get_peer().role == peer.role; };
+  if (static_cast<size_t>(std::ranges::count_if(peers_, has_same_role)) >= kMaxConnectionCount) {
+    connection->send_message(
+        make_response(make_error(ErrorCode::kResourceExhausted, "the server already has {} {} connections",
+                                 kMaxConnectionCount, identity::get_role_name(peer.role))));
+    return;
+  }
+  const uint64_t peer_id = next_peer_id_++;
   connection->start_receiving(
       {.max_payload_bytes = model::kUploadChunkBytes},
-      {.on_message = [this, vendor_id](transport::Message message) { handle_message(vendor_id, std::move(message)); },
-       .on_closed = [this, vendor_id](const Error& /*error*/) { vendors_.erase(vendor_id); }});
-  vendors_[vendor_id].connection = std::move(connection);
-  restart_idle_timer(vendor_id);
+      {.on_message = [this, peer_id](transport::Message message) { handle_message(peer_id, std::move(message)); },
+       .on_closed = [this, peer_id](const Error& /*error*/) { peers_.erase(peer_id); }});
+  peers_[peer_id].connection = std::move(connection);
+  restart_idle_timer(peer_id);
 }
 
-void ModelService::handle_message(uint64_t vendor_id, transport::Message message) {
+void ModelService::handle_message(uint64_t peer_id, transport::Message message) {
   // One request at a time bounds the memory of a connection and keeps its responses in order.
-  vendors_.at(vendor_id).connection->set_receiving_paused(true);
+  peers_.at(peer_id).connection->set_receiving_paused(true);
   const auto request = message.parse_header<wire::VendorRequest>();
   const Status status =
-      request.is_ok() ? start_request(vendor_id, *request, std::move(message.payload)) : request.get_error();
+      request.is_ok() ? start_request(peer_id, *request, std::move(message.payload)) : request.get_error();
   if (!status.is_ok()) {
-    send_response(vendor_id, make_response(status.get_error()));
+    send_response(peer_id, make_response(status.get_error()));
   }
 }
 
-Status ModelService::start_request(uint64_t vendor_id, const wire::VendorRequest& request, Buffer payload) {
-  auto on_done = vendors_.at(vendor_id).lifetime.bind_callback([this, vendor_id](const auto& result) {
+Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload) {
+  const identity::Identity& peer = peers_.at(peer_id).connection->get_peer();
+  if (!request.has_get_inventory() && request.has_read_chunk() != (peer.role == identity::Role::kServer)) {
+    return make_error(ErrorCode::kPermissionDenied, "{} may not {} models", peer.to_string(),
+                      request.has_read_chunk() ? "read" : "change");
+  }
+  auto on_done = peers_.at(peer_id).lifetime.bind_callback([this, peer_id](const auto& result) {
     wire::VendorResponse response;
     if (result.is_ok()) {
       set_value(response, result);
     } else {
       response = make_response(result.get_error());
     }
-    send_response(vendor_id, response);
+    send_response(peer_id, response);
   });
   if (request.has_begin_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
@@ -96,6 +109,15 @@ Status ModelService::start_request(uint64_t vendor_id, const wire::VendorRequest
     store_.finish_upload(version_id, on_done);
   } else if (request.has_apply_record()) {
     store_.apply_record(request.apply_record(), on_done);
+  } else if (request.has_read_chunk()) {
+    TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.read_chunk().version_id()));
+    store_.read_chunk(version_id, request.read_chunk().byte_count(),
+                      peers_.at(peer_id).lifetime.bind_callback([this, peer_id](Result<Buffer> chunk) {
+                        wire::VendorResponse response;
+                        response.set_has_chunk(true);
+                        chunk.is_ok() ? send_response(peer_id, response, *std::move(chunk))
+                                      : send_response(peer_id, make_response(chunk.get_error()));
+                      }));
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done);
   } else {
@@ -104,21 +126,21 @@ Status ModelService::start_request(uint64_t vendor_id, const wire::VendorRequest
   return {};
 }
 
-void ModelService::send_response(uint64_t vendor_id, const wire::VendorResponse& response) {
-  transport::Connection& connection = *vendors_.at(vendor_id).connection;
+void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload) {
+  transport::Connection& connection = *peers_.at(peer_id).connection;
   if (connection.get_queued_byte_count() > kMaxQueuedResponseBytes) {
-    vendors_.erase(vendor_id);
+    peers_.erase(peer_id);
     return;
   }
-  connection.send_message(response);
+  connection.send_message(response, std::move(payload));
   connection.set_receiving_paused(false);
-  restart_idle_timer(vendor_id);
+  restart_idle_timer(peer_id);
 }
 
-void ModelService::restart_idle_timer(uint64_t vendor_id) {
-  Lifetime& timer = vendors_.at(vendor_id).idle_timer;
+void ModelService::restart_idle_timer(uint64_t peer_id) {
+  Lifetime& timer = peers_.at(peer_id).idle_timer;
   timer.cancel_callbacks();
-  loop_.post_after(kIdleTimeout, timer.bind_callback([this, vendor_id] { vendors_.erase(vendor_id); }));
+  loop_.post_after(kIdleTimeout, timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
 }
 
 ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::ModelQuery& query) {

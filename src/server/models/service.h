@@ -10,33 +10,37 @@
 
 namespace twinfer::server {
 
-// Serves vendors. Used on the server's event loop.
+// Serves vendors, and the other servers of this operator. Used on the server's event loop.
 class ModelService {
  public:
-  static constexpr size_t kMaxConnectionCount = 16;
+  static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 
-  ModelService(EventLoop& loop, ModelStore& store) : loop_(loop), store_(store) {}
+  ModelService(EventLoop& loop, ModelStore& store, std::string organisation)
+      : loop_(loop), store_(store), organisation_(std::move(organisation)) {}
 
-  // Takes a new connection on which start_receiving() has not been called. Refuses a peer that is not a vendor.
+  bool serves_peer(const identity::Identity& peer) const;
+
+  // Takes a new connection on which start_receiving() has not been called. Refuses a peer that it does not serve.
   void accept_connection(std::unique_ptr<transport::Connection> connection);
 
  private:
-  struct Vendor {
+  struct Peer {
     std::unique_ptr<transport::Connection> connection;
     Lifetime idle_timer;
     Lifetime lifetime;
   };
 
-  void handle_message(uint64_t vendor_id, transport::Message message);
-  Status start_request(uint64_t vendor_id, const wire::VendorRequest& request, Buffer payload);
-  void send_response(uint64_t vendor_id, const wire::VendorResponse& response);
-  void restart_idle_timer(uint64_t vendor_id);
+  void handle_message(uint64_t peer_id, transport::Message message);
+  Status start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload);
+  void send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload = {});
+  void restart_idle_timer(uint64_t peer_id);
 
   EventLoop& loop_;
   ModelStore& store_;
-  uint64_t next_vendor_id_ = 0;
-  std::map<uint64_t, Vendor> vendors_;
+  std::string organisation_;
+  uint64_t next_peer_id_ = 0;
+  std::map<uint64_t, Peer> peers_;
 };
 
 struct ModelQueryResponse {

@@ -155,7 +155,7 @@ Result<ModelStore::Contents> ModelStore::read_contents(ModelDisk& disk, Party pa
       if (Result<LoadedShare> share = load_share(disk, name, party); share.is_ok()) {
         contents.shares.push_back(*std::move(share));
       } else {
-        spdlog::error("not serving {} until it is published again: {}", name, share.get_error().message);
+        spdlog::error("not serving {} until it is copied or published again: {}", name, share.get_error().message);
       }
     }
   }
@@ -317,6 +317,32 @@ void ModelStore::finish_upload(ModelVersionId version_id, ProgressCallback on_do
   });
 }
 
+void ModelStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done) {
+  enqueue_operation(std::move(on_done), [=, this](Callback<void(Result<Buffer>)>& on_done) -> Status {
+    const auto entry = share_byte_counts_.find(version_id);
+    if (entry == share_byte_counts_.end() || offset >= entry->second) {
+      return make_error(ErrorCode::kNotFound, "no share of version {} has the offset {}", version_id.to_hex(), offset);
+    }
+    run_on_disk(
+        [version_id, offset, byte_count = entry->second - offset](ModelDisk& disk) -> Result<Buffer> {
+          Buffer chunk(std::min(byte_count, model::kUploadChunkBytes));
+          TWINFER_RETURN_IF_ERROR(disk.read_at(get_share_name(version_id), offset, chunk));
+          return chunk;
+        },
+        std::move(on_done));
+    return {};
+  });
+}
+
+bool ModelStore::lacks_version(ModelVersionId version_id) const {
+  return !share_byte_counts_.contains(version_id) && !is_retired(version_id);
+}
+
+bool ModelStore::is_activated(const std::string& model_name, ModelVersionId version_id) const {
+  const std::optional<Activation> activation = catalog_.find_activation(model_name);
+  return activation && activation->version_id == version_id;
+}
+
 void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(Status)> on_done) {
   enqueue_operation(std::move(on_done), [=, this](Callback<void(Status)>& on_done) -> Status {
     TWINFER_ASSIGN_OR_RETURN(const auto record, model::verify_lifecycle_record(signed_record, verifier_));
@@ -349,6 +375,9 @@ wire::ModelInventory ModelStore::get_inventory() const {
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
+    if (const auto entry = share_byte_counts_.find(version_id); entry != share_byte_counts_.end()) {
+      version.set_share_byte_count(entry->second);
+    }
   }
   for (const auto& [key, stored] : records_) {
     *inventory.add_records() = stored.signed_record;

@@ -45,6 +45,12 @@ class ModelStore {
   // Verifies the share, makes it durable and adds it to the catalog. Discards a share that fails verification.
   void finish_upload(ModelVersionId version_id, ProgressCallback on_done);
 
+  // Up to model::kUploadChunkBytes of a stored share file.
+  void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
+  // Whether the version is neither stored nor retired.
+  bool lacks_version(ModelVersionId version_id) const;
+  bool is_activated(const std::string& model_name, ModelVersionId version_id) const;
+
   // Verifies the vendor's signature, makes the record durable and applies it. A superseded record succeeds without
   // effect. Passing a partner's records here keeps a server with an old disk from serving an old version.
   void apply_record(wire::SignedRecord record, Callback<void(Status)> on_done);

@@ -21,6 +21,13 @@ class SimulatedModelDisk final : public ModelDisk {
     }
     return files[name];
   }
+  Status read_at(const std::string& name, size_t offset, MutableBytes output) override {
+    if (!files.contains(name) || offset + output.size() > files[name].size()) {
+      return make_error(ErrorCode::kDataLoss, "{} is missing or truncated", name);
+    }
+    files[name].copy(reinterpret_cast<char*>(output.data()), output.size(), offset);
+    return {};
+  }
   Status write_at(const std::string& name, size_t offset, Bytes bytes) override {
     if (is_full) {
       return make_error(ErrorCode::kIoFailure, "the disk is full");

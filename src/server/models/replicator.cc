@@ -1,0 +1,155 @@
+#include "server/models/replicator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kRoundInterval = 3s;
+constexpr Duration kRetryInterval = 500ms;
+constexpr Duration kResponseTimeout = 3s;
+constexpr size_t kMaxPendingChunkCount = 4;
+
+}  // namespace
+
+ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random,
+                                 const config::NodeConfig& config, ModelStore& store)
+    : loop_(loop), network_(network), random_(random), config_(config), store_(store) {
+  schedule_round(0s);
+}
+
+void ModelReplicator::schedule_round(Duration mean_delay) {
+  round_.reset();
+  loop_.post_after(from_seconds(to_seconds(mean_delay) * (0.5 + random_.generate_fraction())),
+                   lifetime_.bind_callback([this] { start_round(); }));
+}
+
+void ModelReplicator::start_round() {
+  std::vector<const config::Endpoint*> sources;
+  for (const config::PairEntry& pair : config_.cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      if (server.identity.organisation == config_.identity.organisation && server.identity != config_.identity) {
+        sources.push_back(&server);
+      }
+    }
+  }
+  if (sources.empty()) {
+    schedule_round(kRoundInterval);
+    return;
+  }
+  const config::Endpoint& source = *sources[random_.generate_uint64() % sources.size()];
+  const auto handle_inventory = [this](const wire::VendorResponse& response, Buffer) {
+    store_.request_inventory(
+        round_->lifetime.bind_callback([this, offered = response.inventory()](Result<wire::ModelInventory> own) {
+          own.is_ok() ? compare_inventories(*own, offered) : fail_round(own.get_error());
+        }));
+  };
+  const auto request_inventory = [this, handle_inventory] {
+    wire::VendorRequest request;
+    request.set_get_inventory(true);
+    round_->link->send_request(request, {}, handle_inventory);
+  };
+  round_.emplace().source_name = source.identity.name;
+  round_->link = std::make_unique<transport::ModelStoreLink>(
+      loop_, network_, source, kResponseTimeout, request_inventory, [this](const Error& error) { fail_round(error); });
+}
+
+void ModelReplicator::fail_round(const Error& error) {
+  const bool is_copying = round_->byte_count > 0;
+  spdlog::log(is_copying ? spdlog::level::warn : spdlog::level::debug, "cannot copy models from {}: {}",
+              round_->source_name, error.message);
+  // This server's own disk or limits do not change quickly.
+  const bool is_local =
+      error.code == ErrorCode::kIoFailure || (is_copying && error.code == ErrorCode::kResourceExhausted);
+  schedule_round(is_local ? kRoundInterval : kRetryInterval);
+}
+
+void ModelReplicator::compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered) {
+  std::set<std::string_view> own_records;
+  for (const wire::SignedRecord& record : own.records()) {
+    own_records.insert(record.record());
+  }
+  std::ranges::copy_if(offered.records(), std::back_inserter(round_->missing_records),
+                       [&](const wire::SignedRecord& record) { return !own_records.contains(record.record()); });
+  round_->offered_versions.assign(offered.versions().begin(), offered.versions().end());
+  copy_next_item();
+}
+
+// Records go first, so that no retired version is copied.
+void ModelReplicator::copy_next_item() {
+  if (!round_->missing_records.empty()) {
+    store_.apply_record(
+        std::move(round_->missing_records.front()), round_->lifetime.bind_callback([this](const Status& status) {
+          if (!status.is_ok()) {
+            spdlog::warn("ignoring a lifecycle record of {}: {}", round_->source_name, status.get_error().message);
+          }
+          copy_next_item();
+        }));
+    round_->missing_records.pop_front();
+    return;
+  }
+  std::deque<wire::StoredVersion>& versions = round_->offered_versions;
+  for (const bool must_be_active : {true, false}) {
+    for (const wire::StoredVersion& version : versions) {
+      const auto version_id = ModelVersionId::parse_bytes(version.version_id());
+      if (version_id.is_ok() && store_.lacks_version(*version_id) && version.share_byte_count() > 0 &&
+          (!must_be_active || store_.is_activated(version.model_name(), *version_id))) {
+        copy_share(*version_id, version.share_byte_count());
+        return;
+      }
+    }
+  }
+  schedule_round(kRoundInterval);
+}
+
+void ModelReplicator::copy_share(ModelVersionId version_id, size_t byte_count) {
+  round_->version_id = version_id;
+  round_->byte_count = byte_count;
+  store_.begin_upload(version_id, byte_count,
+                      round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+                        if (!progress.is_ok()) {
+                          fail_round(progress.get_error());
+                          return;
+                        }
+                        round_->requested_byte_count = progress->received_byte_count();
+                        request_chunks();
+                      }));
+}
+
+void ModelReplicator::request_chunks() {
+  while (round_->requested_byte_count < round_->byte_count && round_->pending_chunk_count < kMaxPendingChunkCount) {
+    const size_t offset = round_->requested_byte_count;
+    wire::VendorRequest request;
+    request.mutable_read_chunk()->set_version_id(round_->version_id.to_bytes());
+    request.mutable_read_chunk()->set_byte_count(offset);
+    round_->requested_byte_count += model::kUploadChunkBytes;
+    ++round_->pending_chunk_count;
+    round_->link->send_request(request, {}, [this, offset](const wire::VendorResponse&, Buffer chunk) {
+      store_chunk(offset, std::move(chunk));
+    });
+  }
+  if (round_->pending_chunk_count == 0) {
+    finish_share();
+  }
+}
+
+void ModelReplicator::store_chunk(size_t offset, Buffer chunk) {
+  store_.write_chunk(round_->version_id, offset, std::move(chunk),
+                     round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+                       --round_->pending_chunk_count;
+                       progress.is_ok() ? request_chunks() : fail_round(progress.get_error());
+                     }));
+}
+
+void ModelReplicator::finish_share() {
+  store_.finish_upload(round_->version_id,
+                       round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+                         progress.is_ok() ? copy_next_item() : fail_round(progress.get_error());
+                       }));
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,54 @@
+// Copies the shares and lifecycle records that this server lacks from the other servers of its own operator.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "config/node_config.h"
+#include "server/models/store.h"
+#include "transport/model_store_link.h"
+
+namespace twinfer::server {
+
+// Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
+// log(n) rounds. Used on the server's event loop.
+class ModelReplicator {
+ public:
+  // The references outlive the replicator. Each round reads the current cluster from `config`.
+  ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random, const config::NodeConfig& config,
+                  ModelStore& store);
+
+ private:
+  struct Round {
+    std::string source_name;
+    std::unique_ptr<transport::ModelStoreLink> link;
+    std::deque<wire::SignedRecord> missing_records;
+    std::deque<wire::StoredVersion> offered_versions;
+    // Of the share that is being copied.
+    ModelVersionId version_id;
+    size_t byte_count = 0;
+    size_t requested_byte_count = 0;
+    size_t pending_chunk_count = 0;
+    Lifetime lifetime;
+  };
+
+  void schedule_round(Duration mean_delay);
+  void start_round();
+  void fail_round(const Error& error);
+  void compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered);
+  void copy_next_item();
+  void copy_share(ModelVersionId version_id, size_t byte_count);
+  void request_chunks();
+  void store_chunk(size_t offset, Buffer chunk);
+  void finish_share();
+
+  EventLoop& loop_;
+  transport::Network& network_;
+  RandomSource& random_;
+  const config::NodeConfig& config_;
+  ModelStore& store_;
+  std::optional<Round> round_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

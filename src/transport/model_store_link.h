@@ -1,0 +1,40 @@
+// A connection to one server's model store (proto/publish.proto): requests and their responses, in order, with a
+// timeout.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "publish.pb.h"
+#include "transport/network.h"
+
+namespace twinfer::transport {
+
+class ModelStoreLink {
+ public:
+  using ResponseCallback = Callback<void(const wire::VendorResponse&, Buffer payload)>;
+
+  // `on_failed` is called at most once, for a failed connection, a timeout or an error response, and is the last
+  // callback. Any callback may destroy the link.
+  ModelStoreLink(EventLoop& loop, Network& network, const Endpoint& endpoint, Duration response_timeout,
+                 Callback<void()> on_connected, Callback<void(Error)> on_failed);
+
+  // Requires on_connected.
+  void send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response);
+  size_t get_pending_count() const { return pending_.size(); }
+
+ private:
+  void handle_message(Message message);
+  void restart_timer();
+  void fail_link(Error error);
+
+  EventLoop& loop_;
+  Duration response_timeout_;
+  Callback<void(Error)> on_failed_;
+  std::unique_ptr<Connection> connection_;
+  std::deque<ResponseCallback> pending_;
+  Lifetime timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::transport
