@@ -47,13 +47,13 @@ def write_dataset(dataset, path):
     return path
 
 
-def compress_with_dcmtk(dataset, directory, *command):
-    """Returns `dataset` after a DCMTK converter such as dcmcjpeg."""
+def convert_with_dcmtk(dataset, directory, *command):
+    """Returns the path of `dataset` after a DCMTK converter such as dcmcjpeg."""
     output_path = directory / "dcmtk_output.dcm"
     input_path = write_dataset(dataset, directory / "dcmtk_input.dcm")
     subprocess.run([*map(str, command), input_path, output_path], check=True)
-    return pydicom.dcmread(output_path)
+    return output_path
 
 
-def get_compressed_frame(dataset):
-    return next(generate_frames(dataset.PixelData, number_of_frames=1))
+def read_compressed_frame(path):
+    return next(generate_frames(pydicom.dcmread(path).PixelData, number_of_frames=1))

@@ -9,7 +9,7 @@ import zlib
 
 import numpy as np
 import pytest
-from dicom_files import compress_with_dcmtk, create_image_dataset, get_compressed_frame
+from dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame
 from PIL import Image, ImageOps
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -130,7 +130,7 @@ def test_ambiguous_16_bit_png_is_refused(run_reference, tmp_path, bit_depth):
 def test_lossless_jpeg(assert_same_pixels, tmp_path, bit_depth, mode, predictor):
     image = generate_image(75, 50, mode)
     dataset = create_image_dataset(scale_samples(image, 8, bit_depth), bit_depth)
-    stream = get_compressed_frame(compress_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+el", "+sv", predictor))
+    stream = read_compressed_frame(convert_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+el", "+sv", predictor))
     (tmp_path / "scan.jpg").write_bytes(stream)
     assert_same_pixels(tmp_path / "scan.jpg", image)
 
@@ -139,7 +139,7 @@ def test_12_bit_jpeg(assert_same_pixels, run_reference, tmp_path):
     image = ImageOps.autocontrast(generate_image(75, 50))  # dcmcjpeg would stretch a narrower range.
     # At quality 100 the coding error is a few units of 4095, so it vanishes in the reduction to 8 bits.
     dataset = create_image_dataset(scale_samples(image, 8, 12), 12)
-    stream = get_compressed_frame(compress_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+ee", "+q", 100, "+bt"))
+    stream = read_compressed_frame(convert_with_dcmtk(dataset, tmp_path, "dcmcjpeg", "+ee", "+q", 100, "+bt"))
     assert b"\xff\xc1\x00\x0b\x0c" in stream
     (tmp_path / "scan.jpg").write_bytes(stream)
     assert_same_pixels(tmp_path / "scan.jpg", image)

@@ -35,6 +35,7 @@ class InferRun {
         scans_(std::move(scans)),
         concurrency_(concurrency),
         progress_(scans_.size()),
+        decoder_processes_({.process_count = kMaxDecoderThreadCount}),
         decoders_(std::min(get_available_core_count(), kMaxDecoderThreadCount)) {}
 
   Status classify_scans(std::optional<ModelVersionId> version_id) {
@@ -66,7 +67,9 @@ class InferRun {
       const size_t index = started_count_;
       run_in_background(
           decoders_, index, loop_,
-          [path = scans_[index], version = version_] { return load_scan(path, version->manifest); },
+          [this, path = scans_[index], version = version_] {
+            return load_scan(decoder_processes_, path, version->manifest);
+          },
           [this, index](Result<RingArray> input) { submit_scan(index, std::move(input)); });
     }
   }
@@ -123,6 +126,7 @@ class InferRun {
   std::string first_error_message_;
   std::map<size_t, nlohmann::ordered_json> unprinted_results_;
   ProgressBar progress_;
+  imaging::DecoderPool decoder_processes_;
   WorkerPool decoders_;
 };
 
@@ -151,7 +155,7 @@ Status run_infer(const InferOptions& options) {
 void add_infer_command(CLI::App& parent) {
   auto options = std::make_shared<InferOptions>();
   CLI::App& command = *parent.add_subcommand("infer", "Classify scans on a cluster");
-  command.add_option("scans", options->paths, "PNG or JPEG files, or directories of them")->required();
+  command.add_option("scans", options->paths, "DICOM, PNG or JPEG files, or directories of them")->required();
   command.add_option("--model", options->model_name, "The model's name")->required();
   command.add_option("--version", options->version, "The model version (default: the active one)");
   add_hospital_options(command, options->hospital);

@@ -13,9 +13,9 @@ struct ReferenceOptions {
   bool prints_json = false;
 };
 
-nlohmann::ordered_json evaluate_file(const std::filesystem::path& path, const model::Manifest& manifest,
-                                     const model::Evaluator& evaluator) {
-  const Result<RingArray> input = load_scan(path, manifest);
+nlohmann::ordered_json evaluate_file(imaging::DecoderPool& decoders, const std::filesystem::path& path,
+                                     const model::Manifest& manifest, const model::Evaluator& evaluator) {
+  const Result<RingArray> input = load_scan(decoders, path, manifest);
   const auto logits = input.is_ok() ? evaluator.evaluate_scan(*input) : input.get_error();
   return logits.is_ok() ? describe_success(path, manifest, *logits) : describe_failure(path, logits.get_error());
 }
@@ -24,12 +24,13 @@ Status run_reference(const ReferenceOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto model, model::read_model_file(options.model_path));
   TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans(options.scan_paths));
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(model.manifest.program, model.parameters));
+  imaging::DecoderPool decoders({.process_count = get_available_core_count()});
   const size_t group_size = 4 * get_available_core_count();
   size_t failed_count = 0;
   for (size_t offset = 0; offset < paths.size(); offset += group_size) {
     std::vector<nlohmann::ordered_json> results(std::min(group_size, paths.size() - offset));
     run_in_parallel(results.size(), [&](size_t index) {
-      results[index] = evaluate_file(paths[offset + index], model.manifest, evaluator);
+      results[index] = evaluate_file(decoders, paths[offset + index], model.manifest, evaluator);
     });
     for (const nlohmann::ordered_json& result : results) {
       print_scan_result(result, options.prints_json);

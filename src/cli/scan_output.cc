@@ -2,8 +2,6 @@
 
 #include <cstdio>
 
-#include "imaging/preprocessing.h"
-
 namespace twinfer::cli {
 namespace {
 
@@ -24,8 +22,9 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
 
 }  // namespace
 
-Result<RingArray> load_scan(const std::filesystem::path& path, const model::Manifest& manifest) {
-  TWINFER_ASSIGN_OR_RETURN(const imaging::PixelTensor pixels, imaging::load_scan(path, manifest.preprocessing));
+Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesystem::path& path,
+                            const model::Manifest& manifest) {
+  TWINFER_ASSIGN_OR_RETURN(const imaging::PixelTensor pixels, decoders.load_scan(path, manifest.preprocessing));
   return model::quantize_pixels(manifest, pixels);
 }
 

@@ -7,12 +7,14 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "imaging/decoder_pool.h"
 #include "model/manifest.h"
 
 namespace twinfer::cli {
 
 // Decodes and preprocesses an image file into the model's integer input.
-Result<RingArray> load_scan(const std::filesystem::path& path, const model::Manifest& manifest);
+Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesystem::path& path,
+                            const model::Manifest& manifest);
 
 // The keys `scan`, `status` ("succeeded"), `logits_fixed_point`, `logits` and `scores`.
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,

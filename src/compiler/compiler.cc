@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/file.h"
 #include "base/worker_pool.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/onnx_importer.h"
@@ -84,8 +85,10 @@ Result<ImageSets> load_images(const std::filesystem::path& directory, const imag
   TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans({directory}));
   std::vector<Result<imaging::PixelTensor>> images(std::min(paths.size(), kMaxImageCount), imaging::PixelTensor{});
   const auto get_path = [&](size_t index) { return paths[index * paths.size() / images.size()]; };
-  run_in_parallel(images.size(),
-                  [&](size_t index) { images[index] = imaging::load_scan(get_path(index), preprocessing); });
+  run_in_parallel(images.size(), [&](size_t index) {
+    const Result<std::string> contents = read_file(get_path(index), imaging::kMaxFileByteCount);
+    images[index] = contents.is_ok() ? imaging::preprocess_image(*contents, preprocessing) : contents.get_error();
+  });
   ImageSets sets;
   for (size_t index = 0; index < images.size(); ++index) {
     if (!images[index].is_ok()) {

@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "imaging/image.h"
+#include "imaging/preprocessing.h"
 
 namespace twinfer::imaging {
 
@@ -12,5 +13,8 @@ Result<Image> decode_png(std::string_view file_contents);
 
 // Ignores colour profiles.
 Result<Image> decode_jpeg(std::string_view file_contents);
+
+// One gray frame, rendered for display. Ignores overlays and shutters.
+Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing);
 
 }  // namespace twinfer::imaging

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "base/file.h"
 #include "imaging/decoders.h"
+#include "imaging/dicom_attributes.h"
 #include "imaging/resize.h"
 
 namespace twinfer::imaging {
@@ -11,13 +11,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<Image> decode_image(std::string_view file_contents) {
-  if (file_contents.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the file is empty");
-  }
-  if (file_contents.size() > kMaxFileByteCount) {
-    return make_error(ErrorCode::kInvalidArgument, "the file has {} bytes, above the limit of {}", file_contents.size(),
-                      kMaxFileByteCount);
+Result<Image> decode_image(std::string_view file_contents, Windowing windowing) {
+  TWINFER_RETURN_IF_ERROR(check_file_size(file_contents.size()));
+  // A DICOM preamble may hold anything, so this format is tested first.
+  if (is_dicom(file_contents)) {
+    return decode_dicom(file_contents, windowing);
   }
   if (file_contents.starts_with("\x89PNG")) {
     return decode_png(file_contents);
@@ -25,7 +23,7 @@ Result<Image> decode_image(std::string_view file_contents) {
   if (file_contents.starts_with("\xff\xd8")) {
     return decode_jpeg(file_contents);
   }
-  return make_error(ErrorCode::kInvalidArgument, "unsupported file format, expected PNG or JPEG");
+  return make_error(ErrorCode::kInvalidArgument, "unsupported file format, expected DICOM, PNG or JPEG");
 }
 
 // A gray image fills every channel.
@@ -78,8 +76,19 @@ Status validate_preprocessing(const Preprocessing& preprocessing) {
   return {};
 }
 
+Status check_file_size(size_t byte_count) {
+  if (byte_count == 0) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is empty");
+  }
+  if (byte_count > kMaxFileByteCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the file has {} bytes, above the limit of {}", byte_count,
+                      kMaxFileByteCount);
+  }
+  return {};
+}
+
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing) {
-  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents));
+  TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents, preprocessing.windowing));
   if (preprocessing.channel_count == 1) {
     image = convert_to_gray(std::move(image));
   }
@@ -87,15 +96,6 @@ Result<PixelTensor> preprocess_image(std::string_view file_contents, const Prepr
     image = crop_center(image, preprocessing.height, preprocessing.width);
   }
   return convert_to_tensor(resize_image(image, preprocessing.height, preprocessing.width), preprocessing.channel_count);
-}
-
-Result<PixelTensor> load_scan(const fs::path& path, const Preprocessing& preprocessing) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, kMaxFileByteCount));
-  Result<PixelTensor> tensor = preprocess_image(contents, preprocessing);
-  if (!tensor.is_ok()) {
-    return add_context(tensor.get_error(), path.string());
-  }
-  return tensor;
 }
 
 Result<std::vector<fs::path>> list_scans(const std::vector<fs::path>& paths) {

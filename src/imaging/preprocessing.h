@@ -45,14 +45,13 @@ using PixelTensor = std::vector<float>;
 // Checks a Preprocessing from an untrusted source.
 Status validate_preprocessing(const Preprocessing& preprocessing);
 
-// Recognises the format by content. Thread-safe. `preprocessing` must be valid.
+Status check_file_size(size_t byte_count);
+
+// Recognises the format by content. Thread-safe. `preprocessing` must be valid. See also DecoderPool.
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing);
 
-// Reads `path` and calls preprocess_image().
-Result<PixelTensor> load_scan(const std::filesystem::path& path, const Preprocessing& preprocessing);
-
 // Replaces each directory in `paths` with its files: recursive, sorted, and without hidden files and directories.
-// Other paths are kept, even missing ones, so that load_scan() reports them. A directory without files is an error.
+// Other paths are kept, even missing ones, so that reading reports them. A directory without files is an error.
 Result<std::vector<std::filesystem::path>> list_scans(const std::vector<std::filesystem::path>& paths);
 
 }  // namespace twinfer::imaging

@@ -12,11 +12,12 @@ Result<std::vector<RingArray>> load_scans(const std::vector<std::filesystem::pat
                                           const std::vector<bool>& is_used, const model::Manifest& manifest) {
   std::vector<RingArray> scans(paths.size());
   std::vector<Status> statuses(paths.size());
+  imaging::DecoderPool decoders({.process_count = get_available_core_count()});
   run_in_parallel(paths.size(), [&](size_t index) {
     if (!is_used[index]) {
       return;
     }
-    if (Result<RingArray> scan = load_scan(paths[index], manifest); scan.is_ok()) {
+    if (Result<RingArray> scan = load_scan(decoders, paths[index], manifest); scan.is_ok()) {
       scans[index] = *std::move(scan);
     } else {
       statuses[index] = scan.get_error();

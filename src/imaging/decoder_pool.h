@@ -1,0 +1,56 @@
+// Decodes untrusted files in reusable child processes, so that a decoder that crashes, hangs or exhausts its memory
+// fails one file and nothing else.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <vector>
+
+#include "base/event_loop.h"
+#include "imaging/dicom_attributes.h"
+#include "imaging/preprocessing.h"
+
+namespace twinfer::imaging {
+
+struct DecoderPoolOptions {
+  // The most files that are decoded at once. A process starts when it is first needed.
+  size_t process_count = 1;
+  Duration timeout = std::chrono::seconds(60);
+  size_t memory_limit_bytes = size_t{3} << 30;  // Per process.
+  // A program that calls serve_decoder_requests().
+  std::vector<std::string> command = {"/proc/self/exe", "decoder"};
+};
+
+class DecoderProcess;
+
+// Thread-safe. A call blocks until a process is free and has answered, so it belongs on a worker thread. A bad file,
+// including one that kills its decoder, is kInvalidArgument. A process that cannot start, or is killed, is
+// kUnavailable.
+class DecoderPool {
+ public:
+  explicit DecoderPool(DecoderPoolOptions options);
+  // No call may be in progress.
+  ~DecoderPool();
+
+  // The results equal those of the functions with the same names in this namespace.
+  Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing);
+  Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents);
+
+  // Reads `path` and calls preprocess_image().
+  Result<PixelTensor> load_scan(const std::filesystem::path& path, const Preprocessing& preprocessing);
+
+ private:
+  Result<std::string> call_decoder(const std::optional<Preprocessing>& preprocessing, std::string_view file_contents);
+
+  const DecoderPoolOptions options_;
+  std::mutex mutex_;
+  std::condition_variable process_released_;
+  std::vector<std::unique_ptr<DecoderProcess>> idle_processes_;
+};
+
+// The body of a child process: answers requests on standard input, a socket, until the pool closes it.
+Status serve_decoder_requests();
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,49 @@
+// The children here are shell scripts that misbehave. tests/test_dicom_images.py covers the real decoder.
+#include "imaging/decoder_pool.h"
+
+#include <gmock/gmock.h>
+
+namespace twinfer::imaging {
+namespace {
+
+using ::testing::HasSubstr;
+
+// The child reports that it is ready, waits for the start of a request, and runs `script`.
+Error decode_with_script(const std::string& script, Duration timeout = std::chrono::seconds(60)) {
+  DecoderPool pool({.timeout = timeout,
+                    .memory_limit_bytes = 64 << 20,
+                    .command = {"/bin/bash", "-c", "printf x >&0; read -r -N 1; " + script}});
+  const Error first_error = pool.preprocess_image("file", {}).get_error();
+  EXPECT_EQ(pool.preprocess_image("file", {}).get_error().message, first_error.message) << "no new child started";
+  return first_error;
+}
+
+TEST(DecoderPoolTest, CrashFailsOneFile) {
+  const Error error = decode_with_script("kill -SEGV $$");
+  EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
+  EXPECT_THAT(error.message, HasSubstr("crashed the decoder (signal 11)"));
+}
+
+TEST(DecoderPoolTest, HangEndsAtTheTimeout) {
+  const Error error = decode_with_script("exec sleep 1000", std::chrono::seconds(2));
+  EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
+  EXPECT_THAT(error.message, HasSubstr("limit of 2 s"));
+}
+
+TEST(DecoderPoolTest, MemoryIsLimited) {
+  // dd exits with 1 if it cannot allocate its buffer.
+  EXPECT_THAT(decode_with_script("dd if=/dev/null bs=1M; exit $?").message, HasSubstr("exit code 0"));
+  EXPECT_THAT(decode_with_script("dd if=/dev/null bs=256M; exit $?").message, HasSubstr("exit code 1"));
+}
+
+TEST(DecoderPoolTest, KilledChildDoesNotCondemnTheFile) {
+  EXPECT_EQ(decode_with_script("kill -KILL $$").code, ErrorCode::kUnavailable);
+}
+
+TEST(DecoderPoolTest, MissingProgramIsUnavailable) {
+  DecoderPool pool({.command = {"/nonexistent"}});
+  EXPECT_EQ(pool.read_dicom_attributes("file").get_error().code, ErrorCode::kUnavailable);
+}
+
+}  // namespace
+}  // namespace twinfer::imaging

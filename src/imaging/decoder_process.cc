@@ -1,0 +1,163 @@
+#include "imaging/decoder_process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <system_error>
+
+namespace twinfer::imaging {
+namespace {
+
+constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength;
+
+template <typename Transfer>
+bool transfer_bytes(int socket, short event, size_t byte_count, TimePoint deadline, Transfer transfer) {
+  for (size_t offset = 0; offset < byte_count;) {
+    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
+    if (remaining.count() <= 0) {
+      errno = ETIMEDOUT;
+      return false;
+    }
+    errno = 0;
+    if (const ssize_t transferred_count = transfer(offset); transferred_count > 0) {
+      offset += transferred_count;
+    } else if (errno == EAGAIN || errno == EINTR) {
+      pollfd descriptor = {socket, event};
+      poll(&descriptor, 1, std::min<int64_t>(remaining.count(), INT_MAX));
+    } else {
+      return false;
+    }
+  }
+  return true;
+}
+
+// The limit is added to the address space that the loaded program already has, which is terabytes under a sanitizer.
+bool limit_memory(pid_t process_id, size_t byte_count) {
+  size_t page_count = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", process_id)) >> page_count;
+  const rlim_t limit = page_count * getpagesize() + byte_count;
+  const rlimit limits = {limit, limit};
+  return prlimit(process_id, RLIMIT_AS, &limits, nullptr) == 0;
+}
+
+}  // namespace
+
+bool send_bytes(int socket, const void* data, size_t byte_count, TimePoint deadline) {
+  return transfer_bytes(socket, POLLOUT, byte_count, deadline, [&](size_t offset) {
+    return send(socket, static_cast<const char*>(data) + offset, byte_count - offset, MSG_DONTWAIT | MSG_NOSIGNAL);
+  });
+}
+
+bool receive_bytes(int socket, void* data, size_t byte_count, TimePoint deadline) {
+  return transfer_bytes(socket, POLLIN, byte_count, deadline, [&](size_t offset) {
+    return recv(socket, static_cast<char*>(data) + offset, byte_count - offset, MSG_DONTWAIT);
+  });
+}
+
+Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, std::string_view file_contents) {
+  // An idle process is readable only if it has died, which is not this file's fault.
+  if (pollfd descriptor = {socket_, POLLIN}; process_id_ == 0 || poll(&descriptor, 1, 0) != 0) {
+    stop_process();
+    TWINFER_RETURN_IF_ERROR(start_process());
+  }
+  const TimePoint deadline = std::chrono::steady_clock::now() + options_.timeout;
+  DecoderResponse response;
+  if (!send_bytes(socket_, &request, sizeof(request), deadline) ||
+      !send_bytes(socket_, file_contents.data(), file_contents.size(), deadline) ||
+      !receive_bytes(socket_, &response, sizeof(response), deadline) ||
+      response.payload_byte_count > kMaxPayloadByteCount) {
+    return describe_failure(errno == ETIMEDOUT);
+  }
+  std::string payload(response.payload_byte_count, '\0');
+  if (!receive_bytes(socket_, payload.data(), payload.size(), deadline)) {
+    return describe_failure(errno == ETIMEDOUT);
+  }
+  if (response.is_error != 0) {
+    return Error{ErrorCode::kInvalidArgument, std::move(payload)};
+  }
+  return payload;
+}
+
+Status DecoderProcess::start_process() {
+  const auto make_start_error = [](int error_number) {
+    return make_error(ErrorCode::kUnavailable, "cannot start a decoder process: {}",
+                      std::generic_category().message(error_number));
+  };
+  std::array<int, 2> sockets{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_start_error(errno);
+  }
+  std::vector<char*> arguments;
+  arguments.reserve(options_.command.size() + 1);
+  for (const std::string& argument : options_.command) {
+    arguments.push_back(const_cast<char*>(argument.c_str()));
+  }
+  arguments.push_back(nullptr);
+  // The child gets no other descriptor, and libraries that print attribute values cannot reach the parent's log.
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, sockets[1], STDIN_FILENO);
+  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, "/dev/null", O_WRONLY, 0);
+  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  // In its own process group, the child does not get a terminal's SIGINT while the parent drains.
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP);
+  const int error_number = posix_spawn(&process_id_, arguments[0], &actions, &attributes, arguments.data(), environ);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  close(sockets[1]);
+  if (error_number != 0) {
+    close(sockets[0]);
+    process_id_ = 0;
+    return make_start_error(error_number);
+  }
+  socket_ = sockets[0];
+  if (char ready = 0; !receive_bytes(socket_, &ready, 1, std::chrono::steady_clock::now() + options_.timeout) ||
+                      !limit_memory(process_id_, options_.memory_limit_bytes)) {
+    stop_process();
+    return make_error(ErrorCode::kUnavailable, "the decoder process did not become ready");
+  }
+  return {};
+}
+
+int DecoderProcess::stop_process() {
+  int wait_status = 0;
+  if (process_id_ != 0) {
+    kill(process_id_, SIGKILL);
+    TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status, 0));
+    close(socket_);
+    process_id_ = 0;
+  }
+  return wait_status;
+}
+
+Error DecoderProcess::describe_failure(bool has_timed_out) {
+  const int wait_status = stop_process();
+  if (has_timed_out) {
+    return make_error(ErrorCode::kInvalidArgument, "decoding the file took longer than the limit of {} s",
+                      to_seconds(options_.timeout));
+  }
+  // SIGKILL and SIGTERM come from outside, so the same file may succeed later.
+  const int signal_number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
+  if (signal_number == SIGKILL || signal_number == SIGTERM) {
+    return make_error(ErrorCode::kUnavailable, "the decoder process was killed with SIG{}",
+                      sigabbrev_np(signal_number));
+  }
+  return make_error(ErrorCode::kInvalidArgument, "the file crashed the decoder ({})",
+                    signal_number != 0 ? fmt::format("signal {}", signal_number)
+                                       : fmt::format("exit code {}", WEXITSTATUS(wait_status)));
+}
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,46 @@
+// One decoder child process, and the messages on its socket. Both ends are the same executable.
+#pragma once
+
+#include <sys/types.h>
+
+#include "imaging/decoder_pool.h"
+
+namespace twinfer::imaging {
+
+// Followed by the file.
+struct DecoderRequest {
+  uint64_t file_byte_count = 0;
+  Preprocessing preprocessing;
+  bool reads_attributes = false;  // Instead of the pixels.
+};
+
+// Followed by the tensor, the serialized attributes, or the error message.
+struct DecoderResponse {
+  uint32_t payload_byte_count = 0;
+  uint32_t is_error = 0;
+};
+
+// Both return false at the end of the stream and on errors. A passed `deadline` sets errno to ETIMEDOUT.
+bool send_bytes(int socket, const void* data, size_t byte_count, TimePoint deadline = TimePoint::max());
+bool receive_bytes(int socket, void* data, size_t byte_count, TimePoint deadline = TimePoint::max());
+
+class DecoderProcess {
+ public:
+  explicit DecoderProcess(const DecoderPoolOptions& options) : options_(options) {}
+  ~DecoderProcess() { stop_process(); }
+
+  // Starts the process if it is not running.
+  Result<std::string> send_request(const DecoderRequest& request, std::string_view file_contents);
+
+ private:
+  Status start_process();
+  // Returns the wait status.
+  int stop_process();
+  Error describe_failure(bool has_timed_out);
+
+  const DecoderPoolOptions& options_;
+  pid_t process_id_ = 0;
+  int socket_ = -1;
+};
+
+}  // namespace twinfer::imaging

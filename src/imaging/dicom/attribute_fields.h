@@ -1,0 +1,19 @@
+// The DICOM tag of each member of DicomAttributes.
+#pragma once
+
+#include <vector>
+
+#include "imaging/dicom/dataset.h"
+#include "imaging/dicom_attributes.h"
+
+namespace twinfer::imaging {
+
+struct AttributeField {
+  DcmTagKey tag;
+  std::string DicomAttributes::*member;
+  bool is_shared_by_study = false;  // A new instance in the same study copies it.
+};
+
+const std::vector<AttributeField>& get_attribute_fields();
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,142 @@
+#include "imaging/dicom/codecs.h"
+
+#include <charls/charls.h>
+#include <dcmtk/dcmdata/dcrledec.h>
+#include <endian.h>
+#include <openjpeg.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <memory>
+
+namespace twinfer::imaging {
+namespace {
+
+Status check_frame(uint32_t height, uint32_t width, uint32_t channel_count, uint32_t bit_depth) {
+  if (channel_count != 1 || bit_depth > 16) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the compressed frame has {} channels of {} bits, expected 1 of at most 16", channel_count,
+                      bit_depth);
+  }
+  return check_image_size(height, width);
+}
+
+struct MemoryInput {
+  std::string_view data;
+  size_t offset = 0;
+};
+
+using OpenJpegStream = std::unique_ptr<opj_stream_t, void (*)(opj_stream_t*)>;
+
+OpenJpegStream open_stream(MemoryInput& memory) {
+  OpenJpegStream stream(opj_stream_default_create(OPJ_TRUE), opj_stream_destroy);
+  opj_stream_set_user_data(stream.get(), &memory, nullptr);
+  opj_stream_set_user_data_length(stream.get(), memory.data.size());
+  opj_stream_set_read_function(stream.get(), [](void* output, OPJ_SIZE_T byte_count, void* context) {
+    MemoryInput& input = *static_cast<MemoryInput*>(context);
+    if (input.offset >= input.data.size()) {
+      return static_cast<OPJ_SIZE_T>(-1);
+    }
+    const size_t copied_count = input.data.copy(static_cast<char*>(output), byte_count, input.offset);
+    input.offset += copied_count;
+    return copied_count;
+  });
+  opj_stream_set_skip_function(stream.get(), [](OPJ_OFF_T byte_count, void* context) {
+    static_cast<MemoryInput*>(context)->offset += byte_count;
+    return byte_count;
+  });
+  opj_stream_set_seek_function(stream.get(), [](OPJ_OFF_T offset, void* context) {
+    static_cast<MemoryInput*>(context)->offset = offset;
+    return OPJ_TRUE;
+  });
+  return stream;
+}
+
+void keep_first_message(const char* message, void* context) {
+  if (std::string& first_message = *static_cast<std::string*>(context); first_message.empty()) {
+    first_message = std::string(message, std::strcspn(message, "\n"));
+  }
+}
+
+}  // namespace
+
+Result<RawImage> decode_jpeg_ls(std::string_view stream) {
+  try {
+    charls::jpegls_decoder decoder(stream, /*parse_header=*/true);
+    const charls::frame_info frame = decoder.frame_info();
+    TWINFER_RETURN_IF_ERROR(check_frame(frame.height, frame.width, frame.component_count, frame.bits_per_sample));
+    RawImage image = {frame.height, frame.width, 1, static_cast<uint32_t>(frame.bits_per_sample)};
+    if (image.bit_depth > 8) {
+      image.samples = decoder.decode<std::vector<uint16_t>>();
+    } else {
+      const auto bytes = decoder.decode<std::vector<uint8_t>>();
+      image.samples.assign(bytes.begin(), bytes.end());
+    }
+    return image;
+  } catch (const charls::jpegls_error& error) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG-LS: {}", error.what());
+  }
+}
+
+Result<RawImage> decode_jpeg_2000(std::string_view stream) {
+  // The standard demands a bare codestream, but some writers wrap it in a JP2 file.
+  const OPJ_CODEC_FORMAT format = stream.starts_with("\xff\x4f") ? OPJ_CODEC_J2K : OPJ_CODEC_JP2;
+  std::string message;
+  const auto make_decoding_error = [&] {
+    return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG 2000: {}",
+                      message.empty() ? "the data is truncated or corrupt" : message);
+  };
+  const std::unique_ptr<opj_codec_t, void (*)(opj_codec_t*)> codec(opj_create_decompress(format), opj_destroy_codec);
+  opj_set_error_handler(codec.get(), keep_first_message, &message);
+  opj_dparameters_t parameters;
+  opj_set_default_decoder_parameters(&parameters);
+  MemoryInput input = {stream};
+  const OpenJpegStream source = open_stream(input);
+  opj_image_t* header = nullptr;
+  const bool has_header = opj_setup_decoder(codec.get(), &parameters) && opj_decoder_set_strict_mode(codec.get(), 1) &&
+                          opj_read_header(source.get(), codec.get(), &header);
+  const std::unique_ptr<opj_image_t, void (*)(opj_image_t*)> frame(header, opj_image_destroy);
+  if (!has_header) {
+    return make_decoding_error();
+  }
+  TWINFER_RETURN_IF_ERROR(check_frame(frame->comps->h, frame->comps->w, frame->numcomps, frame->comps->prec));
+  if (!opj_decode(codec.get(), source.get(), frame.get()) || !opj_end_decompress(codec.get(), source.get()) ||
+      frame->comps->data == nullptr) {
+    return make_decoding_error();
+  }
+  const opj_image_comp_t& plane = *frame->comps;
+  return RawImage{plane.h, plane.w, frame->numcomps, plane.prec, {plane.data, plane.data + size_t{plane.h} * plane.w}};
+}
+
+// PS3.5 annex G: a header of segment offsets, then one run-length coded segment per byte of a sample, high byte first.
+Result<RawImage> decode_rle(std::string_view stream, uint32_t height, uint32_t width, uint32_t bit_depth) {
+  const Error corrupt = make_error(ErrorCode::kInvalidArgument, "cannot decode RLE: the data is truncated or corrupt");
+  std::array<uint32_t, 16> header{};
+  const size_t segment_count = bit_depth / 8;
+  if (stream.copy(reinterpret_cast<char*>(header.data()), sizeof(header)) != sizeof(header) ||
+      le32toh(header[0]) != segment_count) {
+    return corrupt;
+  }
+  RawImage image = {height, width, 1, bit_depth, std::vector<uint16_t>(size_t{height} * width)};
+  for (size_t segment = 1; segment <= segment_count; ++segment) {
+    const size_t begin = le32toh(header[segment]);
+    const size_t end = segment == segment_count ? stream.size() : le32toh(header[segment + 1]);
+    if (begin < sizeof(header) || begin > end || end > stream.size()) {
+      return corrupt;
+    }
+    // The decoder only reads its input. It reports the padding byte as an incomplete run, so its status is not used.
+    DcmRLEDecoder decoder(image.samples.size());
+    decoder.decompress(const_cast<char*>(stream.data()) + begin, end - begin);
+    if (decoder.size() != image.samples.size()) {
+      return corrupt;
+    }
+    const auto* bytes = static_cast<const uint8_t*>(decoder.getOutputBuffer());
+    for (uint16_t& sample : image.samples) {
+      sample = sample << 8 | *bytes++;
+    }
+  }
+  return image;
+}
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,84 @@
+#include "imaging/dicom/dataset.h"
+
+#include <dcmtk/dcmdata/dcistrmb.h>
+#include <dcmtk/dcmdata/dcmetinf.h>
+#include <dcmtk/oflog/oflog.h>
+
+#include <mutex>
+
+#include "imaging/dicom_attributes.h"
+
+namespace twinfer::imaging {
+namespace {
+
+constexpr size_t kPreambleByteCount = 128;
+constexpr std::string_view kMagic = "DICM";
+
+bool has_preamble(std::string_view contents) {
+  return contents.size() > kPreambleByteCount && contents.substr(kPreambleByteCount).starts_with(kMagic);
+}
+
+// DCMTK would guess the encoding, and a wrong guess gives wrong pixels.
+Status check_transfer_syntax(DcmMetaInfo& meta_information) {
+  const std::string uid = get_string(meta_information, DCM_TransferSyntaxUID);
+  if (meta_information.card() == 0 || (!uid.empty() && DcmXfer(uid.c_str()).getXfer() != EXS_Unknown)) {
+    return {};
+  }
+  if (uid.starts_with("1.2.840.10008.1.2.") && uid.size() <= 64 && uid.find_first_not_of("0123456789.") == uid.npos) {
+    return make_error(ErrorCode::kInvalidArgument, "DICOM transfer syntax {} is not supported", uid);
+  }
+  return make_attribute_error(DCM_TransferSyntaxUID, "is missing or private");
+}
+
+}  // namespace
+
+bool is_dicom(std::string_view file_contents) {
+  using namespace std::string_view_literals;
+  // Without a preamble, the first element is in group 0002 or 0008.
+  return has_preamble(file_contents) || file_contents.starts_with(kMagic) || file_contents.starts_with("\x02\x00"sv) ||
+         file_contents.starts_with("\x08\x00"sv) || file_contents.starts_with("\x00\x08"sv);
+}
+
+void disable_dcmtk_logging() {
+  static std::once_flag flag;
+  std::call_once(flag, [] { OFLog::configure(OFLogger::OFF_LOG_LEVEL); });
+}
+
+Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_contents, const DcmTagKey& stop_tag) {
+  disable_dcmtk_logging();
+  if (!is_dicom(file_contents)) {
+    return make_error(ErrorCode::kInvalidArgument, "the file is not DICOM");
+  }
+  if (!has_preamble(file_contents) && file_contents.starts_with(kMagic)) {
+    file_contents.remove_prefix(kMagic.size());
+  }
+  DcmInputBufferStream stream;
+  stream.setBuffer(file_contents.data(), file_contents.size());
+  stream.setEos();
+  auto file = std::make_unique<DcmFileFormat>();
+  file->transferInit();
+  const OFCondition condition = file->readUntilTag(stream, EXS_Unknown, EGL_noChange, DCM_MaxReadLength, stop_tag);
+  file->transferEnd();
+  TWINFER_RETURN_IF_ERROR(check_transfer_syntax(*file->getMetaInfo()));
+  if (condition == EC_StreamNotifyClient || condition == EC_EndOfStream || condition == EC_InvalidStream ||
+      condition == EC_SequDelimitationItemMissing) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot parse DICOM: the file is truncated or corrupt");
+  }
+  if (condition.bad()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot parse DICOM: {}", condition.text());
+  }
+  return file;
+}
+
+std::string get_string(DcmItem& item, const DcmTagKey& tag) {
+  OFString value;
+  item.findAndGetOFStringArray(tag, value);
+  return value;
+}
+
+Error make_attribute_error(const DcmTagKey& tag, std::string_view problem) {
+  return make_error(ErrorCode::kInvalidArgument, "DICOM attribute {} {} {}", DcmTag(tag).getTagName(), tag.toString(),
+                    problem);
+}
+
+}  // namespace twinfer::imaging

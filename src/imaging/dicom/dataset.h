@@ -1,0 +1,28 @@
+// DICOM parsing, through DCMTK.
+#pragma once
+
+#include <dcmtk/dcmdata/dcdeftag.h>
+#include <dcmtk/dcmdata/dcfilefo.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace twinfer::imaging {
+
+// Call before any other use of DCMTK, whose messages quote attribute values. Thread-safe.
+void disable_dcmtk_logging();
+
+// Parses the top-level elements before `stop_tag`, or all of them. Leaves compressed pixel data as it is.
+Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_contents,
+                                                        const DcmTagKey& stop_tag = DCM_UndefinedTagKey);
+
+// All values of the attribute without padding, or an empty string.
+std::string get_string(DcmItem& item, const DcmTagKey& tag);
+
+// The error for an attribute, such as "DICOM attribute Rows (0028,0010) <problem>".
+Error make_attribute_error(const DcmTagKey& tag, std::string_view problem);
+
+}  // namespace twinfer::imaging

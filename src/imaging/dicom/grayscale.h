@@ -1,0 +1,23 @@
+// DICOM's grayscale pipeline (PS3.4 N.2): modality LUT or rescale, then VOI LUT or window, then polarity.
+#pragma once
+
+#include "imaging/dicom/dataset.h"
+#include "imaging/preprocessing.h"
+#include "imaging/raw_image.h"
+
+namespace twinfer::imaging {
+
+// Where a stored value is in a sample of a RawImage.
+struct SampleFormat {
+  uint32_t low_bit = 0;
+  // At least bits_stored. A lossy codec can overshoot into the extra bits; such values are clamped.
+  uint32_t bit_count = 0;
+  uint32_t bits_stored = 0;
+  bool is_signed = false;
+};
+
+// Evaluates the pipeline once for each possible sample, then maps the image through that table.
+Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const SampleFormat& format,
+                               Windowing windowing);
+
+}  // namespace twinfer::imaging

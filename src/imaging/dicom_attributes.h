@@ -1,0 +1,49 @@
+// The attributes of a DICOM instance that select it for inference and file its report in the same study.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace twinfer::imaging {
+
+// These identify a patient: none belongs in a log, a metric or an error message. An absent attribute is empty.
+struct DicomAttributes {
+  std::string sop_class_uid;
+  std::string sop_instance_uid;
+  std::string series_instance_uid;
+  std::string study_instance_uid;
+  std::string modality;
+  std::string body_part;
+  std::string view_position;
+  // The encoding of the values below: kUtf8CharacterSet, or the file's own if it cannot be converted.
+  std::string character_set;
+  std::string patient_name;
+  std::string patient_id;
+  std::string issuer_of_patient_id;
+  std::string patient_birth_date;
+  std::string patient_sex;
+  std::string study_date;
+  std::string study_time;
+  std::string study_id;
+  std::string study_description;
+  std::string accession_number;
+  std::string referring_physician_name;
+
+  bool operator==(const DicomAttributes&) const = default;
+};
+
+inline constexpr std::string_view kUtf8CharacterSet = "ISO_IR 192";
+
+// Recognises a DICOM file by its first bytes, with or without preamble and file meta information.
+bool is_dicom(std::string_view file_contents);
+
+// Parses the file up to its pixel data.
+Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents);
+
+// Binary, for a pipe or a private spool.
+std::string serialize_dicom_attributes(const DicomAttributes& attributes);
+Result<DicomAttributes> parse_dicom_attributes(std::string_view serialized);
+
+}  // namespace twinfer::imaging
