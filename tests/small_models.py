@@ -33,6 +33,32 @@ def compile_linear_model(run_twinfer, directory, name, channel_count=1, seed=0):
         [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, LOGIT_COUNT])],
         [numpy_helper.from_array(weights.astype(np.float32), "weights")],
     )
+    return compile_graph(run_twinfer, directory, graph, seed)
+
+
+def compile_deep_model(run_twinfer, directory, name, layer_count):
+    """Returns the path of a .twm file with 4 flights per layer and little arithmetic."""
+    nodes = [helper.make_node("Flatten", ["image"], ["layer0"])]
+    for index in range(layer_count):
+        nodes.append(helper.make_node("Gemm", [f"layer{index}", "next" if index else "first"], [f"sum{index}"]))
+        nodes.append(helper.make_node("Relu", [f"sum{index}"], [f"layer{index + 1}"]))
+    nodes.append(helper.make_node("Gemm", [f"layer{layer_count}", "next"], ["logits"]))
+    first = np.random.default_rng(0).uniform(0, 0.01, (IMAGE_SIZE**2, LOGIT_COUNT))
+    graph = helper.make_graph(
+        nodes,
+        name,
+        [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, IMAGE_SIZE, IMAGE_SIZE])],
+        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, LOGIT_COUNT])],
+        [
+            numpy_helper.from_array(first.astype(np.float32), "first"),
+            numpy_helper.from_array(np.eye(LOGIT_COUNT, dtype=np.float32), "next"),
+        ],
+    )
+    return compile_graph(run_twinfer, directory, graph, 0)
+
+
+def compile_graph(run_twinfer, directory, graph, seed):
+    name = graph.name
     onnx_path = directory / f"{name}-{seed}.onnx"
     onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), onnx_path)
     calibration = write_scans(directory / f"calibration-{name}-{seed}", 16)

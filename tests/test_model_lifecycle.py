@@ -1,6 +1,18 @@
 """The vendor's commands against real servers."""
 
 import json
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from conftest import wait_until
+from small_models import compile_deep_model, compile_linear_model, write_scans
+
+
+def publish_and_activate(run_twinfer, cluster, model):
+    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
+    return json.loads(output)["model_version"]
 
 
 def test_publish_roll_back_and_retire(run_twinfer, start_cluster, write_model):
@@ -28,3 +40,48 @@ def test_publish_roll_back_and_retire(run_twinfer, start_cluster, write_model):
         assert get_states() == {first: ("active", 2), second: ("retired", 0)}
         assert "is retired" in run_command("publish", path, check=False).stderr
         assert publish_model(path, "--new-version") not in (first, second)
+
+
+def test_lost_and_corrupt_shares_are_copied_from_the_other_pair(run_twinfer, start_cluster, tmp_path):
+    model = compile_linear_model(run_twinfer, tmp_path, "linear")
+    scans = write_scans(tmp_path / "scans", 4)
+    with start_cluster(pairs=2, round_trip_ms=0) as cluster:
+        version = publish_and_activate(run_twinfer, cluster, model)
+
+        def kill_server(name):
+            node = cluster.get_node(name)
+            os.kill(node["pid"], signal.SIGKILL)
+            wait_until(lambda: cluster.get_node(name)["pid"] is None)
+            return Path(node["data_directory"])
+
+        shutil.rmtree(kill_server("pair0-party0"))
+        share = kill_server("pair0-party1") / "models" / f"{version}.share"
+        share.write_bytes(share.read_bytes()[:-4] + bytes(4))
+        cluster.restart_node("pair0-party0")
+        cluster.restart_node("pair0-party1")
+        wait_until(lambda: cluster.get_node("pair0-party0")["pool_bundle_count"])
+        kill_server("pair1-party0")
+        results = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--json").stdout
+    expected = run_twinfer("reference", model, scans, "--json").stdout
+    for result, reference in zip(results.splitlines(), expected.splitlines(), strict=True):
+        assert json.loads(result)["logits_fixed_point"] == json.loads(reference)["logits_fixed_point"]
+
+
+def test_backlog_of_a_slow_model_does_not_delay_a_fast_one(run_twinfer, start_cluster, tmp_path):
+    models = [
+        compile_deep_model(run_twinfer, tmp_path, "slow", 40),
+        compile_linear_model(run_twinfer, tmp_path, "fast"),
+    ]
+    requests = [{"time_s": 0, "hospital": index % 8, "model": "slow"} for index in range(24)]
+    requests += [{"time_s": 0.5 + index / 10, "hospital": 9, "model": "fast"} for index in range(5)]
+    trace, history = tmp_path / "trace.jsonl", tmp_path / "history.jsonl"
+    trace.write_text("\n".join(json.dumps(line | {"scan_index": index}) for index, line in enumerate(requests)))
+    arguments = ["--scans", write_scans(tmp_path / "scans", 4), "--trace", trace, "--history", history]
+    with start_cluster() as cluster:
+        for model in models:
+            publish_and_activate(run_twinfer, cluster, model)
+        run_twinfer("load", "--cluster", cluster.file, "--verify", *models, *arguments, "--deadline-s", 30)
+    results = [json.loads(line) for line in history.read_text().splitlines()]
+    assert [result["status"] for result in results] == ["succeeded"] * len(requests)
+    results.sort(key=lambda result: result["time_s"] + result["latency_s"])
+    assert [result["model"] for result in results[:5]] == ["fast"] * 5

@@ -21,6 +21,7 @@ class ConcurrencyLimiter {
   ConcurrencyLimiter(EventLoop& loop, Duration latency_target, size_t max_scan_count);
 
   size_t get_limit() const { return static_cast<size_t>(limit_); }
+  size_t get_running_count() const { return running_count_; }
   // The recent time from admission to the result, with a margin. Zero before the version's first result.
   Duration get_expected_latency(ModelVersionId version_id) const;
 

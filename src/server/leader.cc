@@ -17,9 +17,7 @@ Leader::Leader(SessionContext session, size_t follower_memory_bytes)
       start_time_(session_.server.loop.get_time()),
       memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
       pool_(session_, memory_),
-      queue_(session_, [this](ModelVersionId version_id) { pool_.record_demand(version_id); }),
-      limiter_(session_.server.loop, session_.server.config.latency_target,
-               session_.server.config.max_running_scan_count) {}
+      queue_(session_, [this](ModelVersionId version_id) { pool_.record_demand(version_id); }) {}
 
 Status Leader::handle_message(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
@@ -53,11 +51,24 @@ Status Leader::update_state(const Status& readiness) {
   return {};
 }
 
-VersionPool* Leader::find_admissible_pool(ModelVersionId version_id) {
-  VersionPool* pool = pool_.find_pool(version_id);
-  const bool is_admissible = pool != nullptr && pool->has_ready_bundle() &&
-                             memory_.get_free_bytes() >= pool->get_model().tiled->scan_memory_bytes;
-  return is_admissible ? pool : nullptr;
+ConcurrencyLimiter& Leader::get_limiter(const VersionPool& pool) {
+  const config::ServerConfig& config = session_.server.config;
+  const std::string& name = pool.get_model().served->version->manifest.name;
+  return limiters_.try_emplace(name, session_.server.loop, config.latency_target, config.max_running_scan_count)
+      .first->second;
+}
+
+bool Leader::is_admissible(ModelVersionId version_id, const Batch& batch) {
+  const VersionPool* pool = pool_.find_pool(version_id);
+  if (pool == nullptr || !pool->has_ready_bundle() ||
+      memory_.get_free_bytes() < pool->get_model().tiled->scan_memory_bytes) {
+    return false;
+  }
+  const ConcurrencyLimiter& limiter = get_limiter(*pool);
+  const bool shares_limiter =
+      !batch.scans.empty() &&
+      &limiter == &get_limiter(*pool_.find_pool(batch.scans.front().attempt->get_request().version_id));
+  return limiter.get_running_count() + (shares_limiter ? batch.scans.size() : 0) < limiter.get_limit();
 }
 
 // Consecutive attempts under one weight mask share a batch. No attempt waits for a batch to fill.
@@ -65,9 +76,9 @@ Status Leader::admit_scans() {
   const size_t max_scan_count = std::min(session_.server.config.max_batch_scan_count, kMaxBatchScanCount);
   Batch batch;
   std::vector<MemoryBudget::Reservation> reservations;
-  while (session_.batch_runner.get_scan_count() + batch.scans.size() < limiter_.get_limit()) {
+  while (session_.batch_runner.get_scan_count() + batch.scans.size() < session_.server.config.max_running_scan_count) {
     std::unique_ptr<Attempt> attempt =
-        queue_.pop_attempt([this](ModelVersionId version_id) { return find_admissible_pool(version_id) != nullptr; });
+        queue_.pop_attempt([&](ModelVersionId version_id) { return is_admissible(version_id, batch); });
     if (attempt == nullptr) {
       break;
     }
@@ -105,8 +116,10 @@ Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation>
   proposal.set_batch_id(static_cast<uint64_t>(batch_id));
   proposal.set_priority(batch.priority);
 
+  ConcurrencyLimiter& limiter = get_limiter(*pool_.find_pool(record.version_id));
   running_batches_.emplace(batch_id, RunningBatch{.weight_mask_id = batch.weight_mask_id,
-                                                  .ticket = limiter_.start_batch(record.version_id, batch.scans.size()),
+                                                  .limiter = &limiter,
+                                                  .ticket = limiter.start_batch(record.version_id, batch.scans.size()),
                                                   .reservations = std::move(reservations)});
   TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
   session_.record_log.propose_record(std::move(record), std::move(proposal), [this, batch_id] {
@@ -117,18 +130,19 @@ Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation>
 
 void Leader::finish_batch(BatchId batch_id) {
   const RunningBatch batch = std::move(running_batches_.extract(batch_id).mapped());
-  limiter_.finish_batch(batch.ticket);
+  batch.limiter->finish_batch(batch.ticket);
   pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
   session_.request_update();
 }
 
 Status Leader::check_deadline(const AttemptRequest& request) {
-  const TimePoint latest_start_time = std::max(request.deadline - limiter_.get_expected_latency(request.version_id),
-                                               request.arrival_time + kMinQueueTime);
+  const VersionPool* pool = pool_.find_pool(request.version_id);
+  const Duration latency =
+      pool == nullptr ? Duration::zero() : get_limiter(*pool).get_expected_latency(request.version_id);
+  const TimePoint latest_start_time = std::max(request.deadline - latency, request.arrival_time + kMinQueueTime);
   if (session_.server.loop.get_time() <= latest_start_time) {
     return {};
   }
-  const VersionPool* pool = pool_.find_pool(request.version_id);
   if (pool == nullptr || !pool->has_ready_bundle()) {
     return pool_.explain_shortage(request.version_id);
   }
@@ -143,7 +157,9 @@ void Leader::report_load(wire::LoadReport& report) const {
     queued_count += count;
   }
   report.set_queued_scan_count(static_cast<uint32_t>(queued_count));
-  report.set_running_scan_limit(static_cast<uint32_t>(limiter_.get_limit()));
+  const auto busiest =
+      std::ranges::max_element(limiters_, {}, [](const auto& entry) { return entry.second.get_running_count(); });
+  report.set_running_scan_limit(static_cast<uint32_t>(busiest == limiters_.end() ? 0 : busiest->second.get_limit()));
   pool_.report_load(report);
 }
 

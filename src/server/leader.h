@@ -22,12 +22,14 @@ class Leader final : public SessionRole {
  private:
   struct RunningBatch {
     WeightMaskId weight_mask_id;
+    ConcurrencyLimiter* limiter = nullptr;
     ConcurrencyLimiter::Ticket ticket;
     std::vector<MemoryBudget::Reservation> reservations;
   };
 
-  // The version's pool if it has a ready bundle and there is memory for a scan, else null.
-  VersionPool* find_admissible_pool(ModelVersionId version_id);
+  ConcurrencyLimiter& get_limiter(const VersionPool& pool);
+  // Whether there is a ready bundle, memory and a slot for one more scan beside those of the unproposed `batch`.
+  bool is_admissible(ModelVersionId version_id, const Batch& batch);
   Status admit_scans();
   Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations);
   void finish_batch(BatchId batch_id);
@@ -38,7 +40,8 @@ class Leader final : public SessionRole {
   MemoryBudget memory_;
   TriplePool pool_;
   AttemptQueue queue_;
-  ConcurrencyLimiter limiter_;
+  // By model name, so that a slow model's scans take no slot of a fast one's. The versions of a model share a limit.
+  std::map<std::string, ConcurrencyLimiter> limiters_;
   std::map<BatchId, RunningBatch> running_batches_;
   uint64_t next_batch_id_ = 0;
 };
