@@ -45,3 +45,9 @@ build, and its 16-bit build, which reads lossless streams of every precision.
 
 **JPEG warnings.** libjpeg treats truncation and bad entropy data as warnings, and fills in gray. We make each warning an
 error, except for an unknown JFIF version, unusual scan parameters, and stray bytes in the header.
+
+**Mean and deviation per channel.** Folding the mean into the first bias is wrong at padded borders. An affine node
+before the first convolution is right, but costs a linear flight and a three-flight gate on the whole image. We let the
+client normalise instead: the manifest holds black and white for each channel, and the program's input spans their
+union. Gray levels then fall between the integers, so the integers are made 8 times as dense, which costs 3 bits in the
+first layer. A mean and deviation that are equal for all channels only move the input range, and cost nothing.

@@ -15,6 +15,8 @@ struct CompileArguments {
   std::string output_path;
   std::pair<double, double> input_range = {0, 1};
   std::string output_activation;
+  std::string resize_mode = "stretch";
+  std::string windowing = "file";
   std::string conversion = "table";
   compiler::CompileOptions options;
 };
@@ -26,9 +28,17 @@ const std::map<std::string, model::OutputActivation> kActivations = {{"softmax",
 const std::map<std::string, model::Conversion> kConversions = {{"table", model::Conversion::kTable},
                                                                {"adder", model::Conversion::kAdder}};
 
+const std::map<std::string, imaging::ResizeMode> kResizeModes = {{"stretch", imaging::ResizeMode::kStretch},
+                                                                 {"center-crop", imaging::ResizeMode::kCenterCrop}};
+const std::map<std::string, imaging::Windowing> kWindowings = {{"file", imaging::Windowing::kFromFile},
+                                                               {"min-max", imaging::Windowing::kMinMax},
+                                                               {"bit-depth", imaging::Windowing::kBitDepth}};
+
 Status run_compile(CompileArguments arguments) {
   compiler::CompileOptions& options = arguments.options;
   std::tie(options.black_value, options.white_value) = arguments.input_range;
+  options.resize_mode = kResizeModes.at(arguments.resize_mode);
+  options.windowing = kWindowings.at(arguments.windowing);
   if (!arguments.output_activation.empty()) {
     options.output_activation = kActivations.at(arguments.output_activation);
   }
@@ -70,6 +80,24 @@ void add_compile_command(CLI::App& parent) {
       ->allow_extra_args(false);
   command.add_option("--input-range", arguments->input_range, "MIN,MAX: the values of black and white (default: 0,1)")
       ->delimiter(',');
+  command
+      .add_option("--mean", arguments->options.means,
+                  "Subtracted from the input: one value, or one per channel (default: 0)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option("--deviation", arguments->options.deviations, "Then divides the input, likewise (default: 1)")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command
+      .add_option("--resize", arguments->resize_mode,
+                  "Resize the whole image, or its centre with the model's aspect ratio")
+      ->check(CLI::IsMember(kResizeModes))
+      ->capture_default_str();
+  command
+      .add_option("--windowing", arguments->windowing,
+                  "DICOM black and white: the file's window, the image's extremes, or the range of its bits")
+      ->check(CLI::IsMember(kWindowings))
+      ->capture_default_str();
   command
       .add_option("--output-activation", arguments->output_activation,
                   "Turns logits into scores (default: softmax, or sigmoid for a single logit)")

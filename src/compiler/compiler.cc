@@ -28,9 +28,12 @@ struct InputEncoding {
   double scale = 0;
 };
 
-InputEncoding choose_input_encoding(double black_value, double white_value) {
+InputEncoding choose_input_encoding(const model::InputDescription& input) {
+  const double black_value = input.black_value;
+  const double white_value = input.white_value;
   const auto get_minimum = [&](int level_count) { return black_value / (white_value - black_value) * level_count; };
-  int level_count = 255;
+  // With channel ranges, gray levels fall between the integers, so the integers are 8 times as dense.
+  int level_count = input.channel_black_values.empty() ? 255 : 255 * 8;
   while (level_count < 255 * 64 && std::abs(std::remainder(get_minimum(level_count), 1.0)) > 0.005) {
     level_count += 255;
   }
@@ -38,13 +41,18 @@ InputEncoding choose_input_encoding(double black_value, double white_value) {
   return {{minimum, minimum + level_count}, (white_value - black_value) / level_count};
 }
 
-Status validate_options(const CompileOptions& options) {
-  const double width = options.white_value - options.black_value;
-  if (!std::isfinite(width) || width <= 0 || std::abs(options.black_value) > 1000 * width) {
+Status validate_input_range(double black_value, double white_value) {
+  const double width = white_value - black_value;
+  if (!std::isfinite(width) || width <= 0 || std::abs(black_value) > 1000 * width) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "the input range is {},{}, but needs MIN < MAX and |MIN| <= 1000 * (MAX - MIN)",
-                      options.black_value, options.white_value);
+                      "the input range is {},{}, but needs MIN < MAX and |MIN| <= 1000 * (MAX - MIN)", black_value,
+                      white_value);
   }
+  return {};
+}
+
+Status validate_options(const CompileOptions& options) {
+  TWINFER_RETURN_IF_ERROR(validate_input_range(options.black_value, options.white_value));
   if (!(options.tolerance >= 1e-12 && options.tolerance <= 1e12)) {
     return make_error(ErrorCode::kInvalidArgument, "the tolerance is {}, but must be from 1e-12 to 1e12",
                       options.tolerance);
@@ -52,13 +60,45 @@ Status validate_options(const CompileOptions& options) {
   return model::validate_model_name(options.name);
 }
 
+// Each channel's ONNX value is (value in the input range - mean) / deviation.
+Result<model::InputDescription> describe_input(const Graph& graph, const CompileOptions& options) {
+  const size_t channel_count = graph.nodes[0].shape.channel_count;
+  for (const size_t count : {options.means.size(), options.deviations.size()}) {
+    if (count != 1 && count != channel_count) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} means or deviations were given, expected 1 or the model's channel count, {}", count,
+                        channel_count);
+    }
+  }
+  std::vector<double> blacks;
+  std::vector<double> whites;
+  for (size_t channel = 0; channel < std::max(options.means.size(), options.deviations.size()); ++channel) {
+    const double mean = options.means[channel % options.means.size()];
+    const double deviation = options.deviations[channel % options.deviations.size()];
+    blacks.push_back((options.black_value - mean) / deviation);
+    whites.push_back((options.white_value - mean) / deviation);
+    if (const Status status = validate_input_range(blacks.back(), whites.back()); !status.is_ok()) {
+      return add_context(status.get_error(), fmt::format("with mean {} and deviation {}", mean, deviation));
+    }
+  }
+  model::InputDescription input = {graph.nodes[0].name, graph.input_layout, std::ranges::min(blacks),
+                                   std::ranges::max(whites)};
+  if (std::ranges::max(blacks) != input.black_value || std::ranges::min(whites) != input.white_value) {
+    input.channel_black_values = std::move(blacks);
+    input.channel_white_values = std::move(whites);
+  }
+  return input;
+}
+
 // The manifest without the program and the output scales.
 Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions& options) {
   const ring::Shape& shape = graph.nodes[0].shape;
-  model::Manifest manifest{.name = options.name,
-                           .input = {graph.nodes[0].name, graph.input_layout, options.black_value, options.white_value},
-                           .preprocessing = {shape.height, shape.width, shape.channel_count},
-                           .labels = options.labels};
+  TWINFER_ASSIGN_OR_RETURN(model::InputDescription input, describe_input(graph, options));
+  model::Manifest manifest{
+      .name = options.name,
+      .input = std::move(input),
+      .preprocessing = {shape.height, shape.width, shape.channel_count, options.resize_mode, options.windowing},
+      .labels = options.labels};
   size_t class_count = 0;
   for (const GraphOutput& output : graph.outputs) {
     const size_t element_count = graph.nodes[output.node].shape.get_element_count();
@@ -109,7 +149,7 @@ class Compiler {
       : graph_(std::move(graph)),
         manifest_(std::move(manifest)),
         tolerance_(options.tolerance),
-        encoding_(choose_input_encoding(options.black_value, options.white_value)),
+        encoding_(choose_input_encoding(manifest_.input)),
         max_accumulator_bits_(graph_.nodes.size(), kMaxAccumulatorBits) {}
 
   Result<Compilation> compile(const ImageSets& images) {
@@ -131,10 +171,8 @@ class Compiler {
  private:
   Matrix map_pixels(const imaging::PixelTensor& pixels) const {
     const uint32_t channel_count = graph_.nodes[0].shape.channel_count;
-    const model::InputDescription& input = manifest_.input;
-    return Matrix::Map(pixels.data(), pixels.size() / channel_count, channel_count).array() *
-               static_cast<float>(input.white_value - input.black_value) +
-           static_cast<float>(input.black_value);
+    return Matrix::Map(model::map_pixels_to_onnx_values(manifest_.input, pixels).data(), pixels.size() / channel_count,
+                       channel_count);
   }
 
   // At most `max_count` evenly spaced images, with their float32 logits.

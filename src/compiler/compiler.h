@@ -13,6 +13,11 @@ struct CompileOptions {
   std::vector<std::string> labels;  // Empty: class_0, class_1, ...
   double black_value = 0;
   double white_value = 1;
+  // The ONNX input is (value - mean) / deviation. One number for all channels, or one for each.
+  std::vector<double> means = {0};
+  std::vector<double> deviations = {1};
+  imaging::ResizeMode resize_mode = imaging::ResizeMode::kStretch;
+  imaging::Windowing windowing = imaging::Windowing::kFromFile;
   // Unset: sigmoid for an output with one element, otherwise softmax.
   std::optional<model::OutputActivation> output_activation;
   // The largest allowed difference between a score and its float32 value.

@@ -26,6 +26,18 @@ Status validate_text(std::string_view kind, const std::string& text) {
   return {};
 }
 
+Status validate_channel_ranges(const InputDescription& input, size_t channel_count) {
+  const auto is_in_range = [&](double value) { return value >= input.black_value && value <= input.white_value; };
+  for (const std::vector<double>* values : {&input.channel_black_values, &input.channel_white_values}) {
+    if (values->size() != (input.channel_black_values.empty() ? 0 : channel_count) ||
+        !std::ranges::all_of(*values, is_in_range)) {
+      return make_error(ErrorCode::kInvalidArgument, "the input needs no channel ranges, or {} within [{}, {}]",
+                        channel_count, input.black_value, input.white_value);
+    }
+  }
+  return {};
+}
+
 Status validate_input(const Manifest& manifest) {
   const InputDescription& input = manifest.input;
   TWINFER_RETURN_IF_ERROR(validate_text("the input's name", input.name));
@@ -42,7 +54,7 @@ Status validate_input(const Manifest& manifest) {
                       preprocessing.height, preprocessing.width, preprocessing.channel_count, shape.height, shape.width,
                       shape.channel_count);
   }
-  return {};
+  return validate_channel_ranges(input, preprocessing.channel_count);
 }
 
 Status validate_outputs(const Manifest& manifest) {
@@ -144,13 +156,29 @@ std::vector<int64_t> get_onnx_input_shape(const Manifest& manifest) {
   return {1, shape.height, shape.width, shape.channel_count};
 }
 
+std::vector<float> map_pixels_to_onnx_values(const InputDescription& input, std::span<const float> pixels) {
+  const size_t range_count = input.channel_black_values.size();
+  std::vector<float> values(pixels.size());
+  for (size_t index = 0; index < values.size(); ++index) {
+    const double black = range_count == 0 ? input.black_value : input.channel_black_values[index % range_count];
+    const double white = range_count == 0 ? input.white_value : input.channel_white_values[index % range_count];
+    values[index] = static_cast<float>(std::fma(pixels[index], white - black, black));  // Equal on every CPU.
+  }
+  return values;
+}
+
 Result<RingArray> quantize_pixels(const Manifest& manifest, std::span<const float> pixels) {
   const ring::Shape& shape = get_input_shape(manifest);
   const size_t repeat_count = pixels.size() == shape.get_element_count() ? 1 : shape.channel_count;
   if (pixels.size() * repeat_count != shape.get_element_count()) {
     return make_size_error(pixels.size(), shape);
   }
-  return quantize_values(manifest, pixels, 0, 1, [&](size_t index) { return index / repeat_count; });
+  const auto get_source_index = [&](size_t index) { return index / repeat_count; };
+  if (const InputDescription& input = manifest.input; !input.channel_black_values.empty()) {
+    return quantize_values(manifest, map_pixels_to_onnx_values(input, pixels), input.black_value, input.white_value,
+                           get_source_index);
+  }
+  return quantize_values(manifest, pixels, 0, 1, get_source_index);
 }
 
 Result<RingArray> quantize_onnx_tensor(const Manifest& manifest, std::span<const float> tensor) {

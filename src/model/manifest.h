@@ -24,6 +24,9 @@ struct InputDescription {
   // The ONNX values of black and white. They map linearly to Input::minimum and Input::maximum.
   double black_value = 0;
   double white_value = 1;
+  // For a model with a mean or deviation per channel: black and white of each channel, within the range above.
+  std::vector<double> channel_black_values;
+  std::vector<double> channel_white_values;
 };
 
 // Describes the element of Program::outputs with the same index.
@@ -61,9 +64,12 @@ inline const ring::Shape& get_input_shape(const Manifest& manifest) { return man
 // The ONNX input's dimensions for one scan: {1, C, H, W} or {1, H, W, C}.
 std::vector<int64_t> get_onnx_input_shape(const Manifest& manifest);
 
+// The ONNX values of `pixels`, which are channels-last, with all of the model's channels, black at 0 and white at 1.
+std::vector<float> map_pixels_to_onnx_values(const InputDescription& input, std::span<const float> pixels);
+
 // The program's input, in two's complement, for channels-last pixels with black at 0 and white at 1:
 // round(minimum + pixel * (maximum - minimum)), with ties upward. One channel is repeated for a model with several.
-// Refuses a wrong size and values outside [0, 1].
+// With channel ranges, the ONNX values are rounded instead. Refuses a wrong size and values outside the range.
 Result<RingArray> quantize_pixels(const Manifest& manifest, std::span<const float> pixels);
 
 // The same for a tensor in the ONNX input's layout and range.

@@ -109,7 +109,11 @@ Status decode_enumeration(std::string_view field, uint32_t value, Enumeration la
 Status decode_input(const wire::Manifest& message, Manifest& manifest) {
   const wire::Manifest::Input& input = message.input();
   const wire::Manifest::Preprocessing& preprocessing = message.preprocessing();
-  manifest.input = {.name = input.name(), .black_value = input.black_value(), .white_value = input.white_value()};
+  manifest.input = {.name = input.name(),
+                    .black_value = input.black_value(),
+                    .white_value = input.white_value(),
+                    .channel_black_values = {input.channel_black_values().begin(), input.channel_black_values().end()},
+                    .channel_white_values = {input.channel_white_values().begin(), input.channel_white_values().end()}};
   manifest.preprocessing = {preprocessing.height(), preprocessing.width(), preprocessing.channel_count()};
   TWINFER_RETURN_IF_ERROR(
       decode_enumeration("layout", input.layout(), TensorLayout::kChannelsLast, manifest.input.layout));
@@ -133,6 +137,10 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
   input.set_layout(static_cast<uint32_t>(manifest.input.layout));
   input.set_black_value(manifest.input.black_value);
   input.set_white_value(manifest.input.white_value);
+  for (size_t channel = 0; channel < manifest.input.channel_black_values.size(); ++channel) {
+    input.add_channel_black_values(manifest.input.channel_black_values[channel]);
+    input.add_channel_white_values(manifest.input.channel_white_values[channel]);
+  }
   wire::Manifest::Preprocessing& preprocessing = *message.mutable_preprocessing();
   preprocessing.set_height(manifest.preprocessing.height);
   preprocessing.set_width(manifest.preprocessing.width);
