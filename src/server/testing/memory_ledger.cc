@@ -6,12 +6,25 @@ Status MemoryLedger::append_records(const std::vector<LedgerRecord>& records) {
   if (is_failing_) {
     return make_error(ErrorCode::kIoFailure, "the simulated disk is full");
   }
-  MemoryLedger transaction = *this;
+  const size_t previous_count = log_.size();
   for (const LedgerRecord& record : records) {
-    TWINFER_RETURN_IF_ERROR(transaction.append_record(record));
+    if (Status status = append_record(record); !status.is_ok()) {
+      truncate_log(previous_count);
+      return status;
+    }
   }
-  *this = std::move(transaction);
   return {};
+}
+
+void MemoryLedger::truncate_log(size_t record_count) {
+  std::vector<LedgerRecord> records = std::exchange(log_, {});
+  records.resize(record_count);
+  sessions_.clear();
+  bundle_ids_.clear();
+  weight_mask_ids_.clear();
+  for (const LedgerRecord& record : records) {
+    TWINFER_CHECK(append_record(record).is_ok());
+  }
 }
 
 Status MemoryLedger::append_record(const LedgerRecord& record) {
@@ -28,6 +41,7 @@ Status MemoryLedger::append_record(const LedgerRecord& record) {
     return make_error(ErrorCode::kFailedPrecondition, "record {} conflicts with the ledger", record.sequence_number);
   }
   session.push_back(record);
+  log_.push_back(record);
   return {};
 }
 

@@ -18,12 +18,17 @@ class MemoryLedger final : public Ledger {
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
   // Ordered by session id and sequence number.
   std::vector<LedgerRecord> get_records() const;
+  // In the order of appending.
+  const std::vector<LedgerRecord>& get_log() const { return log_; }
+  // Restores the state after the first `record_count` records of the log.
+  void truncate_log(size_t record_count);
   bool has_bundle(BundleId bundle_id) const { return bundle_ids_.contains(bundle_id); }
   bool has_weight_mask(WeightMaskId mask_id) const { return weight_mask_ids_.contains(mask_id); }
 
  private:
   Status append_record(const LedgerRecord& record);
 
+  std::vector<LedgerRecord> log_;
   std::map<SessionId, std::vector<LedgerRecord>> sessions_;
   std::set<BundleId> bundle_ids_;
   std::set<WeightMaskId> weight_mask_ids_;

@@ -3,7 +3,6 @@
 #include "server/testing/simulated_model_disk.h"
 
 namespace twinfer::server::testing {
-namespace {
 
 config::Endpoint create_endpoint(identity::Role role, const std::string& organisation, const std::string& name) {
   return {.address = {.host = name, .port = 7000}, .identity = {role, organisation, name}};
@@ -14,8 +13,6 @@ void configure_node(config::NodeConfig& node, const config::Endpoint& endpoint, 
   node.listen_address = endpoint.address;
   node.cluster = cluster;
 }
-
-}  // namespace
 
 PairHarness::PairHarness(HarnessOptions options)
     : options_(std::move(options)),

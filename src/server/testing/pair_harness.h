@@ -18,6 +18,10 @@
 
 namespace twinfer::server::testing {
 
+// The node's host is its name.
+config::Endpoint create_endpoint(identity::Role role, const std::string& organisation, const std::string& name);
+void configure_node(config::NodeConfig& node, const config::Endpoint& endpoint, const config::ClusterConfig& cluster);
+
 struct HarnessOptions {
   uint64_t seed = 1;
   size_t dealer_count = 2;  // In alternating regions.

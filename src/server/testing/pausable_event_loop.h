@@ -7,7 +7,7 @@
 
 namespace twinfer::server::testing {
 
-class PausableEventLoop final : public EventLoop {
+class PausableEventLoop : public EventLoop {
  public:
   explicit PausableEventLoop(EventLoop& loop) : loop_(loop) {}
 
@@ -25,12 +25,15 @@ class PausableEventLoop final : public EventLoop {
     run_due_tasks();
   }
 
+ protected:
+  virtual void run_task(Task& task) { task(); }
+
  private:
   void run_due_tasks() {
     while (!is_paused_ && !due_tasks_.empty()) {
       Task task = std::move(due_tasks_.front());
       due_tasks_.pop_front();
-      task();
+      run_task(task);
     }
   }
 

@@ -1,0 +1,70 @@
+#include "simulation/hospital.h"
+
+#include "model/testing/test_models.h"
+
+namespace twinfer::simulation {
+namespace {
+
+Bytes view_words(std::span<const uint32_t> words) {
+  return {reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes()};
+}
+
+}  // namespace
+
+Hospital::Hospital(Environment& environment, const std::string& name, const Vendor& vendor,
+                   const std::vector<config::PairEntry>& pairs)
+    : environment_(environment),
+      vendor_(vendor),
+      process_(environment, {identity::Role::kHospital, name, name}),
+      client_(*client::Client::create(process_.loop, process_.network, process_.random, pairs)) {}
+
+void Hospital::submit_scan(Duration deadline) {
+  RequestRecord& record = history_.emplace_back(RequestRecord{.submission_time = environment_.loop.get_time()});
+  ++open_request_count_;
+  process_.loop.post([this, &record, deadline] {
+    client_->resolve_model(
+        vendor_.get_latest_version().get_description().manifest.name, std::nullopt,
+        [this, &record, deadline](const client::VersionResult& resolved) { submit_request(record, resolved, deadline); });
+  });
+}
+
+void Hospital::submit_request(RequestRecord& record, const client::VersionResult& resolved, Duration deadline) {
+  if (!resolved.is_ok()) {
+    record.error_message = resolved.get_error().message;
+    finish_request(record);
+    return;
+  }
+  record.version_id = (*resolved)->id;
+  const Version* version = vendor_.find_version(record.version_id);
+  TWINFER_CHECK(version != nullptr);
+  Generator& generator = environment_.generator;
+  RingArray input =
+      model::testing::generate_input((*resolved)->manifest.program, generator.draw_event(25) ? 0 : generator.draw_seed());
+  std::vector<int64_t> expected_logits = *version->evaluator.evaluate_scan(input);
+  environment_.checker.add_plaintext(view_words(input));
+  environment_.checker.add_plaintext(view_words(std::vector<uint32_t>(expected_logits.begin(), expected_logits.end())));
+
+  auto on_done = [this, &record, expected_logits = std::move(expected_logits)](const client::Response& response) {
+    record.status = response.status;
+    record.attempt_count = response.attempt_count;
+    if (response.version_id != record.version_id) {
+      environment_.checker.report_violation(promise::kOneVersion, "the response names another version");
+    } else if (response.result.is_ok() && response.result->logits_fixed_point != expected_logits) {
+      environment_.checker.report_violation(promise::kExact, "the logits differ from the plaintext evaluation");
+    } else if (!response.result.is_ok()) {
+      record.error_message = response.result.get_error().message;
+    }
+    finish_request(record);
+  };
+  const auto priority_class = static_cast<wire::PriorityClass>(generator.draw_index(wire::PriorityClass_ARRAYSIZE));
+  client_->submit_request({*resolved, std::move(input), deadline, priority_class}, std::move(on_done));
+}
+
+void Hospital::finish_request(RequestRecord& record) {
+  if (std::exchange(record.response_time, environment_.loop.get_time())) {
+    environment_.checker.report_violation(promise::kAnswered, "a request is answered twice");
+  }
+  --open_request_count_;
+}
+
+}  // namespace twinfer::simulation

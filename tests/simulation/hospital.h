@@ -1,0 +1,42 @@
+// A hospital that drives the production client, and compares each response with the plaintext evaluation.
+#pragma once
+
+#include "client/client.h"
+#include "simulation/vendor.h"
+
+namespace twinfer::simulation {
+
+struct RequestRecord {
+  TimePoint submission_time;
+  std::optional<TimePoint> response_time;
+  client::RequestStatus status = client::RequestStatus::kFailed;
+  ModelVersionId version_id;
+  uint32_t attempt_count = 0;
+  std::string error_message;
+};
+
+class Hospital {
+ public:
+  Hospital(Environment& environment, const std::string& name, const Vendor& vendor,
+           const std::vector<config::PairEntry>& pairs);
+
+  // Submits a scan for the active version. Every fourth scan is the same, so that a reused mask repeats on the wire.
+  void submit_scan(Duration deadline);
+
+  ProcessLoop& get_loop() { return process_.loop; }
+  const std::deque<RequestRecord>& get_history() const { return history_; }
+  size_t get_open_request_count() const { return open_request_count_; }
+
+ private:
+  void submit_request(RequestRecord& record, const client::VersionResult& resolved, Duration deadline);
+  void finish_request(RequestRecord& record);
+
+  Environment& environment_;
+  const Vendor& vendor_;
+  Process process_;
+  std::unique_ptr<client::Client> client_;
+  std::deque<RequestRecord> history_;
+  size_t open_request_count_ = 0;
+};
+
+}  // namespace twinfer::simulation

@@ -1,0 +1,108 @@
+#include "simulation/scenario.h"
+
+#include "simulation/process.h"
+
+namespace twinfer::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {
+    "server pause", "server crash",     "pair crash",        "server drain",     "disk full",        "sync failure",
+    "disk stall",   "worker stall",     "one-way partition", "server isolation", "connection reset", "dealer crash",
+    "dealer pause", "dealer partition", "supply outage",     "client pause",     "client partition", "overload",
+    "malformed client"};
+constexpr std::array kDiskLossNames = {"none", "unsynced writes", "old disk", "empty disk"};
+constexpr std::array kModelNames = {"tiny", "residual", "random"};
+
+config::ServerConfig generate_server_config(Generator& generator) {
+  config::ServerConfig config;
+  if (generator.draw_event(30)) {
+    config.overlaps = {generator.draw_event(50), generator.draw_event(50), generator.draw_event(50)};
+  }
+  config.node.memory_limit_bytes = generator.draw_element<size_t>({4, 16, 256}) << 20;
+  config.tile_element_count = generator.draw_element<size_t>({1, 65536});
+  config.max_batch_scan_count = generator.draw_element<size_t>({1, 2, 4});
+  config.scans_per_weight_mask = generator.draw_element<size_t>({1, 1, 2, 3, 9, 4096, 4096});
+  config.peer_connection_count = generator.draw_element<size_t>({1, 2, 4});
+  config.pool_bundle_count = generator.draw_element<size_t>({1, 2, 4});
+  config.max_running_scan_count = generator.draw_element<size_t>({1, 4, 64});
+  config.max_queued_scans_per_hospital = generator.draw_element<size_t>({4, 64});
+  return config;
+}
+
+Fault generate_fault(Generator& generator, const Scenario& scenario) {
+  Fault fault;
+  fault.kind = generator.draw_event(20) ? FaultKind::kServerCrash
+                                        : static_cast<FaultKind>(generator.draw_index(kFaultKindCount));
+  fault.start_time = generator.draw_duration(scenario.load_duration);
+  fault.step_count = generator.draw_index(40);
+  // On both sides of the silence, stall, session and disconnection timeouts.
+  fault.duration = generator.draw_duration(generator.draw_element<Duration>({50ms, 700ms, 700ms, 2s, 7s, 13s}));
+  fault.server_index = generator.draw_index(generator.draw_event(50) ? 2 : 2 * scenario.pair_count);
+  fault.other_index = generator.draw_index(12);
+  fault.disk_loss = static_cast<DiskLoss>(generator.draw_index(kDiskLossNames.size()));
+  return fault;
+}
+
+}  // namespace
+
+Scenario generate_scenario(uint64_t seed) {
+  Generator generator(~seed);
+  Scenario scenario;
+  scenario.seed = seed;
+  scenario.pair_count = generator.draw_element<size_t>({1, 1, 1, 2, 2, 3});
+  scenario.dealer_count = generator.draw_element<size_t>({1, 2, 2, 3});
+  scenario.hospital_count = generator.draw_element<size_t>({1, 2, 3});
+  if (generator.draw_event(15)) {
+    scenario.model_kind = generator.draw_element({ModelKind::kResidual, ModelKind::kRandom});
+  }
+  scenario.server = generate_server_config(generator);
+  scenario.dealer_supply_bundles_per_s = generator.draw_element<double>({0, 0, 0, 10});
+
+  scenario.peer_link = {.delay = generator.draw_element<Duration>({100us, 15ms, 15ms}),
+                        .jitter = generator.draw_element<Duration>({0ms, 2ms, 30ms}),
+                        .bandwidth_mbit_s = generator.draw_element<double>({0, 20})};
+  scenario.other_links = {.delay = generator.draw_element<Duration>({100us, 10ms}),
+                          .jitter = generator.draw_element<Duration>({0ms, 2ms, 30ms})};
+  scenario.worker_thread_count = generator.draw_element<size_t>({1, 3});
+  scenario.max_task_duration = generator.draw_element<Duration>({20us, 1ms});
+  scenario.max_sync_duration = generator.draw_element<Duration>({1ms, 40ms});
+
+  scenario.load_duration = generator.draw_element<Duration>({500ms, 2s, 5s});
+  scenario.request_count = 2 + generator.draw_index(10);
+  scenario.deadline = generator.draw_element<Duration>({1s, 3s, 10s});
+  if (generator.draw_event(40)) {
+    scenario.publish_time = generator.draw_duration(scenario.load_duration);
+    scenario.retires_first_version = generator.draw_event(50);
+  }
+  scenario.faults.resize(generator.draw_element<size_t>({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}));
+  for (Fault& fault : scenario.faults) {
+    fault = generate_fault(generator, scenario);
+  }
+  return scenario;
+}
+
+std::string describe_scenario(const Scenario& scenario) {
+  const config::ServerConfig& server = scenario.server;
+  std::string text = fmt::format(
+      "seed {}: {} pairs, {} dealers, {} hospitals, {} model, scans_per_weight_mask {}, pool_bundle_count {}, "
+      "max_running_scan_count {}, memory limit {} KiB, supply limit {}/s, deadline {} s",
+      scenario.seed, scenario.pair_count, scenario.dealer_count, scenario.hospital_count,
+      kModelNames[static_cast<size_t>(scenario.model_kind)], server.scans_per_weight_mask, server.pool_bundle_count,
+      server.max_running_scan_count, server.node.memory_limit_bytes >> 10, scenario.dealer_supply_bundles_per_s,
+      to_seconds(scenario.deadline));
+  if (scenario.publish_time) {
+    text += fmt::format("\n  {:.3f} s: second version{}", to_seconds(*scenario.publish_time),
+                        scenario.retires_first_version ? ", and retirement of the first" : "");
+  }
+  for (const Fault& fault : scenario.faults) {
+    text += fmt::format("\n  {:.3f} s and {} steps: {} for {:.3f} s, server {}, other {}, disk loss: {}",
+                        to_seconds(fault.start_time), fault.step_count, kFaultNames[static_cast<size_t>(fault.kind)],
+                        to_seconds(fault.duration), fault.server_index, fault.other_index,
+                        kDiskLossNames[static_cast<size_t>(fault.disk_loss)]);
+  }
+  return text;
+}
+
+}  // namespace twinfer::simulation

@@ -1,0 +1,67 @@
+// One deterministic run of production servers, dealers, clients and a publisher. See docs/reliability.md.
+#pragma once
+
+#include "simulation/cluster.h"
+#include "simulation/hospital.h"
+#include "simulation/malformed_client.h"
+
+namespace twinfer::simulation {
+
+struct Outcome {
+  std::optional<std::string> violation;
+  uint64_t transcript_hash = 0;
+  WireCounters wire;
+  size_t request_count = 0;
+  size_t succeeded_count = 0;
+  // From the end of the last fault to a correct result from every pair, and at every hospital.
+  Duration recovery_time{};
+  size_t peak_memory_bytes = 0;  // Of the server with the highest peak.
+};
+
+class Simulation {
+ public:
+  static constexpr Duration kRecoveryTimeout = std::chrono::seconds(10);
+
+  // Starts the nodes, rolls out the first version and connects the hospitals.
+  explicit Simulation(Scenario scenario);
+
+  // Runs the scenario's load and faults until the last fault has ended.
+  void run_load();
+  // Checks that the service recovers, and then that everything is answered and the ledgers agree.
+  Outcome finish_run();
+
+  // Starts `fault` now, and schedules its end.
+  void start_fault(const Fault& fault);
+  // Runs until `condition` holds, a promise is violated or `timeout` has passed. Returns the condition.
+  bool run_until(const std::function<bool()>& condition, Duration timeout);
+  void run_for(Duration duration);
+
+  Environment& get_environment() { return environment_; }
+  Cluster& get_cluster() { return cluster_; }
+  Vendor& get_vendor() { return vendor_; }
+  Hospital& get_hospital(size_t index) { return hospitals_[index % hospitals_.size()]; }
+
+ private:
+  void schedule_request(Duration delay, size_t hospital_index);
+  void set_fault_active(const Fault& fault, bool is_active);
+  void set_server_fault_active(const Fault& fault, bool is_active);
+  void set_dealer_fault_active(const Fault& fault, bool is_active);
+  void set_client_fault_active(const Fault& fault, bool is_active);
+  void set_server_running(size_t index, bool is_running, DiskLoss disk_loss);
+  void drain_server(size_t index);
+  void check_recovery(Outcome& outcome);
+  void check_quiescence();
+
+  Scenario scenario_;
+  size_t active_fault_count_ = 0;
+  Environment environment_;
+  Cluster cluster_;
+  Vendor vendor_;
+  std::deque<Hospital> hospitals_;
+  std::list<MalformedClient> malformed_clients_;
+  bool has_lost_models_ = false;
+};
+
+Outcome run_scenario(const Scenario& scenario);
+
+}  // namespace twinfer::simulation

@@ -1,0 +1,97 @@
+#include "simulation/vendor.h"
+
+#include "model/testing/test_models.h"
+
+namespace twinfer::simulation {
+namespace {
+
+constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
+
+model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+  if (kind == ModelKind::kResidual) {
+    return model::testing::build_residual_model(seed, 12, 2);
+  }
+  return kind == ModelKind::kTiny ? model::testing::build_tiny_model(seed) : model::testing::build_random_model(seed);
+}
+
+}  // namespace
+
+Vendor::Vendor(Environment& environment, const Scenario& scenario, const std::vector<config::PairEntry>& pairs)
+    : environment_(environment),
+      model_kind_(scenario.model_kind),
+      process_(environment, identity_),
+      publisher_(process_.loop, process_.network, pairs, signer_, verifier_) {}
+
+void Vendor::release_version(bool retires_first_version) {
+  const model::CompiledModel compiled = build_model(model_kind_, environment_.generator.draw_seed());
+  versions_.push_back({*model::share_model(compiled, process_.random.generate_seed()),
+                       *model::Evaluator::create(compiled.manifest.program, compiled.parameters)});
+  environment_.checker.add_public_description(versions_.back().get_description().description);
+  retires_first_version_ = retires_first_version;
+  repeat_rollout();
+}
+
+const Version* Vendor::find_version(ModelVersionId version_id) const {
+  const auto version =
+      std::ranges::find(versions_, version_id, [](const Version& entry) { return entry.get_description().id; });
+  return version == versions_.end() ? nullptr : &*version;
+}
+
+void Vendor::repeat_rollout() {
+  must_repeat_ = true;
+  if (!std::exchange(is_running_, true)) {
+    publish_version();
+  }
+}
+
+void Vendor::publish_version() {
+  must_repeat_ = false;
+  const Version& version = versions_.back();
+  publisher_.publish_version(version.shares, [this, &version](const Result<client::ServerReport>& report) {
+    handle_report(report, [this, &version] {
+      change_version(model::RecordKind::kActivation, version, [this, &version] {
+        if (retires_first_version_ && &version != &versions_.front()) {
+          change_version(model::RecordKind::kRetirement, versions_.front(), [this] { finish_rollout(); });
+        } else {
+          finish_rollout();
+        }
+      });
+    });
+  });
+}
+
+void Vendor::change_version(model::RecordKind kind, const Version& version, Task on_confirmed) {
+  auto on_report = [this, on_confirmed = std::move(on_confirmed)](const Result<client::ServerReport>& report) mutable {
+    handle_report(report, std::move(on_confirmed));
+  };
+  publisher_.list_models([this, kind, version_id = version.get_description().id,
+                          on_report = std::move(on_report)](const Result<client::ModelListing>& listing) mutable {
+    if (!listing.is_ok()) {
+      on_report(listing.get_error());
+    } else if (!listing->versions.contains(version_id) && kind == model::RecordKind::kRetirement) {
+      on_report(listing->report);  // Every disk that held the version is lost.
+    } else {
+      publisher_.change_version(*listing, kind, version_id, process_.loop.get_time().time_since_epoch().count(),
+                                std::move(on_report));
+    }
+  });
+}
+
+// A rollout continues after a quorum, so some servers are behind until it is repeated.
+void Vendor::handle_report(const Result<client::ServerReport>& report, Task on_confirmed) {
+  must_repeat_ |= !report.is_ok() || !report->failures.empty();
+  if (report.is_ok()) {
+    on_confirmed();
+  } else {
+    finish_rollout();
+  }
+}
+
+void Vendor::finish_rollout() {
+  is_running_ = must_repeat_;
+  if (must_repeat_) {
+    process_.loop.post_after(kRetryDelay, [this] { publish_version(); });
+  }
+}
+
+}  // namespace twinfer::simulation

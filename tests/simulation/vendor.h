@@ -1,0 +1,51 @@
+// A vendor that drives the production publisher, and repeats a rollout until every server has confirmed it.
+#pragma once
+
+#include "client/publisher.h"
+#include "identity/testing/fake_signature.h"
+#include "model/evaluator.h"
+#include "simulation/process.h"
+#include "simulation/scenario.h"
+
+namespace twinfer::simulation {
+
+struct Version {
+  std::array<model::ModelShare, 2> shares;
+  model::Evaluator evaluator;
+
+  const model::ModelVersion& get_description() const { return *shares[0].version; }
+};
+
+class Vendor {
+ public:
+  Vendor(Environment& environment, const Scenario& scenario, const std::vector<config::PairEntry>& pairs);
+
+  // Creates the next version, with other weights, and rolls it out.
+  void release_version(bool retires_first_version);
+  // Publishes and activates the latest version again.
+  void repeat_rollout();
+  bool is_idle() const { return !is_running_; }
+
+  const Version& get_latest_version() const { return versions_.back(); }
+  const Version* find_version(ModelVersionId version_id) const;
+
+ private:
+  void publish_version();
+  void change_version(model::RecordKind kind, const Version& version, Task on_confirmed);
+  void handle_report(const Result<client::ServerReport>& report, Task on_confirmed);
+  void finish_rollout();
+
+  Environment& environment_;
+  ModelKind model_kind_;
+  identity::Identity identity_{identity::Role::kVendor, "vendor", "vendor"};
+  identity::testing::FakeSigner signer_{identity_};
+  identity::testing::FakeSignatureVerifier verifier_;
+  Process process_;
+  client::Publisher publisher_;
+  std::list<Version> versions_;
+  bool retires_first_version_ = false;
+  bool is_running_ = false;
+  bool must_repeat_ = false;
+};
+
+}  // namespace twinfer::simulation
