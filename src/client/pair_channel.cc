@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array kParties = {Party::kLeader, Party::kFollower};
-constexpr transport::MessageLimits kMessageLimits = {.max_payload_bytes = size_t{64} << 20};
+constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
 constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
 constexpr Duration kMinReconnectDelay = 100ms;
 constexpr uint32_t kMaxReconnectDoublingCount = 4;
@@ -150,7 +150,7 @@ void PairChannel::handle_connection(Party party, Result<std::unique_ptr<transpor
   link.connection = *std::move(connection);
   link.last_message_time = loop_.get_time();
   link.connection->start_receiving(
-      kMessageLimits,
+      {.max_payload_bytes = kMaxPayloadBytes},
       {.on_message = [this, party](transport::Message message) { handle_message(party, std::move(message)); },
        .on_closed = [this, party](const Error& error) { fail_link(party, error); }});
 }

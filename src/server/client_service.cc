@@ -14,14 +14,20 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 
 constexpr uint32_t kMaxDeadlineMs = 600'000;
 constexpr size_t kMaxHeaderBytes = 1024;
-constexpr size_t kMaxSendQueueBytes = size_t{16} << 20;
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
-// Once half of the queue's memory is used, a hospital can queue only this many attempts.
-constexpr size_t kGuaranteedQueueLength = 4;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kChangedReportInterval = 100ms;
 constexpr Duration kUnchangedReportInterval = 400ms;
+
+Error make_unread_error() {
+  return make_error(ErrorCode::kResourceExhausted, "more than {} bytes of responses are unread",
+                    ClientService::kMaxUnreadBytesPerHospital);
+}
+
+size_t get_share_bytes(const ServedModel& model) {
+  return model::get_input_shape(model.version->manifest).get_element_count() * sizeof(uint32_t);
+}
 
 }  // namespace
 
@@ -83,8 +89,18 @@ void send_connection_error(transport::Connection& connection, const Error& error
 }
 
 ClientService::ClientService(ServerContext& server, Callbacks callbacks)
-    : server_(server), callbacks_(std::move(callbacks)) {
+    : server_(server),
+      callbacks_(std::move(callbacks)),
+      receive_budget_(std::make_shared<ReceiveBudget>(server.get_receive_memory_bytes())) {
   server_.loop.post(lifetime_.bind_callback([this] { broadcast_load(); }));
+}
+
+void ClientService::handle_catalog_change() {
+  size_t max_share_bytes = 0;
+  for (const auto& [version_id, model] : server_.catalog.get_versions()) {
+    max_share_bytes = std::max(max_share_bytes, get_share_bytes(*model));
+  }
+  receive_budget_->set_max_share_bytes(max_share_bytes);
 }
 
 void ClientService::accept_connection(std::unique_ptr<transport::Connection> connection) {
@@ -98,14 +114,17 @@ void ClientService::accept_connection(std::unique_ptr<transport::Connection> con
   const uint64_t client_id = next_client_id_++;
   auto on_message = [this, client_id](const transport::Message& message) {
     if (const Status status = handle_message(client_id, message); !status.is_ok()) {
-      send_connection_error(*clients_.at(client_id).connection, status.get_error());
-      close_client(client_id);
+      close_client(client_id, status.get_error());
     }
   };
-  connection->start_receiving({.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxInputBytes},
-                              {.on_message = on_message,
-                               .on_closed = [this, client_id](const Error& /*error*/) { close_client(client_id); },
-                               .on_sent = nullptr});
+  auto reserve_share = [budget = receive_budget_, name = connection->get_peer().organisation](size_t byte_count) {
+    return budget->reserve_share(name, byte_count);
+  };
+  connection->start_receiving(
+      {.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxInputBytes, .reserve_payload = reserve_share},
+      {.on_message = on_message,
+       .on_closed = [this, client_id](const Error& error) { close_client(client_id, error); },
+       .on_sent = nullptr});
   wire::ClientResponse response;
   *response.mutable_load() = callbacks_.report_load();
   connection->send_message(response);
@@ -116,9 +135,31 @@ void ClientService::accept_connection(std::unique_ptr<transport::Connection> con
   clients_[client_id].connection = std::move(connection);
 }
 
-void ClientService::close_client(uint64_t client_id) {
+void ClientService::close_client(uint64_t client_id, const Error& error) {
+  send_connection_error(*clients_.at(client_id).connection, error);
   --hospitals_.at(clients_.at(client_id).connection->get_peer().organisation).connection_count;
   clients_.erase(client_id);
+}
+
+// The connection with the most unread bytes goes first, so that the hospital's other connections stay open.
+void ClientService::close_slow_readers() {
+  struct Backlog {
+    size_t byte_count = 0;
+    std::pair<size_t, uint64_t> largest;  // One connection's bytes, and its client id.
+  };
+  std::map<std::string, Backlog> backlogs;
+  for (const auto& [client_id, client] : clients_) {
+    if (const size_t byte_count = client.connection->get_queued_byte_count(); byte_count > 0) {
+      Backlog& backlog = backlogs[client.connection->get_peer().organisation];
+      backlog.byte_count += byte_count;
+      backlog.largest = std::max(backlog.largest, {byte_count, client_id});
+    }
+  }
+  for (const auto& [hospital_name, backlog] : backlogs) {
+    if (backlog.byte_count > kMaxUnreadBytesPerHospital) {
+      close_client(backlog.largest.second, make_unread_error());
+    }
+  }
 }
 
 bool ClientService::has_unsent_messages() const {
@@ -128,12 +169,12 @@ bool ClientService::has_unsent_messages() const {
 
 Status ClientService::handle_message(uint64_t client_id, const transport::Message& message) {
   Client& client = clients_.at(client_id);
-  if (client.connection->get_queued_byte_count() > kMaxSendQueueBytes) {
-    return make_error(ErrorCode::kResourceExhausted, "more than {} bytes of responses are unread", kMaxSendQueueBytes);
+  if (client.connection->get_queued_byte_count() > kMaxUnreadBytesPerHospital) {
+    return make_unread_error();
   }
   TWINFER_ASSIGN_OR_RETURN(const auto request, message.parse_header<wire::ClientRequest>());
   if (request.has_attempt()) {
-    return handle_attempt(client_id, request.attempt(), message.payload);
+    return handle_attempt(client_id, request.attempt(), message);
   }
   if (request.has_cancelled_attempt_id()) {
     TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(request.cancelled_attempt_id()));
@@ -152,7 +193,9 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
   return make_error(ErrorCode::kProtocolViolation, "the request has no known kind");
 }
 
-Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& message, Bytes payload) {
+Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& message,
+                                     const transport::Message& share) {
+  const Bytes payload = share.payload;
   Client& client = clients_.at(client_id);
   TWINFER_ASSIGN_OR_RETURN(const AttemptId attempt_id, AttemptId::parse_bytes(message.attempt_id()));
   TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(message.version_id()));
@@ -182,8 +225,11 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   if (model == nullptr) {
     attempt->send_refusal(make_error(ErrorCode::kNotFound, "{} does not serve model version {}",
                                      server_.config.node.identity.name, version_id.to_hex()));
-  } else if (const Status validity = check_attempt(message, *model, payload.size()); !validity.is_ok()) {
+  } else if (const Status validity = check_attempt(message, *model, payload.size() + share.discarded_payload_bytes);
+             !validity.is_ok()) {
     attempt->send_refusal(validity.get_error(), {});
+  } else if (share.discarded_payload_bytes > 0) {
+    attempt->send_refusal(make_error(ErrorCode::kResourceExhausted, "the server is receiving too many shares at once"));
   } else if (!quota.is_ok()) {
     attempt->send_refusal(quota.get_error());
   } else {
@@ -194,15 +240,14 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
 
 Status ClientService::check_attempt(const wire::Attempt& message, const ServedModel& model,
                                     size_t payload_bytes) const {
-  const size_t expected_bytes = model::get_input_shape(model.version->manifest).get_element_count() * sizeof(uint32_t);
+  const size_t expected_bytes = get_share_bytes(model);
   if (payload_bytes != expected_bytes) {
     return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes, expected {}", payload_bytes,
                       expected_bytes);
   }
-  if (payload_bytes > server_.get_queue_memory_bytes()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the input share has {} bytes; the memory limit allows a queue of {}", payload_bytes,
-                      server_.get_queue_memory_bytes());
+  if (payload_bytes > server_.get_receive_memory_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes; the memory limit allows {}",
+                      payload_bytes, server_.get_receive_memory_bytes());
   }
   if (message.deadline_ms() == 0 || message.deadline_ms() > kMaxDeadlineMs) {
     return make_error(ErrorCode::kInvalidArgument, "deadline_ms is {}, expected 1 to {}", message.deadline_ms(),
@@ -216,9 +261,7 @@ Status ClientService::check_queue_quota(const Hospital& hospital, size_t charged
     return make_error(ErrorCode::kResourceExhausted, "the hospital's queue is full with {} scans",
                       hospital.queued_count);
   }
-  const size_t limit_bytes =
-      server_.get_queue_memory_bytes() / (hospital.queued_count < kGuaranteedQueueLength ? 1 : 2);
-  if (queued_bytes_ + charged_bytes > limit_bytes) {
+  if (!fits_fair_share(queued_bytes_ + charged_bytes, server_.get_queue_memory_bytes(), hospital.queued_count)) {
     return make_error(ErrorCode::kResourceExhausted, "the server's queue is full with {} bytes", queued_bytes_);
   }
   return {};
@@ -226,6 +269,7 @@ Status ClientService::check_queue_quota(const Hospital& hospital, size_t charged
 
 void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
+  close_slow_readers();
   wire::ClientResponse response;
   const wire::LoadReport& report = *response.mutable_load() = callbacks_.report_load();
   const Duration age = server_.loop.get_time() - report_time_;

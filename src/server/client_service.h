@@ -6,6 +6,7 @@
 #include <string>
 
 #include "server/attempt.h"
+#include "server/receive_budget.h"
 
 namespace twinfer::server {
 
@@ -17,6 +18,7 @@ class ClientService {
  public:
   static constexpr size_t kMaxInputBytes = size_t{16} << 20;
   static constexpr size_t kMaxConnectionsPerHospital = 64;
+  static constexpr size_t kMaxUnreadBytesPerHospital = size_t{4} << 20;
 
   struct Callbacks {
     Callback<void(std::unique_ptr<Attempt>)> on_attempt;
@@ -27,6 +29,8 @@ class ClientService {
 
   // `connection` is from a hospital.
   void accept_connection(std::unique_ptr<transport::Connection> connection);
+  // Limits each share to the largest input of the catalog's models.
+  void handle_catalog_change();
   // True while an answer has not left the process.
   bool has_unsent_messages() const;
 
@@ -42,14 +46,16 @@ class ClientService {
   };
 
   Status handle_message(uint64_t client_id, const transport::Message& message);
-  Status handle_attempt(uint64_t client_id, const wire::Attempt& message, Bytes payload);
+  Status handle_attempt(uint64_t client_id, const wire::Attempt& message, const transport::Message& share);
   Status check_attempt(const wire::Attempt& message, const ServedModel& model, size_t payload_bytes) const;
   Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
-  void close_client(uint64_t client_id);
+  void close_client(uint64_t client_id, const Error& error);
+  void close_slow_readers();
   void broadcast_load();
 
   ServerContext& server_;
   Callbacks callbacks_;
+  std::shared_ptr<ReceiveBudget> receive_budget_;
   std::map<uint64_t, Client> clients_;
   std::map<std::string, Hospital> hospitals_;  // By organisation.
   uint64_t next_client_id_ = 0;

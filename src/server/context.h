@@ -36,8 +36,12 @@ struct ServerContext {
   }
   // The part of the memory limit for the input shares of queued attempts.
   size_t get_queue_memory_bytes() const { return config.node.memory_limit_bytes / 16; }
+  // The part for the input shares that are being received.
+  size_t get_receive_memory_bytes() const { return config.node.memory_limit_bytes / 32; }
   // The rest, for models, weight masks, bundles and scans.
-  size_t get_session_memory_bytes() const { return config.node.memory_limit_bytes - get_queue_memory_bytes(); }
+  size_t get_session_memory_bytes() const {
+    return config.node.memory_limit_bytes - get_queue_memory_bytes() - get_receive_memory_bytes();
+  }
 };
 
 }  // namespace twinfer::server

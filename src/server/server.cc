@@ -6,6 +6,8 @@ namespace twinfer::server {
 namespace {
 
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
+// A prepared model takes a few times the size of its share file, and all stored versions are in memory.
+constexpr size_t kMemoryPerShareByte = 6;
 
 pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   pipeline::Options options;
@@ -33,7 +35,8 @@ Server::Server(config::ServerConfig config, const ServerResources& resources)
     : config_(std::move(config)),
       metrics_(resources.metrics),
       model_store_(resources.loop, resources.model_executor, resources.model_disk, resources.verifier,
-                   config_.location.party, catalog_),
+                   config_.location.party, catalog_,
+                   {.max_share_bytes = config_.node.memory_limit_bytes / kMemoryPerShareByte}),
       model_service_(resources.loop, model_store_, config_.node.identity.organisation),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
@@ -51,6 +54,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources)
       client_service_(context_,
                       {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
                        .report_load = [this] { return report_load(); }}) {
+  catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {
       session_->handle_join(join, std::move(connection));

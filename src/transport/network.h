@@ -10,6 +10,7 @@
 
 #include <google/protobuf/message_lite.h>
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -47,6 +48,9 @@ class Payload {
 struct Message {
   std::string header;  // A serialized protobuf message.
   Buffer payload;
+  // See MessageLimits::reserve_payload.
+  std::shared_ptr<void> payload_reservation;
+  size_t discarded_payload_bytes = 0;
 
   template <typename Header>
   Result<Header> parse_header() const {
@@ -58,10 +62,23 @@ struct Message {
   }
 };
 
-// A larger message closes the connection with kProtocolViolation before anything is allocated for it.
+// A larger message gives on_closed(kProtocolViolation) before anything is allocated for it. The receiver can still send
+// a last message from that callback.
 struct MessageLimits {
   size_t max_header_bytes = 64 << 10;
   size_t max_payload_bytes = 0;
+  // Optional. Called on any thread before a payload is allocated; the message holds the result. If that is null, the
+  // message is delivered as soon as its header is complete, and its payload is discarded.
+  std::function<std::shared_ptr<void>(size_t payload_bytes)> reserve_payload;
+
+  // Sets the reservation of `message`, or marks its payload as discarded. Returns the bytes to store.
+  size_t admit_payload(Message& message, size_t payload_bytes) const {
+    if (reserve_payload && payload_bytes > 0) {
+      message.payload_reservation = reserve_payload(payload_bytes);
+      message.discarded_payload_bytes = message.payload_reservation == nullptr ? payload_bytes : 0;
+    }
+    return payload_bytes - message.discarded_payload_bytes;
+  }
 
   Status check_sizes(size_t header_bytes, size_t payload_bytes) const {
     if (header_bytes > max_header_bytes || payload_bytes > max_payload_bytes) {

@@ -103,6 +103,34 @@ TYPED_TEST(NetworkTest, AnOversizedMessageClosesTheConnection) {
   EXPECT_EQ(this->messages.size(), 1);
 }
 
+TYPED_TEST(NetworkTest, TheSenderOfAnOversizedMessageGetsTheLastAnswer) {
+  this->server->start_receiving({}, {.on_closed = [&](const Error& error) {
+                                  this->server->send_serialized(error.message, {});
+                                  this->server.reset();
+                                }});
+  this->record_events(*this->client);
+  this->client->send_serialized("", create_pattern(4 << 20));
+  EXPECT_EQ(this->wait_for_error(), ErrorCode::kUnavailable);
+  ASSERT_EQ(this->messages.size(), 1);
+  EXPECT_THAT(this->messages[0].header, ::testing::HasSubstr("exceeds the limits"));
+}
+
+TYPED_TEST(NetworkTest, APayloadWithoutAReservationIsDiscarded) {
+  const auto token = std::make_shared<int>();
+  this->server->start_receiving(
+      {.max_payload_bytes = 8 << 20, .reserve_payload = [=](size_t size) { return size <= 100 ? token : nullptr; }},
+      {.on_message = [&](Message message) { this->messages.push_back(std::move(message)); },
+       .on_closed = [](const Error& /*error*/) {}});
+  this->client->send_serialized("large", create_pattern(3'000'001));
+  this->client->send_serialized("small", create_pattern(100));
+  ASSERT_TRUE(this->environment.run_until([&] { return this->messages.size() == 2; }));
+  EXPECT_EQ(this->messages[0].header, "large");
+  EXPECT_EQ(this->messages[0].discarded_payload_bytes, 3'000'001);
+  EXPECT_TRUE(this->messages[0].payload.empty());
+  EXPECT_EQ(this->messages[1].payload_reservation, token);
+  EXPECT_TRUE(std::ranges::equal(this->messages[1].payload, create_pattern(100)));
+}
+
 TYPED_TEST(NetworkTest, APausedReceiverStopsTheSender) {
   constexpr size_t kMessageCount = 128;
   this->record_events(*this->server);

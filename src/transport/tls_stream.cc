@@ -155,7 +155,7 @@ void TlsStream::finish_handshake() {
 }
 
 void TlsStream::start_reading(MessageLimits limits) {
-  limits_ = limits;
+  limits_ = std::move(limits);
   read_messages();
 }
 
@@ -166,16 +166,37 @@ void TlsStream::read_messages() {
   }
 }
 
+bool TlsStream::skip_payload() {
+  std::array<uint8_t, 16 << 10> scratch;
+  while (skipped_byte_count_ > 0) {
+    const size_t byte_count = std::min(skipped_byte_count_, scratch.size());
+    if (!read_part(scratch.data(), byte_count)) {
+      break;
+    }
+    skipped_byte_count_ -= byte_count;
+  }
+  explicit_bzero(scratch.data(), scratch.size());
+  return skipped_byte_count_ == 0;
+}
+
 bool TlsStream::read_message() {
+  if (next_part_ == Part::kDiscardedPayload && skip_payload()) {
+    next_part_ = Part::kSizes;
+  }
+  if (next_part_ == Part::kDiscardedPayload || next_part_ == Part::kOversizedMessage) {
+    return false;
+  }
   if (next_part_ == Part::kSizes) {
     if (!read_part(incoming_sizes_.data(), kPrefixBytes)) {
       return false;
     }
     if (const Status status = limits_.check_sizes(incoming_sizes_[0], incoming_sizes_[1]); !status.is_ok()) {
-      close_socket(status.get_error());
+      next_part_ = Part::kOversizedMessage;
+      mailbox_->post_event(status.get_error());
       return false;
     }
-    incoming_ = {std::string(incoming_sizes_[0], '\0'), Buffer(incoming_sizes_[1])};
+    incoming_.header.resize(incoming_sizes_[0]);
+    incoming_.payload = Buffer(limits_.admit_payload(incoming_, incoming_sizes_[1]));
     next_part_ = Part::kHeader;
   }
   if (next_part_ == Part::kHeader) {
@@ -187,7 +208,8 @@ bool TlsStream::read_message() {
   if (!read_part(incoming_.payload.data(), incoming_.payload.size())) {
     return false;
   }
-  next_part_ = Part::kSizes;
+  skipped_byte_count_ = incoming_.discarded_payload_bytes;
+  next_part_ = skipped_byte_count_ > 0 ? Part::kDiscardedPayload : Part::kSizes;
   return true;
 }
 

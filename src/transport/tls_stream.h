@@ -67,6 +67,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Returns whether `part`, the next bytes of the input, is complete.
   bool read_part(void* part, size_t size);
   bool read_message();
+  // Returns whether the rest of a discarded payload has been read.
+  bool skip_payload();
   void write_messages();
   bool write_front_message(size_t& budget_bytes);
   void handle_write_failure(bool is_retryable);
@@ -93,10 +95,11 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   Phase phase_ = Phase::kHandshake;
 
   MessageLimits limits_;
-  enum class Part { kSizes, kHeader, kPayload } next_part_ = Part::kSizes;
+  enum class Part { kSizes, kHeader, kPayload, kDiscardedPayload, kOversizedMessage } next_part_ = Part::kSizes;
   std::array<uint32_t, 2> incoming_sizes_{};
   Message incoming_;
   size_t part_offset_ = 0;
+  size_t skipped_byte_count_ = 0;  // What remains of a discarded payload.
   size_t read_budget_bytes_ = 0;
   bool is_read_waiting_ = false;
 

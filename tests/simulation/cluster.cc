@@ -30,7 +30,10 @@ void SimulatedLedger::roll_back(size_t record_count) {
 }
 
 Cluster::Cluster(Environment& environment, const Scenario& scenario)
-    : environment_(environment), scenario_(scenario), servers_(2 * scenario.pair_count), dealers_(scenario.dealer_count) {
+    : environment_(environment),
+      scenario_(scenario),
+      servers_(2 * scenario.pair_count),
+      dealers_(scenario.dealer_count) {
   environment.internet.set_default_conditions(scenario.other_links);
   environment.checker.set_scans_per_weight_mask(scenario.server.scans_per_weight_mask);
   for (uint32_t pair_id = 0; pair_id < scenario.pair_count; ++pair_id) {

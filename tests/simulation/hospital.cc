@@ -1,5 +1,7 @@
 #include "simulation/hospital.h"
 
+#include <spdlog/spdlog.h>
+
 #include "model/testing/test_models.h"
 
 namespace twinfer::simulation {
@@ -14,6 +16,7 @@ Bytes view_words(std::span<const uint32_t> words) {
 Hospital::Hospital(Environment& environment, const std::string& name, const Vendor& vendor,
                    const std::vector<config::PairEntry>& pairs)
     : environment_(environment),
+      name_(name),
       vendor_(vendor),
       process_(environment, {identity::Role::kHospital, name, name}),
       client_(*client::Client::create(process_.loop, process_.network, process_.random, pairs)) {}
@@ -22,9 +25,10 @@ void Hospital::submit_scan(Duration deadline) {
   RequestRecord& record = history_.emplace_back(RequestRecord{.submission_time = environment_.loop.get_time()});
   ++open_request_count_;
   process_.loop.post([this, &record, deadline] {
-    client_->resolve_model(
-        vendor_.get_latest_version().get_description().manifest.name, std::nullopt,
-        [this, &record, deadline](const client::VersionResult& resolved) { submit_request(record, resolved, deadline); });
+    client_->resolve_model(vendor_.get_latest_version().get_description().manifest.name, std::nullopt,
+                           [this, &record, deadline](const client::VersionResult& resolved) {
+                             submit_request(record, resolved, deadline);
+                           });
   });
 }
 
@@ -38,8 +42,8 @@ void Hospital::submit_request(RequestRecord& record, const client::VersionResult
   const Version* version = vendor_.find_version(record.version_id);
   TWINFER_CHECK(version != nullptr);
   Generator& generator = environment_.generator;
-  RingArray input =
-      model::testing::generate_input((*resolved)->manifest.program, generator.draw_event(25) ? 0 : generator.draw_seed());
+  RingArray input = model::testing::generate_input((*resolved)->manifest.program,
+                                                   generator.draw_event(25) ? 0 : generator.draw_seed());
   std::vector<int64_t> expected_logits = *version->evaluator.evaluate_scan(input);
   environment_.checker.add_plaintext(view_words(input));
   environment_.checker.add_plaintext(view_words(std::vector<uint32_t>(expected_logits.begin(), expected_logits.end())));
@@ -65,6 +69,10 @@ void Hospital::finish_request(RequestRecord& record) {
     environment_.checker.report_violation(promise::kAnswered, "a request is answered twice");
   }
   --open_request_count_;
+  spdlog::debug("{}: request from {:.3f} s to {:.3f} s, {} attempts: {}", name_,
+                to_seconds(record.submission_time.time_since_epoch()),
+                to_seconds(environment_.loop.get_time().time_since_epoch()), record.attempt_count,
+                record.error_message.empty() ? "exact" : record.error_message);
 }
 
 }  // namespace twinfer::simulation

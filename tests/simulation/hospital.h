@@ -32,6 +32,7 @@ class Hospital {
   void finish_request(RequestRecord& record);
 
   Environment& environment_;
+  std::string name_;
   const Vendor& vendor_;
   Process process_;
   std::unique_ptr<client::Client> client_;

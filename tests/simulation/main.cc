@@ -69,6 +69,7 @@ int run_seeds(int argument_count, char** arguments) {
   app.footer("Example: simulate --seed 1234 --verbose");
   CLI11_PARSE(app, argument_count, arguments);
   spdlog::set_level(is_verbose ? spdlog::level::debug : spdlog::level::critical);
+  spdlog::set_pattern("%v");
   std::signal(SIGABRT, print_crash_message);
   std::signal(SIGSEGV, print_crash_message);
 

@@ -8,16 +8,17 @@ MalformedClient::MalformedClient(Environment& environment, const std::string& na
                                  const model::ModelVersion& version, Duration duration)
     : generator_(environment.generator),
       version_(version),
-      process_(environment, {generator_.draw_event(70) ? Role::kHospital
-                                                       : generator_.draw_element({Role::kDealer, Role::kServer}),
-                             name, name}) {
+      process_(environment,
+               {generator_.draw_event(70) ? Role::kHospital : generator_.draw_element({Role::kDealer, Role::kServer}),
+                name, name}) {
   environment.checker.add_faulty_client(name);
   for (size_t index = 0; index < connections_.size(); ++index) {
     process_.network.connect_to(pair.servers[index], [this, index](auto connection) {
       if (connection.is_ok()) {
         connections_[index] = *std::move(connection);
-        connections_[index]->start_receiving({.max_payload_bytes = model::kMaxDescriptionBytes},
-                                             {.on_message = [](auto /*message*/) {}, .on_closed = [](auto /*error*/) {}});
+        connections_[index]->start_receiving(
+            {.max_payload_bytes = model::kMaxDescriptionBytes},
+            {.on_message = [](auto /*message*/) {}, .on_closed = [](auto /*error*/) {}});
         connections_[index]->set_receiving_paused(generator_.draw_event(30));
       }
     });

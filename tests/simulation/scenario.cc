@@ -8,10 +8,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {
-    "server pause", "server crash",     "pair crash",        "server drain",     "disk full",        "sync failure",
-    "disk stall",   "worker stall",     "one-way partition", "server isolation", "connection reset", "dealer crash",
-    "dealer pause", "dealer partition", "supply outage",     "client pause",     "client partition", "overload",
-    "malformed client"};
+    "server pause",     "server crash",     "pair crash",   "server drain",      "disk full",
+    "sync failure",     "disk stall",       "worker stall", "one-way partition", "server isolation",
+    "connection reset", "dealer crash",     "dealer pause", "dealer partition",  "supply outage",
+    "client pause",     "client partition", "overload",     "malformed client"};
 constexpr std::array kDiskLossNames = {"none", "unsynced writes", "old disk", "empty disk"};
 constexpr std::array kModelNames = {"tiny", "residual", "random"};
 
@@ -20,7 +20,7 @@ config::ServerConfig generate_server_config(Generator& generator) {
   if (generator.draw_event(30)) {
     config.overlaps = {generator.draw_event(50), generator.draw_event(50), generator.draw_event(50)};
   }
-  config.node.memory_limit_bytes = generator.draw_element<size_t>({4, 16, 256}) << 20;
+  config.node.memory_limit_bytes = generator.draw_element<size_t>({2, 4, 16, 256}) << 20;
   config.tile_element_count = generator.draw_element<size_t>({1, 65536});
   config.max_batch_scan_count = generator.draw_element<size_t>({1, 2, 4});
   config.scans_per_weight_mask = generator.draw_element<size_t>({1, 1, 2, 3, 9, 4096, 4096});

@@ -40,8 +40,8 @@ void Simulation::run_for(Duration duration) {
 }
 
 void Simulation::schedule_request(Duration delay, size_t hospital_index) {
-  environment_.loop.post_after(delay,
-                               [this, hospital_index] { get_hospital(hospital_index).submit_scan(scenario_.deadline); });
+  environment_.loop.post_after(
+      delay, [this, hospital_index] { get_hospital(hospital_index).submit_scan(scenario_.deadline); });
 }
 
 void Simulation::run_load() {
@@ -102,8 +102,9 @@ void Simulation::check_recovery(Outcome& outcome) {
       if (outcome.recovery_time >= kRecoveryTimeout) {
         const auto& history = hospital.get_history();
         environment_.checker.report_violation(
-            promise::kRecovery, fmt::format("client {} has no result: {}", index,
-                                            history[history.size() - std::min<size_t>(2, history.size())].error_message));
+            promise::kRecovery,
+            fmt::format("client {} has no result: {}", index,
+                        history[history.size() - std::min<size_t>(2, history.size())].error_message));
       } else if (!has_open_probe(hospital)) {
         hospital.submit_scan(kProbeDeadline);
       }

@@ -15,7 +15,9 @@ using model::view_as_text;
 constexpr size_t kMinRandomBytes = 16;
 
 size_t hash_text(std::string_view text) { return std::hash<std::string_view>()(text); }
-uint64_t combine_hashes(uint64_t first, uint64_t second) { return (first ^ second) * 0x9e3779b97f4a7c15 + (first >> 29); }
+uint64_t combine_hashes(uint64_t first, uint64_t second) {
+  return (first ^ second) * 0x9e3779b97f4a7c15 + (first >> 29);
+}
 
 template <typename Message>
 Message parse_message(const std::string& header) {
@@ -35,8 +37,8 @@ WireChecker::ConnectionHandle WireChecker::open_connection(const identity::Ident
 
 void WireChecker::report_violation(std::string_view promise, const std::string& message) {
   if (!violation_) {
-    violation_ = fmt::format("violated '{}' at {:.6f} s: {}", promise,
-                             to_seconds(loop_.get_time().time_since_epoch()), message);
+    violation_ =
+        fmt::format("violated '{}' at {:.6f} s: {}", promise, to_seconds(loop_.get_time().time_since_epoch()), message);
   }
 }
 
@@ -96,7 +98,8 @@ void WireChecker::observe_received_message(ConnectionState& connection, const st
     if (const auto request = parse_message<wire::ClientRequest>(header); request.has_attempt()) {
       connection.open_attempts[request.attempt().attempt_id()] = request.attempt().version_id();
     }
-  } else if (!connection.is_data_connection && servers_.at(connection.owner.name).partner_name == connection.peer.name) {
+  } else if (!connection.is_data_connection &&
+             servers_.at(connection.owner.name).partner_name == connection.peer.name) {
     const auto message = parse_message<wire::PeerMessage>(header);
     connection.is_data_connection = message.has_join();
     for (const wire::PeerWatermark& watermark : message.catch_up().watermarks()) {
@@ -158,7 +161,8 @@ void WireChecker::check_proposal(const wire::PeerProposal& proposal) {
   mask->second.consumed_count += record.bundles.size();
   if (mask->second.consumed_count > scans_per_weight_mask_ || mask->second.record.session_id != record.session_id ||
       !batches_.try_emplace({record.session_id, BatchId{proposal.batch_id()}}, record).second) {
-    report_violation(promise::kSingleUse, "a batch id is repeated, or its weight mask is exhausted or of another session");
+    report_violation(promise::kSingleUse,
+                     "a batch id is repeated, or its weight mask is exhausted or of another session");
   }
   for (const server::ConsumedBundle& consumed : record.bundles) {
     ++counters_.consumed_bundle_count;

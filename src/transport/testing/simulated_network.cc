@@ -81,7 +81,7 @@ class Socket : public std::enable_shared_from_this<Socket> {
   size_t get_queued_byte_count() const { return queued_byte_count_; }
 
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) {
-    limits_ = limits;
+    limits_ = std::move(limits);
     callbacks_ = std::make_shared<ConnectionCallbacks>(std::move(callbacks));
     schedule_delivery();
   }
@@ -202,11 +202,16 @@ class Socket : public std::enable_shared_from_this<Socket> {
         state_->observer(peer_node_->identity, node_->identity, *message);
       }
       const Status status = limits_.check_sizes(message->header.size(), message->payload.size());
-      if (status.is_ok()) {
-        callbacks->on_message(std::move(*message));
+      if (!status.is_ok()) {
+        stop_receiving();
+        callbacks->on_closed(status.get_error());
         return;
       }
-      event = status.get_error();
+      if (limits_.admit_payload(*message, message->payload.size()) == 0) {
+        message->payload = {};
+      }
+      callbacks->on_message(std::move(*message));
+      return;
     }
     close_abruptly();
     callbacks->on_closed(std::get<Error>(event));
@@ -242,7 +247,7 @@ class SimulatedConnection final : public Connection {
 
   const Identity& get_peer() const override { return socket_->get_peer_node().identity; }
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) override {
-    socket_->start_receiving(limits, std::move(callbacks));
+    socket_->start_receiving(std::move(limits), std::move(callbacks));
   }
   void set_receiving_paused(bool is_paused) override { socket_->set_paused(is_paused); }
   void send_serialized(std::string header, Payload payload) override {
