@@ -13,6 +13,7 @@ struct Arguments {
   std::optional<std::string> overlap;
   size_t scans_per_weight_mask = 0;
   std::string node_name;
+  std::string region;
   bool is_json = false;
 };
 
@@ -62,6 +63,23 @@ Status print_status(const Arguments& arguments) {
   return {};
 }
 
+Status restart_node(const Arguments& arguments) {
+  TWINFER_ASSIGN_OR_RETURN(const auto status, launcher::restart_process(arguments.directory, arguments.node_name));
+  if (!status.readiness.is_ok()) {
+    fmt::print(stderr, "{} has started but is not ready: {}\n", arguments.node_name,
+               status.readiness.get_error().message);
+  }
+  return {};
+}
+
+Status add_dealer(const Arguments& arguments) {
+  const auto region = arguments.region.empty() ? std::nullopt : std::optional(arguments.region == "party0" ? 0 : 1);
+  TWINFER_ASSIGN_OR_RETURN(const std::string name,
+                           launcher::add_local_dealer(arguments.directory, region, arguments.options.dealer_settings));
+  fmt::print("{}\n", name);
+  return {};
+}
+
 void add_up_options(CLI::App& up, Arguments& arguments) {
   launcher::ClusterOptions& options = arguments.options;
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* help) {
@@ -104,9 +122,18 @@ void add_cluster_command(CLI::App& parent) {
     return print_status(*arguments);
   })->add_flag("--json", arguments->is_json, "Print JSON");
   add_command("restart", "Start a stopped node on its data directory", " --node pair0-party1",
-              [arguments] { return launcher::restart_process(arguments->directory, arguments->node_name); })
+              [arguments] { return restart_node(*arguments); })
       ->add_option("--node", arguments->node_name, "A name from 'cluster status'")
       ->required();
+  CLI::App& add = *add_command("add-dealer", "Start one more dealer, and reload all nodes", " --region party1",
+                               [arguments] { return add_dealer(*arguments); });
+  add.add_option("--region", arguments->region, "The party that gets its corrections (default: alternating)")
+      ->check(CLI::IsMember({"party0", "party1"}));
+  add.add_option("--dealer-set", arguments->options.dealer_settings, "KEY=VALUE for the dealer's file; repeatable");
+  add_command("reload", "Make all nodes reread cluster.toml and their credentials", "", [arguments]() -> Status {
+    TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, launcher::load_local_cluster(arguments->directory));
+    return launcher::reload_local_cluster(local_cluster);
+  });
   add_command("down", "Stop all processes and keep the data", "", [arguments]() -> Status {
     TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, launcher::load_local_cluster(arguments->directory));
     return launcher::stop_local_cluster(local_cluster);

@@ -24,6 +24,9 @@ void add_compile_command(CLI::App& parent);
 
 // twinfer ...
 void add_audit_command(CLI::App& parent);
+void add_certificate_command(CLI::App& parent);
+void add_config_command(CLI::App& parent);
+void add_status_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_server_command(CLI::App& parent);
 void add_dealer_command(CLI::App& parent);

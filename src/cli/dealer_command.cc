@@ -21,6 +21,7 @@ class DealerService final : public launcher::NodeService {
 
   Status start_listening() { return dealer_.start_listening(); }
   Status check_readiness() const override { return {}; }
+  void apply_cluster(const config::ClusterConfig& cluster) override { dealer_.set_cluster(cluster); }
 
   void update_metrics() override {
     const dealer::DealerCounters counters = dealer_.get_counters();

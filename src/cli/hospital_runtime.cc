@@ -1,5 +1,6 @@
 #include "cli/hospital_runtime.h"
 
+#include "cli/client_credentials.h"
 #include "cli/scan_output.h"
 
 namespace twinfer::cli {
@@ -11,19 +12,31 @@ Result<client::Client*> HospitalRuntime::add_client(const identity::CredentialFi
                            transport::create_tls_network(loop_, io_threads_, credentials, cluster_.trust_store));
   TWINFER_ASSIGN_OR_RETURN(auto client,
                            client::Client::create(loop_, *network, get_system_random(), cluster_.pairs, options));
-  networks_.push_back(std::move(network));
-  return clients_.emplace_back(std::move(client)).get();
+  return hospitals_.emplace_back(Hospital{credential_files, std::move(network), std::move(client)}).client.get();
+}
+
+Status HospitalRuntime::reload_cluster(const std::filesystem::path& cluster_path) {
+  TWINFER_ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::load_cluster_config(cluster_path));
+  std::vector<identity::Credentials> all_credentials;
+  for (const Hospital& hospital : hospitals_) {
+    TWINFER_ASSIGN_OR_RETURN(auto credentials, identity::Credentials::load_files(hospital.credential_files));
+    if (const auto subject = cluster.trust_store.authenticate_chain(credentials.get_chain()); !subject.is_ok()) {
+      return add_context(subject.get_error(), hospital.credential_files.certificate.string());
+    }
+    all_credentials.push_back(std::move(credentials));
+  }
+  cluster_ = std::move(cluster);
+  for (size_t index = 0; index < hospitals_.size(); ++index) {
+    const Hospital& hospital = hospitals_[index];
+    TWINFER_RETURN_IF_ERROR(hospital.network->replace_credentials(all_credentials[index], cluster_.trust_store));
+    TWINFER_RETURN_IF_ERROR(hospital.client->set_pairs(cluster_.pairs));
+  }
+  return {};
 }
 
 void add_hospital_options(CLI::App& command, HospitalOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
-  CLI::Option* certificate =
-      command.add_option("--certificate", options.credentials.certificate,
-                         "The hospital's certificate (default: the credentials in the cluster file)");
-  CLI::Option* private_key =
-      command.add_option("--private-key", options.credentials.private_key, "The certificate's private key");
-  certificate->needs(private_key);
-  private_key->needs(certificate);
+  add_credential_options(command, options.credentials, identity::Role::kHospital);
   command.add_option("--deadline-s", options.deadline_s, "A scan that cannot finish within this time is refused")
       ->check(CLI::Range(0.001, 600.0))
       ->capture_default_str();

@@ -25,13 +25,20 @@ class HospitalRuntime {
   // The client lives as long as the runtime.
   Result<client::Client*> add_client(const identity::CredentialFiles& credential_files,
                                      const client::ClientOptions& options);
+  // Gives every client the file's pairs and trust store, and rereads its credentials. A bad file changes nothing.
+  Status reload_cluster(const std::filesystem::path& cluster_path);
 
  private:
-  const config::ClusterConfig cluster_;
+  struct Hospital {
+    identity::CredentialFiles credential_files;
+    std::unique_ptr<transport::TlsNetwork> network;
+    std::unique_ptr<client::Client> client;
+  };
+
+  config::ClusterConfig cluster_;
   SystemEventLoop loop_;
   transport::IoThreads io_threads_;
-  std::vector<std::unique_ptr<transport::Network>> networks_;
-  std::vector<std::unique_ptr<client::Client>> clients_;
+  std::vector<Hospital> hospitals_;
 };
 
 struct HospitalOptions {

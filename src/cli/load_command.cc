@@ -8,6 +8,7 @@
 #include "cli/load/load_run.h"
 #include "cli/scan_output.h"
 #include "imaging/preprocessing.h"
+#include "launcher/signal_watcher.h"
 
 namespace twinfer::cli {
 namespace {
@@ -46,12 +47,19 @@ struct Measurement {
 Result<Measurement> measure_requests(const LoadOptions& options, config::ClusterConfig cluster, LoadModels& models,
                                      std::vector<ScheduledRequest> requests) {
   TWINFER_ASSIGN_OR_RETURN(const auto credentials, select_credentials(options.hospital, cluster));
+  launcher::SignalWatcher signals({SIGHUP});
   HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
   const size_t request_count = requests.size();
   LoadRun run(runtime, models, std::move(requests), from_seconds(options.hospital.deadline_s));
   TWINFER_RETURN_IF_ERROR(run.connect_clients(credentials));
   fmt::print(stderr, "submitting {} requests\n", request_count);
-  return Measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), run.run_requests()};
+  signals.start_delivery(runtime.get_loop(), [&](int) {
+    const Status status = runtime.reload_cluster(options.hospital.cluster_path);
+    fmt::print(stderr, "{}\n", status.is_ok() ? "reloaded" : "reload refused: " + status.get_error().message);
+  });
+  Measurement measurement{to_seconds(std::chrono::system_clock::now().time_since_epoch()), run.run_requests()};
+  signals.stop_delivery();
+  return measurement;
 }
 
 Status check_history_file(const LoadOptions& options, const std::ofstream& history) {
@@ -60,18 +68,6 @@ Status check_history_file(const LoadOptions& options, const std::ofstream& histo
                       std::generic_category().message(errno));
   }
   return {};
-}
-
-void print_summary(const nlohmann::ordered_json& summary, bool prints_json) {
-  if (prints_json) {
-    fmt::print("{}\n", format_json_line(summary));
-    return;
-  }
-  for (const auto& entry : summary.items()) {
-    const nlohmann::ordered_json& value = entry.value();
-    fmt::print("{:<24}{}\n", entry.key(),
-               value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.dump());
-  }
 }
 
 Status run_load(const LoadOptions& options) {
@@ -89,7 +85,7 @@ Status run_load(const LoadOptions& options) {
   fmt::print(stderr, "verifying the results against the reference\n");
   verify_results(measurement.records);
   const nlohmann::ordered_json summary = summarize_records(measurement.records, options.duration_s);
-  print_summary(summary, options.hospital.prints_json);
+  print_fields(summary, options.hospital.prints_json);
 
   if (!options.history_path.empty()) {
     std::ofstream history(options.history_path);
@@ -126,6 +122,7 @@ void add_load_command(CLI::App& parent) {
   command.add_option("--trace", options->trace_path, "JSON Lines with time_s, hospital, scan_index and model")
       ->excludes(model, rate, duration, seed);
   command.footer(
+      "SIGHUP reloads the cluster file and the credentials.\n\n"
       "Example:\n  twinfer load --cluster cluster/cluster.toml --scans scans/ --verify chest.twm \\\n"
       "      --model chest --rate 4 --duration-s 120");
   set_action(command, [options] { return run_load(*options); });

@@ -24,6 +24,9 @@ int main(int argument_count, char** arguments) {
   model.require_subcommand(1);
   add_compile_command(model);
   add_audit_command(application);
+  add_certificate_command(application);
+  add_config_command(application);
+  add_status_command(application);
   add_cluster_command(application);
   add_inspect_command(model);
   add_lifecycle_commands(model);

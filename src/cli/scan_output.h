@@ -29,4 +29,7 @@ std::string format_json_line(const nlohmann::ordered_json& value);
 // Prints a result of describe_*() to stdout as one line. The text form also shows `latency_s` if present.
 void print_scan_result(const nlohmann::ordered_json& result, bool prints_json);
 
+// Prints a flat object as one line of JSON, or as one line per key.
+void print_fields(const nlohmann::ordered_json& fields, bool prints_json);
+
 }  // namespace twinfer::cli

@@ -11,10 +11,10 @@ namespace {
 class ServerService final : public launcher::NodeService {
  public:
   ServerService(const config::ServerConfig& config, const launcher::NodeResources& resources)
-      : bundle_source_(resources.loop, resources.network, get_system_random(), config.location,
+      : name_(config.node.identity.name),
+        bundle_source_(resources.loop, resources.network, get_system_random(), config.location,
                        config.node.cluster.dealers) {}
 
-  // `config` outlives the service, which verifies signatures with its trust store.
   Status start_server(const config::ServerConfig& config, const launcher::NodeResources& resources) {
     TWINFER_ASSIGN_OR_RETURN(std::shared_ptr<server::Ledger> ledger, server::open_sqlite_ledger(config.data_directory));
     TWINFER_ASSIGN_OR_RETURN(auto model_disk, server::open_model_directory(config.data_directory / "models"));
@@ -25,7 +25,7 @@ class ServerService final : public launcher::NodeService {
                                                                             .random = get_system_random(),
                                                                             .network = resources.network,
                                                                             .bundle_source = bundle_source_,
-                                                                            .verifier = config.node.cluster.trust_store,
+                                                                            .verifier = resources.verifier,
                                                                             .metrics = resources.metrics,
                                                                             .ledger = std::move(ledger),
                                                                             .model_disk = std::move(model_disk)}));
@@ -35,8 +35,23 @@ class ServerService final : public launcher::NodeService {
   Status check_readiness() const override { return server_->check_readiness(); }
   void update_metrics() override { server_->update_metrics(); }
   void start_draining(Task on_drained) override { server_->start_draining(std::move(on_drained)); }
+  void describe_load(wire::NodeStatus& status) const override {
+    const wire::LoadReport report = server_->report_load();
+    status.set_queued_scan_count(report.queued_scan_count());
+    status.set_running_scan_count(report.running_scan_count());
+    for (const wire::VersionLoad& version : report.versions()) {
+      status.set_pool_bundle_count(status.pool_bundle_count() + version.bundle_count());
+    }
+  }
+  void apply_cluster(const config::ClusterConfig& cluster) override {
+    server_->set_cluster(cluster);
+    if (const auto location = cluster.find_server(name_)) {
+      bundle_source_.set_dealers(*location, cluster.dealers);
+    }
+  }
 
  private:
+  std::string name_;
   WorkerPool model_executor_{1};
   dealer::RemoteBundleSource bundle_source_;
   std::unique_ptr<server::Server> server_;
@@ -55,7 +70,8 @@ Status run_server(const std::string& config_path) {
 }  // namespace
 
 void add_server_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("server", "Run one server of a pair. SIGTERM drains it");
+  CLI::App& command =
+      *parent.add_subcommand("server", "Run one server of a pair. SIGTERM drains it, and SIGHUP reloads");
   command.footer("Example:\n  twinfer server --config /etc/twinfer/server.toml");
   const auto config_path = std::make_shared<std::string>();
   command.add_option("--config", *config_path, "The server's node file")->required();

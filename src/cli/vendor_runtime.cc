@@ -1,6 +1,7 @@
 #include "cli/vendor_runtime.h"
 
 #include "base/worker_pool.h"
+#include "cli/client_credentials.h"
 
 namespace twinfer::cli {
 namespace {
@@ -17,10 +18,7 @@ void print_failures(const client::ServerReport& report) {
 
 void add_vendor_options(CLI::App& command, VendorOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
-  CLI::Option* certificate = command.add_option("--certificate", options.credentials.certificate,
-                                                "The vendor's PEM certificate (default: the cluster file's)");
-  certificate->needs(
-      command.add_option("--private-key", options.credentials.private_key, "Its PEM key")->needs(certificate));
+  add_credential_options(command, options.credentials, identity::Role::kVendor);
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
 }
 
@@ -32,16 +30,8 @@ VendorRuntime::VendorRuntime(config::ClusterConfig cluster, identity::Credential
 Result<std::unique_ptr<VendorRuntime>> VendorRuntime::create(const VendorOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(auto cluster, config::load_cluster_config(options.cluster_path));
   const auto files = options.credentials.certificate.empty() ? cluster.vendor_credentials : options.credentials;
-  if (!files) {
-    return make_error(ErrorCode::kInvalidArgument, "{} has no vendor credentials; pass --certificate and --private-key",
-                      options.cluster_path.string());
-  }
-  TWINFER_ASSIGN_OR_RETURN(auto credentials, identity::Credentials::load_files(*files));
-  TWINFER_ASSIGN_OR_RETURN(const auto own_identity, cluster.trust_store.authenticate_chain(credentials.get_chain()));
-  if (own_identity.role != identity::Role::kVendor) {
-    return make_error(ErrorCode::kPermissionDenied, "{} belongs to {}, expected a vendor", files->certificate.string(),
-                      own_identity.to_string());
-  }
+  TWINFER_ASSIGN_OR_RETURN(auto credentials,
+                           load_client_credentials(options.cluster_path, cluster, files, identity::Role::kVendor));
   std::unique_ptr<VendorRuntime> runtime(new VendorRuntime(std::move(cluster), std::move(credentials)));
   const identity::TrustStore& trust_store = runtime->cluster_.trust_store;
   TWINFER_ASSIGN_OR_RETURN(runtime->network_, transport::create_tls_network(runtime->loop_, runtime->io_threads_,

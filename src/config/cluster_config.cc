@@ -29,12 +29,16 @@ class ClusterParser {
     if (root_.has_key("vendor_credentials")) {
       cluster_.vendor_credentials = root_.read_table("vendor_credentials").read_credential_files();
     }
+    if (root_.has_key("monitor_credentials")) {
+      cluster_.monitor_credentials = root_.read_table("monitor_credentials").read_credential_files();
+    }
     for (TableReader& table : root_.read_tables("hospital_credentials")) {
       cluster_.hospital_credentials.push_back(table.read_credential_files());
     }
     cluster_.trust_store =
         root_.get_value_or_report("organisations", identity::TrustStore::create_store(organisations_, nodes_));
     TWINFER_RETURN_IF_ERROR(root_.finish_reading());
+    cluster_.digest = root_.get_digest();
     return std::move(cluster_);
   }
 
@@ -57,6 +61,11 @@ class ClusterParser {
     }
     organisation.ca_certificates = table.read_string("ca_certificate");
     table.get_value_or_report("ca_certificate", identity::parse_certificates(organisation.ca_certificates));
+    if (const char* key = "revoked_serial_numbers"; table.has_key(key)) {
+      for (const std::string& text : table.read_strings(key)) {
+        organisation.revoked_serial_numbers.insert(table.get_value_or_report(key, identity::parse_serial_number(text)));
+      }
+    }
     organisations_.push_back(std::move(organisation));
   }
 
@@ -81,6 +90,7 @@ class ClusterParser {
       table.report_error("id", fmt::format("another pair has the id {}", id));
     }
     PairEntry& pair = cluster_.pairs.emplace_back(PairEntry{static_cast<uint32_t>(id)});
+    table.read_boolean("draining", pair.is_draining);
     for (const size_t party_index : {0, 1}) {
       const std::string key = fmt::format("party{}", party_index);
       if (!table.has_key(key)) {
@@ -104,6 +114,7 @@ class ClusterParser {
       table.report_error("region", R"(expected "party0" or "party1")");
     }
     cluster_.dealers.push_back({endpoint, region == "party0" ? Party::kLeader : Party::kFollower});
+    table.read_boolean("draining", cluster_.dealers.back().is_draining);
   }
 
   TableReader root_;

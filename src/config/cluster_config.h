@@ -19,11 +19,13 @@ struct PairEntry {
   uint32_t id = 0;
   // By party index. Loading guarantees that no organisation runs both a party 0 and a party 1, in any pairs.
   std::array<Endpoint, 2> servers;
+  bool is_draining = false;  // Its servers refuse new attempts.
 };
 
 struct DealerEntry {
   Endpoint endpoint;
   Party region = Party::kLeader;  // The party whose servers are near, and get this dealer's corrections.
+  bool is_draining = false;       // Servers send it no new orders.
 };
 
 struct ServerLocation {
@@ -35,9 +37,11 @@ struct ClusterConfig {
   std::vector<PairEntry> pairs;  // At least one.
   std::vector<DealerEntry> dealers;
   identity::TrustStore trust_store;
+  std::string digest;  // Of the file, to show which nodes have loaded a change.
 
-  // Default client credentials. A local cluster has a vendor and 40 hospitals; a shared file has none.
+  // Default client credentials. A local cluster has a vendor, a monitor and 40 hospitals; a shared file has none.
   std::optional<identity::CredentialFiles> vendor_credentials;
+  std::optional<identity::CredentialFiles> monitor_credentials;
   std::vector<identity::CredentialFiles> hospital_credentials;
 
   std::optional<ServerLocation> find_server(std::string_view name) const;

@@ -30,14 +30,32 @@ void apply_address_overrides(TableReader overrides, ClusterConfig& cluster) {
   }
 }
 
+void read_reloadable_keys(TableReader& table, NodeConfig& node) {
+  node.path = table.get_path();
+  node.credentials = table.read_credential_files();
+  node.cluster = table.get_value_or_report("cluster_file", load_cluster_config(table.read_path("cluster_file")));
+  apply_address_overrides(table.read_table("address_overrides"), node.cluster);
+  node.log_level = table.has_key("log_level") ? table.read_string("log_level") : NodeConfig().log_level;
+  if (!std::set<std::string>{"debug", "info", "warning", "error"}.contains(node.log_level)) {
+    table.report_error("log_level", "expected debug, info, warning or error");
+  }
+}
+
+// A server's party or a dealer's region.
+std::optional<Party> find_party(const ClusterConfig& cluster, const identity::Identity& node) {
+  if (const auto location = cluster.find_server(node.name); location && node.role == Role::kServer) {
+    return location->party;
+  }
+  const DealerEntry* dealer = cluster.find_dealer(node.name);
+  return dealer != nullptr && node.role == Role::kDealer ? std::optional(dealer->region) : std::nullopt;
+}
+
 NodeConfig read_node_keys(TableReader& table, Role role) {
   NodeConfig node;
   const std::string name = table.read_name("name");
   node.listen_address = table.read_address("listen_address");
   node.metrics_address = table.read_address("metrics_address");
-  node.credentials = table.read_credential_files();
-  node.cluster = table.get_value_or_report("cluster_file", load_cluster_config(table.read_path("cluster_file")));
-  apply_address_overrides(table.read_table("address_overrides"), node.cluster);
+  read_reloadable_keys(table, node);
   if (const Endpoint* endpoint = find_endpoint(node.cluster, name); endpoint && endpoint->identity.role == role) {
     node.identity = endpoint->identity;
   } else {
@@ -48,16 +66,33 @@ NodeConfig read_node_keys(TableReader& table, Role role) {
   table.read_mebibytes("memory_limit_mib", node.memory_limit_bytes);
   table.read_integer("max_connection_count", node.max_connection_count, 1, 1 << 20);
   table.read_seconds("handshake_timeout_s", node.handshake_timeout);
-  if (table.has_key("log_level")) {
-    node.log_level = table.read_string("log_level");
-    if (!std::set<std::string>{"debug", "info", "warning", "error"}.contains(node.log_level)) {
-      table.report_error("log_level", "expected debug, info, warning or error");
-    }
-  }
   return node;
 }
 
 }  // namespace
+
+Result<NodeConfig> reload_node_config(const NodeConfig& running) {
+  TWINFER_ASSIGN_OR_RETURN(TableReader table, TableReader::open_file(running.path));
+  NodeConfig node = running;
+  read_reloadable_keys(table, node);
+  if (find_party(node.cluster, node.identity) != find_party(running.cluster, node.identity)) {
+    table.report_error("cluster_file", fmt::format("the file omits {}, or moves it to another party or region",
+                                                   node.identity.to_string()));
+  }
+  TWINFER_RETURN_IF_ERROR(table.get_status());
+  return node;
+}
+
+Result<identity::Credentials> load_node_credentials(const NodeConfig& config) {
+  TWINFER_ASSIGN_OR_RETURN(auto credentials, identity::Credentials::load_files(config.credentials));
+  const auto certified = config.cluster.trust_store.authenticate_chain(credentials.get_chain());
+  if (!certified.is_ok() || *certified != config.identity) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is not a certificate of {}: {}",
+                      config.credentials.certificate.string(), config.identity.to_string(),
+                      certified.is_ok() ? "it names " + certified->to_string() : certified.get_error().message);
+  }
+  return credentials;
+}
 
 Result<Overlaps> parse_overlaps(std::string_view list) {
   Overlaps overlaps{false, false, false};

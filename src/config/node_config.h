@@ -13,6 +13,7 @@ namespace twinfer::config {
 
 // The keys of every node.
 struct NodeConfig {
+  std::filesystem::path path;   // Of the node file.
   identity::Identity identity;  // The key `name`, looked up in the cluster file.
   Address listen_address;
   Address metrics_address;
@@ -26,6 +27,13 @@ struct NodeConfig {
   Duration handshake_timeout = std::chrono::seconds(5);
   std::string log_level = "info";
 };
+
+// Reads the keys that SIGHUP applies: cluster_file, address_overrides, certificate, private_key and log_level. The
+// other fields stay those of `running`. Fails if the cluster file moves the node to another party or region.
+Result<NodeConfig> reload_node_config(const NodeConfig& running);
+
+// Fails unless the cluster file authenticates the node's certificate as the node's identity.
+Result<identity::Credentials> load_node_credentials(const NodeConfig& config);
 
 struct Overlaps {
   bool early_send = true;

@@ -1,12 +1,20 @@
 #include "config/table_reader.h"
 
+#include <fmt/format.h>
+#include <openssl/sha.h>
+
 #include "base/file.h"
 
 namespace twinfer::config {
 namespace {
 
 constexpr size_t kMaxFileBytes = 16 << 20;
-constexpr size_t kFormatVersion = 1;
+
+std::string compute_short_digest(std::string_view text) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 8, ""));
+}
 
 Error make_key_error(const std::filesystem::path& path, const toml::node& node, std::string_view prefix,
                      std::string_view key, std::string_view problem) {
@@ -23,7 +31,7 @@ TableReader::TableReader(std::shared_ptr<Document> document, const toml::table& 
 
 Result<TableReader> TableReader::open_file(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
-  const auto document = std::make_shared<Document>(Document{path});
+  const auto document = std::make_shared<Document>(Document{path, compute_short_digest(text)});
   try {
     document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {
@@ -63,8 +71,9 @@ std::string TableReader::read_string(std::string_view key) {
 std::vector<std::string> TableReader::read_strings(std::string_view key) {
   const toml::node* node = visit_key(key);
   std::vector<std::string> values;
-  if (node == nullptr || !node->is_array() || !node->is_homogeneous(toml::node_type::string)) {
-    report_error(key, "expected a non-empty array of strings");
+  if (node == nullptr || !node->is_array() ||
+      (!node->as_array()->empty() && !node->is_homogeneous(toml::node_type::string))) {
+    report_error(key, "expected an array of strings");
     return values;
   }
   for (const toml::node& element : *node->as_array()) {
@@ -101,6 +110,14 @@ void TableReader::read_integer(std::string_view key, size_t& value, size_t minim
     } else {
       value = number;
     }
+  }
+}
+
+void TableReader::read_boolean(std::string_view key, bool& value) {
+  if (const toml::node* node = visit_key(key); node != nullptr && node->is_boolean()) {
+    value = node->as_boolean()->get();
+  } else if (node != nullptr) {
+    report_error(key, "expected true or false");
   }
 }
 

@@ -16,16 +16,22 @@
 
 namespace twinfer::config {
 
+constexpr size_t kFormatVersion = 1;
+
 class TableReader {
  public:
   static Result<TableReader> open_file(const std::filesystem::path& path);
+
+  const std::filesystem::path& get_path() const { return document_->path; }
+  // The first 16 hexadecimal digits of the file's SHA-256.
+  const std::string& get_digest() const { return document_->digest; }
 
   bool has_key(std::string_view key) const { return table_->contains(key); }
   std::vector<std::string> get_keys() const;
 
   // Required keys. After an error the result is empty.
   std::string read_string(std::string_view key);
-  std::vector<std::string> read_strings(std::string_view key);
+  std::vector<std::string> read_strings(std::string_view key);  // The array may be empty.
   std::string read_name(std::string_view key);
   Address read_address(std::string_view key);
   // A relative path starts at the file's directory.
@@ -35,6 +41,7 @@ class TableReader {
 
   // Optional keys. `value` holds the default. The bounds are inclusive.
   void read_integer(std::string_view key, size_t& value, size_t minimum, size_t maximum);
+  void read_boolean(std::string_view key, bool& value);
   void read_number(std::string_view key, double& value, double minimum, double maximum);
   void read_seconds(std::string_view key, Duration& value);
   void read_mebibytes(std::string_view key, size_t& byte_count);
@@ -54,10 +61,13 @@ class TableReader {
   }
   // Call after reading the whole file. An unknown key is reported first, since it often explains a missing one.
   Status finish_reading() const;
+  // The first error, for a caller that reads only some keys.
+  Status get_status() const { return document_->status; }
 
  private:
   struct Document {
     std::filesystem::path path;
+    std::string digest;
     toml::table root;
     std::set<const toml::node*> visited_nodes;
     std::vector<std::pair<const toml::table*, std::string>> visited_tables;  // With their key prefixes.

@@ -46,15 +46,32 @@ DealerCounters Dealer::get_counters() const {
   return counters;
 }
 
-void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection) {
-  const identity::Identity& peer = connection->get_peer();
+void Dealer::set_cluster(config::ClusterConfig cluster) {
+  config_.node.cluster = std::move(cluster);
+  for (auto next = servers_.begin(); next != servers_.end();) {
+    const auto& [key, server] = *next++;
+    if (find_server_key(server.connection->get_peer()) != key) {
+      drop_server(key, make_error(ErrorCode::kUnavailable, "its entry in the cluster file changed"));
+    }
+  }
+}
+
+std::optional<Dealer::ServerKey> Dealer::find_server_key(const identity::Identity& peer) const {
   const config::ClusterConfig& cluster = config_.node.cluster;
   const std::optional<config::ServerLocation> location = cluster.find_server(peer.name);
   if (!location || cluster.pairs[location->pair_index].servers[get_party_index(location->party)].identity != peer) {
-    spdlog::warn("refused {}: only servers of the cluster may order bundles", peer.to_string());
+    return std::nullopt;
+  }
+  return ServerKey{cluster.pairs[location->pair_index].id, location->party};
+}
+
+void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  const std::optional<ServerKey> listed_key = find_server_key(connection->get_peer());
+  if (!listed_key) {
+    spdlog::warn("refused {}: only servers of the cluster may order bundles", connection->get_peer().to_string());
     return;
   }
-  const ServerKey key{cluster.pairs[location->pair_index].id, location->party};
+  const ServerKey key = *listed_key;
   if (servers_.contains(key)) {
     drop_server(key, make_error(ErrorCode::kUnavailable, "it opened a new connection"));
   }

@@ -29,8 +29,8 @@ class Dealer {
          RandomSource& random);
 
   Status start_listening();
-  // Applies to connections that are accepted from now on.
-  void set_cluster(config::ClusterConfig cluster) { config_.node.cluster = std::move(cluster); }
+  // Applies a reloaded cluster file. A server whose pair id or party has changed loses its connection.
+  void set_cluster(config::ClusterConfig cluster);
   DealerCounters get_counters() const;
 
  private:
@@ -62,6 +62,7 @@ class Dealer {
   };
   using JobIterator = std::list<Job>::iterator;
 
+  std::optional<ServerKey> find_server_key(const identity::Identity& peer) const;
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   void drop_server(ServerKey key, const Error& cause);
   Status handle_message(ServerKey key, const transport::Message& message);

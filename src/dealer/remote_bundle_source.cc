@@ -36,7 +36,9 @@ void RemoteBundleSource::set_dealers(config::ServerLocation location, const std:
       links_[name] = std::make_unique<Link>();
       links_[name]->dealer = dealer;
     }
-    preferences_[get_party_index(dealer.region)].push_back(links_[name].get());
+    if (!dealer.is_draining) {
+      preferences_[get_party_index(dealer.region)].push_back(links_[name].get());
+    }
   }
   for (std::vector<Link*>& links : preferences_) {
     if (!links.empty()) {

@@ -21,7 +21,7 @@ class RemoteBundleSource final : public BundleSource {
   RemoteBundleSource(EventLoop& loop, transport::Network& network, RandomSource& random,
                      config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
 
-  // Applies a reloaded cluster file. Requests to a removed or changed dealer fail.
+  // Applies a reloaded cluster file. Requests to a removed or changed dealer fail; a draining one finishes them.
   void set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
 
   std::vector<Supplier> get_suppliers() const override;

@@ -2,60 +2,12 @@
 
 #include <openssl/x509v3.h>
 
+#include <algorithm>
+
 #include "base/file.h"
-#include "base/random.h"
 #include "identity/signature_format.h"
 
 namespace twinfer::identity {
-namespace {
-
-constexpr size_t kMaxPemBytes = 1 << 20;
-constexpr int kClockSkewSeconds = 3600;
-
-PrivateKey generate_key() { return adopt_pointer(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free); }
-
-void add_subject_entry(X509* certificate, int field, std::string_view value) {
-  TWINFER_CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
-                                           reinterpret_cast<const uint8_t*>(value.data()),
-                                           static_cast<int>(value.size()), -1, 0) == 1);
-}
-
-Certificate create_certificate(const std::string& name, const PrivateKey& key, int validity_days) {
-  Certificate certificate = adopt_pointer(X509_new(), X509_free);
-  X509* fields = certificate.get();
-  TWINFER_CHECK(X509_set_version(fields, X509_VERSION_3) == 1);
-  TWINFER_CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(fields), get_system_random().generate_uint64()) == 1);
-  TWINFER_CHECK(X509_time_adj_ex(X509_getm_notBefore(fields), 0, -kClockSkewSeconds, nullptr) != nullptr);
-  TWINFER_CHECK(X509_time_adj_ex(X509_getm_notAfter(fields), validity_days, 0, nullptr) != nullptr);
-  TWINFER_CHECK(X509_set_pubkey(fields, key.get()) == 1);
-  add_subject_entry(fields, NID_commonName, name);
-  return certificate;
-}
-
-void sign_certificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
-  const bool is_authority = certificate == issuer;
-  TWINFER_CHECK(X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) == 1);
-  X509V3_CTX context{};
-  X509V3_set_ctx(&context, issuer, certificate, nullptr, nullptr, 0);
-  for (const auto& [field, value] : std::initializer_list<std::pair<int, const char*>>{
-           {NID_basic_constraints, is_authority ? "critical,CA:TRUE" : "critical,CA:FALSE"},
-           {NID_key_usage, is_authority ? "critical,keyCertSign,cRLSign" : "critical,digitalSignature"},
-           {NID_subject_key_identifier, "hash"},
-           {NID_authority_key_identifier, "keyid"}}) {
-    const auto extension = adopt_pointer(X509V3_EXT_conf_nid(nullptr, &context, field, value), X509_EXTENSION_free);
-    TWINFER_CHECK(X509_add_ext(certificate, extension.get(), -1) == 1);
-  }
-  TWINFER_CHECK(X509_sign(certificate, issuer_key, nullptr) > 0);
-}
-
-template <typename T>
-Result<T> load_pem_file(const std::filesystem::path& path, Result<T> (*parse_pem)(std::string_view)) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
-  Result<T> parsed = parse_pem(pem);
-  return parsed.is_ok() ? std::move(parsed) : add_context(parsed.get_error(), path.string());
-}
-
-}  // namespace
 
 Credentials::Credentials(CertificateChain chain, PrivateKey private_key)
     : chain_(std::move(chain)), private_key_(std::move(private_key)) {}
@@ -71,19 +23,30 @@ Result<Credentials> Credentials::load_files(const CredentialFiles& files) {
 }
 
 Credentials Credentials::create_authority(const std::string& organisation, int validity_days) {
-  const PrivateKey key = generate_key();
-  const Certificate certificate = create_certificate(organisation, key, validity_days);
-  add_subject_entry(certificate.get(), NID_organizationalUnitName, "authority");
-  sign_certificate(certificate.get(), certificate.get(), key.get());
-  return {{certificate}, key};
+  const PrivateKey key = generate_private_key();
+  return {{create_certificate({{"authority", organisation}, key}, nullptr, key, validity_days)}, key};
+}
+
+Status Credentials::check_authority() const {
+  if (!is_authority(chain_.front())) {
+    return make_error(ErrorCode::kInvalidArgument, "expected a CA certificate");
+  }
+  if (get_expiry_time(chain_) <= std::chrono::system_clock::now()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the CA certificate has expired");
+  }
+  return {};
+}
+
+CertificateChain Credentials::issue_certificate(const CertificateRequest& request, int validity_days) const {
+  CertificateChain chain = {create_certificate(request, chain_.front(), private_key_, validity_days)};
+  std::copy_if(chain_.begin(), chain_.end(), std::back_inserter(chain),
+               [](const Certificate& certificate) { return X509_self_signed(certificate.get(), 0) != 1; });
+  return chain;
 }
 
 Credentials Credentials::issue_credentials(Role role, const std::string& name, int validity_days) const {
-  const PrivateKey key = generate_key();
-  const Certificate certificate = create_certificate(name, key, validity_days);
-  add_subject_entry(certificate.get(), NID_organizationalUnitName, get_role_name(role));
-  sign_certificate(certificate.get(), chain_.front().get(), private_key_.get());
-  return {{certificate}, key};
+  const PrivateKey key = generate_private_key();
+  return {issue_certificate({{std::string(get_role_name(role)), name}, key}, validity_days), key};
 }
 
 Status Credentials::save_files(const CredentialFiles& files) const {

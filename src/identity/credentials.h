@@ -1,4 +1,4 @@
-// A certificate with its private key. The subject's OU is the role and its CN is the name.
+// A certificate with its private key.
 #pragma once
 
 #include <filesystem>
@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "identity/openssl.h"
+#include "identity/certificate.h"
 #include "identity/signature.h"
 
 namespace twinfer::identity {
@@ -25,6 +25,10 @@ class Credentials final : public Signer {
 
   // A new self-signed CA with a P-256 key.
   static Credentials create_authority(const std::string& organisation, int validity_days = 3650);
+  // Fails unless these are the unexpired credentials of a CA.
+  Status check_authority() const;
+  // The new certificate, followed by this CA's intermediate certificates. The request's name passes validate_name().
+  CertificateChain issue_certificate(const CertificateRequest& request, int validity_days) const;
   // New credentials signed by this CA. `name` must pass validate_name().
   Credentials issue_credentials(Role role, const std::string& name, int validity_days = 365) const;
   // Only the file's owner can read the key.

@@ -5,7 +5,7 @@
 
 namespace twinfer::identity {
 namespace {
-constexpr std::array<std::string_view, 4> kRoleNames = {"server", "dealer", "vendor", "hospital"};
+constexpr std::array<std::string_view, 5> kRoleNames = {"server", "dealer", "vendor", "hospital", "monitor"};
 constexpr size_t kMaxNameLength = 64;
 constexpr std::string_view kNameCharacters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.";
 }  // namespace
@@ -15,7 +15,7 @@ std::string_view get_role_name(Role role) { return kRoleNames.at(static_cast<siz
 Result<Role> parse_role(std::string_view name) {
   const auto* position = std::find(kRoleNames.begin(), kRoleNames.end(), name);
   if (position == kRoleNames.end()) {
-    return make_error(ErrorCode::kInvalidArgument, "the role is not one of server, dealer, vendor, hospital");
+    return make_error(ErrorCode::kInvalidArgument, "the role is not one of server, dealer, vendor, hospital, monitor");
   }
   return static_cast<Role>(position - kRoleNames.begin());
 }

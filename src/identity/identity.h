@@ -9,9 +9,10 @@
 
 namespace twinfer::identity {
 
-enum class Role { kServer, kDealer, kVendor, kHospital };
+// A monitor may only read the status of nodes.
+enum class Role { kServer, kDealer, kVendor, kHospital, kMonitor };
 
-// "server", "dealer", "vendor" or "hospital".
+// "server", "dealer", "vendor", "hospital" or "monitor".
 std::string_view get_role_name(Role role);
 Result<Role> parse_role(std::string_view name);
 

@@ -44,6 +44,20 @@ Result<PrivateKey> parse_private_key(std::string_view pem) {
   return PrivateKey(key, EVP_PKEY_free);
 }
 
+Result<std::shared_ptr<X509_REQ>> parse_request(std::string_view pem) {
+  X509_REQ* request = PEM_read_bio_X509_REQ(open_text(pem).get(), nullptr, refuse_passphrase, nullptr);
+  if (request == nullptr) {
+    return make_error(ErrorCode::kInvalidArgument, "expected a PEM certificate request ({})", take_openssl_error());
+  }
+  return std::shared_ptr<X509_REQ>(request, X509_REQ_free);
+}
+
+std::string encode_request(const X509_REQ& request) {
+  const auto output = adopt_pointer(BIO_new(BIO_s_mem()), BIO_free_all);
+  TWINFER_CHECK(PEM_write_bio_X509_REQ(output.get(), &request) == 1);
+  return get_written_text(output.get());
+}
+
 std::string encode_certificates(const CertificateChain& chain) {
   const auto output = adopt_pointer(BIO_new(BIO_s_mem()), BIO_free_all);
   for (const Certificate& certificate : chain) {

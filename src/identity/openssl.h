@@ -1,14 +1,15 @@
 // Ownership and PEM encoding of OpenSSL objects.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/x509.h>
 
+#include <filesystem>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
+#include "base/file.h"
 
 namespace twinfer::identity {
 
@@ -25,8 +26,19 @@ std::unique_ptr<T, void (*)(T*)> adopt_pointer(T* pointer, void (*free_function)
 // Fails unless `pem` holds at least one certificate.
 Result<CertificateChain> parse_certificates(std::string_view pem);
 Result<PrivateKey> parse_private_key(std::string_view pem);
+Result<std::shared_ptr<X509_REQ>> parse_request(std::string_view pem);
+std::string encode_request(const X509_REQ& request);
 std::string encode_certificates(const CertificateChain& chain);
 std::string encode_private_key(const PrivateKey& key);
+
+// Applies `parse_pem` to a file. Errors name the file.
+template <typename T>
+Result<T> load_pem_file(const std::filesystem::path& path, Result<T> (*parse_pem)(std::string_view)) {
+  constexpr size_t kMaxPemBytes = 1 << 20;
+  TWINFER_ASSIGN_OR_RETURN(const std::string pem, read_file(path, kMaxPemBytes));
+  Result<T> parsed = parse_pem(pem);
+  return parsed.is_ok() ? std::move(parsed) : add_context(parsed.get_error(), path.string());
+}
 
 // Returns the first reason in this thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();

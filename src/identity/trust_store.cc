@@ -13,17 +13,6 @@ namespace {
 constexpr size_t kMaxSignatureBytes = 32 << 10;
 constexpr int kSecurityLevel = 2;  // 112 bits: no SHA-1, and RSA keys of at least 2048 bits.
 
-// Returns an empty string unless the subject has exactly one such entry.
-std::string get_subject_entry(X509* certificate, int field) {
-  const X509_NAME* subject = X509_get_subject_name(certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, field, index) >= 0) {
-    return {};
-  }
-  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
-  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)), static_cast<size_t>(ASN1_STRING_length(value))};
-}
-
 using CertificateStack = STACK_OF(X509);
 
 auto create_stack(const CertificateChain& certificates) {
@@ -46,7 +35,7 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
     }
     for (const Certificate& certificate : *certificates) {
       const EVP_PKEY* key = X509_get0_pubkey(certificate.get());
-      if (key == nullptr || X509_check_ca(certificate.get()) != 1) {
+      if (key == nullptr || !is_authority(certificate)) {
         return make_error(ErrorCode::kInvalidArgument, "the certificate of organisation {} is not a CA certificate",
                           organisation.name);
       }
@@ -57,7 +46,8 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
                             other.organisation, organisation.name);
         }
       }
-      store.authorities_.push_back({certificate, organisation.name, organisation.roles});
+      store.authorities_.push_back(
+          {certificate, organisation.name, organisation.roles, organisation.revoked_serial_numbers});
     }
   }
   return store;
@@ -92,8 +82,8 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
 
 Result<Identity> TrustStore::identify_subject(const CertificateChain& chain, unsigned long verification_flags) const {
   TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, verification_flags));
-  const auto role = parse_role(get_subject_entry(chain.front().get(), NID_organizationalUnitName));
-  const std::string name = get_subject_entry(chain.front().get(), NID_commonName);
+  const auto [unit, name] = get_subject(chain.front());
+  const auto role = parse_role(unit);
   if (!role.is_ok() || !validate_name(name).is_ok()) {
     return make_error(ErrorCode::kPermissionDenied, "a certificate of {} lacks a valid role (OU) or name (CN)",
                       authority->organisation);
@@ -103,6 +93,13 @@ Result<Identity> TrustStore::identify_subject(const CertificateChain& chain, uns
                       authority->organisation, get_role_name(*role));
   }
   Identity identity{*role, authority->organisation, name};
+  for (const Certificate& certificate : chain) {
+    if (const std::string serial_number = get_serial_number(certificate);
+        authority->revoked_serial_numbers.contains(serial_number)) {
+      return make_error(ErrorCode::kPermissionDenied, "the cluster file revokes certificate {} of {}", serial_number,
+                        identity.to_string());
+    }
+  }
   if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity)) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file does not list {}", identity.to_string());
   }
@@ -113,6 +110,19 @@ Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) c
   return identify_subject(chain, 0);
 }
 
+Result<Identity> TrustStore::reauthenticate_chain(const CertificateChain& chain) const {
+  return identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME);
+}
+
+std::map<std::string, std::chrono::sys_seconds> TrustStore::get_authority_expiry_times() const {
+  std::map<std::string, std::chrono::sys_seconds> expiry_times;
+  for (const Authority& authority : authorities_) {
+    std::chrono::sys_seconds& latest_time = expiry_times[authority.organisation];
+    latest_time = std::max(latest_time, get_expiry_time(authority.certificate));
+  }
+  return expiry_times;
+}
+
 Result<Identity> TrustStore::verify_record(std::string_view record, std::string_view signature) const {
   const size_t separator = signature.find('\0');
   if (!signature.starts_with(kSignatureMagic) || separator == std::string_view::npos ||
@@ -120,7 +130,7 @@ Result<Identity> TrustStore::verify_record(std::string_view record, std::string_
     return make_error(ErrorCode::kPermissionDenied, "the signature is not in format version 1");
   }
   TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_certificates(signature.substr(0, separator)));
-  TWINFER_ASSIGN_OR_RETURN(Identity signer, identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME));
+  TWINFER_ASSIGN_OR_RETURN(Identity signer, reauthenticate_chain(chain));
   signature.remove_prefix(separator + 1);
   const std::string input = std::string(kSignatureMagic).append(record);
   const auto context = adopt_pointer(EVP_MD_CTX_new(), EVP_MD_CTX_free);

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "identity/openssl.h"
+#include "identity/certificate.h"
 #include "identity/signature.h"
 
 namespace twinfer::identity {
@@ -17,6 +17,8 @@ struct Organisation {
   std::set<Role> roles;
   // PEM. Holds both CAs while one replaces the other.
   std::string ca_certificates;
+  // Of certificates and intermediate CAs, in the form of get_serial_number().
+  std::set<std::string> revoked_serial_numbers;
 };
 
 // Immutable and thread-safe. Copies share the certificates.
@@ -25,16 +27,22 @@ class TrustStore final : public SignatureVerifier {
   // `nodes` lists every server and dealer. Fails if two organisations have the same CA key.
   static Result<TrustStore> create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes);
 
-  // Checks the signatures, validity periods, role and name. The caller checks possession of the private key.
+  // Checks the signatures, validity periods, revocations, role and name. The caller checks possession of the key.
   Result<Identity> authenticate_chain(const CertificateChain& chain) const;
+  // For the peer of an open connection. Ignores validity periods, since a connection outlives a renewal.
+  Result<Identity> reauthenticate_chain(const CertificateChain& chain) const;
   // Ignores validity periods: a stored record outlives the certificate that signed it.
   Result<Identity> verify_record(std::string_view record, std::string_view signature) const override;
+
+  // By organisation: the expiry of its last CA.
+  std::map<std::string, std::chrono::sys_seconds> get_authority_expiry_times() const;
 
  private:
   struct Authority {
     Certificate certificate;
     std::string organisation;
     std::set<Role> roles;
+    std::set<std::string> revoked_serial_numbers;
   };
 
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;

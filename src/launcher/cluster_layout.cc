@@ -81,9 +81,7 @@ class LayoutWriter {
     toml::array pairs;
     toml::array hospitals;
     for (size_t index = 0; index < options_.dealer_count; ++index) {
-      const int region = static_cast<int>((index + 1) % 2);  // The first dealer loads the follower, not the leader.
-      TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_node({fmt::format("dealer{}", index), "dealer", -1, region}, {}));
-      entry.insert("region", fmt::format("party{}", region));
+      TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_dealer(index, std::nullopt));
       dealers.push_back(std::move(entry));
     }
     for (size_t pair = 0; pair < options_.pair_count; ++pair) {
@@ -96,17 +94,33 @@ class LayoutWriter {
       hospitals.push_back(std::move(files));
     }
     TWINFER_ASSIGN_OR_RETURN(toml::table vendor, issue_credentials("vendor", Role::kVendor, "vendor", "credentials/"));
-    toml::table file{{"format_version", 1},
-                     {"organisations", organisations_},
-                     {"pairs", pairs},
-                     {"vendor_credentials", vendor},
-                     {"hospital_credentials", hospitals}};
+    TWINFER_ASSIGN_OR_RETURN(toml::table monitor,
+                             issue_credentials("monitor", Role::kMonitor, "monitor", "credentials/"));
+    toml::table file{
+        {"format_version", 1},          {"organisations", organisations_}, {"pairs", pairs},
+        {"vendor_credentials", vendor}, {"monitor_credentials", monitor},  {"hospital_credentials", hospitals}};
     if (!dealers.empty()) {
       file.insert("dealers", dealers);
     }
     TWINFER_RETURN_IF_ERROR(write_table(cluster_.directory / "cluster.toml", file));
     TWINFER_RETURN_IF_ERROR(assign_cores(options_, cluster_.processes));
     return cluster_;
+  }
+
+  Result<LocalProcess> append_dealer(size_t index, std::optional<int> region) {
+    const std::filesystem::path path = cluster_.directory / "cluster.toml";
+    TWINFER_RETURN_IF_ERROR(config::load_cluster_config(path));
+    toml::table file = toml::parse_file(path.native());
+    TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_dealer(index, region));
+    const std::filesystem::path node_path = cluster_.processes.back().arguments.back();
+    const toml::table original_file = file;
+    file.emplace<toml::array>("dealers").first->second.as_array()->push_back(std::move(entry));
+    TWINFER_RETURN_IF_ERROR(write_table(path, file));
+    if (const auto dealer = config::load_dealer_config(node_path); !dealer.is_ok()) {
+      TWINFER_RETURN_IF_ERROR(write_table(path, original_file));
+      return dealer.get_error();
+    }
+    return cluster_.processes.back();
   }
 
  private:
@@ -155,6 +169,14 @@ class LayoutWriter {
     std::filesystem::create_directories(cluster_.directory / "nodes" / shaper.name);
     cluster_.processes.push_back(std::move(shaper));
     return addresses;
+  }
+
+  Result<toml::table> add_dealer(size_t index, std::optional<int> region) {
+    // The first dealer loads the follower, not the leader.
+    const int party = region.value_or(static_cast<int>((index + 1) % 2));
+    TWINFER_ASSIGN_OR_RETURN(toml::table entry, add_node({fmt::format("dealer{}", index), "dealer", -1, party}, {}));
+    entry.insert("region", fmt::format("party{}", party));
+    return entry;
   }
 
   // The leader opens the connections of a pair, and servers open those to dealers.
@@ -223,6 +245,32 @@ uint16_t PortReservations::reserve_port() {
   socket.set_option(asio::socket_base::reuse_address(true));
   socket.bind({asio::ip::address_v4::loopback(), 0});
   return socket.local_endpoint().port();
+}
+
+std::vector<int> PortReservations::get_descriptors() {
+  std::vector<int> descriptors(sockets_.size());
+  std::ranges::transform(sockets_, descriptors.begin(), [](auto& socket) { return socket.native_handle(); });
+  return descriptors;
+}
+
+Status write_dealer_layout(LocalCluster& cluster, std::optional<int> region, const std::vector<std::string>& settings,
+                           PortReservations& ports) {
+  const auto is_dealer_shaper = [](const LocalProcess& process) { return process.name.ends_with("-dealer-shaper"); };
+  if (std::ranges::any_of(cluster.processes, is_dealer_shaper)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the cluster runs with --dealer-bandwidth-mbit-s, which would not cap an added dealer");
+  }
+  const ClusterOptions options{.dealer_settings = settings};
+  const size_t index = std::ranges::count(cluster.processes, "dealer", &LocalProcess::role);
+  try {
+    TWINFER_ASSIGN_OR_RETURN(
+        LocalProcess dealer,
+        LayoutWriter(std::filesystem::absolute(cluster.directory), options, ports).append_dealer(index, region));
+    cluster.processes.push_back(std::move(dealer));
+  } catch (const std::runtime_error& error) {
+    return make_error(ErrorCode::kIoFailure, "cannot add a dealer in {}: {}", cluster.directory.string(), error.what());
+  }
+  return {};
 }
 
 Result<LocalCluster> write_cluster_layout(const std::filesystem::path& directory, const ClusterOptions& options,

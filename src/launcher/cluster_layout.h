@@ -8,10 +8,11 @@
 namespace twinfer::launcher {
 
 // A bound socket that does not listen keeps the kernel from assigning its port, while a node can still listen there
-// with SO_REUSEADDR. The ports stay reserved until destruction.
+// with SO_REUSEADDR. A port stays reserved while any process has its descriptor.
 class PortReservations {
  public:
   uint16_t reserve_port();
+  std::vector<int> get_descriptors();
 
  private:
   asio::io_context context_;
@@ -20,5 +21,8 @@ class PortReservations {
 
 Result<LocalCluster> write_cluster_layout(const std::filesystem::path& directory, const ClusterOptions& options,
                                           PortReservations& ports);
+// Appends a dealer to `cluster.processes` and to the cluster file.
+Status write_dealer_layout(LocalCluster& cluster, std::optional<int> region, const std::vector<std::string>& settings,
+                           PortReservations& ports);
 
 }  // namespace twinfer::launcher

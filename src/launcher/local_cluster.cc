@@ -1,5 +1,6 @@
 #include "launcher/local_cluster.h"
 
+#include <google/protobuf/util/json_util.h>
 #include <httplib.h>
 #include <spawn.h>
 #include <sys/file.h>
@@ -9,6 +10,7 @@
 
 #include "base/file.h"
 #include "launcher/cluster_layout.h"
+#include "node_status.pb.h"
 
 namespace twinfer::launcher {
 
@@ -21,6 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kFormat = "twinfer processes 1";
 constexpr auto kStartTimeout = 60s;
+constexpr auto kResponseTimeout = 15s;
 constexpr auto kStopTimeout = 15s;
 
 // Returns an empty string if the process has exited.
@@ -42,8 +45,10 @@ std::filesystem::path get_log_path(const LocalCluster& cluster, const LocalProce
 }
 
 Status save_cluster(const LocalCluster& cluster) {
-  return write_file_durably(cluster.directory / "processes.json",
-                            nlohmann::json{{"format", kFormat}, {"processes", cluster.processes}}.dump(2));
+  return write_file_durably(
+      cluster.directory / "processes.json",
+      nlohmann::json{{"format", kFormat}, {"processes", cluster.processes}, {"port_holders", cluster.port_holders}}
+          .dump(2));
 }
 
 // Serializes the commands that rewrite processes.json.
@@ -57,8 +62,10 @@ Result<std::shared_ptr<FILE>> lock_directory(const std::filesystem::path& direct
   return std::shared_ptr<FILE>(file, std::fclose);
 }
 
-Status spawn_process(const LocalCluster& cluster, LocalProcess& process) {
-  std::string program = std::filesystem::read_symlink("/proc/self/exe");
+// `inherited_descriptors` are ascending. Empty `process.cores` keep this process's cores.
+Status spawn_process(const LocalCluster& cluster, LocalProcess& process,
+                     std::string program = std::filesystem::read_symlink("/proc/self/exe"),
+                     const std::vector<int>& inherited_descriptors = {}) {
   std::vector<char*> arguments = {program.data()};
   for (std::string& argument : process.arguments) {
     arguments.push_back(argument.data());
@@ -70,19 +77,27 @@ Status spawn_process(const LocalCluster& cluster, LocalProcess& process) {
   posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, get_log_path(cluster, process).c_str(),
                                    O_WRONLY | O_CREAT | O_APPEND, 0600);
   posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
+  int next_descriptor = STDERR_FILENO + 1;
+  for (const int descriptor : inherited_descriptors) {
+    posix_spawn_file_actions_adddup2(&actions, descriptor, next_descriptor++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, next_descriptor);
   posix_spawnattr_t attributes;
   posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID | POSIX_SPAWN_SETSIGMASK);
+  sigset_t blocked_signals;  // A reload must not end a node that is still starting.
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGHUP);
+  posix_spawnattr_setsigmask(&attributes, &blocked_signals);
   cpu_set_t cores{};
   for (const int core : process.cores) {
     CPU_SET(core, &cores);
   }
   int error = 0;
   std::thread([&] {  // The child inherits this thread's affinity.
-    error = sched_setaffinity(0, sizeof(cores), &cores) != 0
+    error = !process.cores.empty() && sched_setaffinity(0, sizeof(cores), &cores) != 0
                 ? errno
-                : posix_spawn(&process.pid, program.c_str(), &actions, &attributes, arguments.data(), environ);
+                : posix_spawnp(&process.pid, program.c_str(), &actions, &attributes, arguments.data(), environ);
   })
       .join();
   posix_spawnattr_destroy(&attributes);
@@ -94,6 +109,16 @@ Status spawn_process(const LocalCluster& cluster, LocalProcess& process) {
   return save_cluster(cluster);
 }
 
+Status spawn_port_holder(LocalCluster& cluster, PortReservations& ports) {
+  LocalProcess& holder =
+      cluster.port_holders.emplace_back(LocalProcess{.name = "port-holder", .arguments = {"infinity"}});
+  std::error_code ignored;  // spawn_process() reports the failure.
+  std::filesystem::create_directories(get_log_path(cluster, holder).parent_path(), ignored);
+  std::vector<int> descriptors = ports.get_descriptors();
+  std::ranges::sort(descriptors);
+  return spawn_process(cluster, holder, "sleep", descriptors);
+}
+
 Result<std::string> fetch_page(const LocalProcess& process, const std::string& path) {
   httplib::Client client("127.0.0.1", process.metrics_port);
   client.set_connection_timeout(1);
@@ -103,6 +128,27 @@ Result<std::string> fetch_page(const LocalProcess& process, const std::string& p
     return Error{ErrorCode::kUnavailable, response ? response->body : "no answer at its metrics address"};
   }
   return response->body;
+}
+
+Result<wire::NodeStatus> fetch_status(const LocalProcess& process) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string page, fetch_page(process, "/status"));
+  wire::NodeStatus status;
+  if (!google::protobuf::util::JsonStringToMessage(page, &status).ok()) {
+    return make_error(ErrorCode::kProtocolViolation, "its /status page is not a node status");
+  }
+  return status;
+}
+
+// Returns whether `condition` became true within `timeout`.
+bool wait_until(std::chrono::seconds timeout, const std::function<bool()>& condition) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!condition()) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return false;
+    }
+    std::this_thread::sleep_for(10ms);
+  }
+  return true;
 }
 
 Error make_exit_error(const LocalCluster& cluster, const LocalProcess& process) {
@@ -137,7 +183,8 @@ Status wait_for_page(const LocalCluster& cluster, std::span<const LocalProcess> 
   return {};
 }
 
-Status spawn_all_processes(LocalCluster& cluster) {
+Status spawn_all_processes(LocalCluster& cluster, PortReservations& ports) {
+  TWINFER_RETURN_IF_ERROR(spawn_port_holder(cluster, ports));
   for (LocalProcess& process : cluster.processes) {
     TWINFER_RETURN_IF_ERROR(spawn_process(cluster, process));
   }
@@ -152,14 +199,7 @@ bool signal_and_wait(const std::vector<LocalProcess>& processes, int signal) {
       kill(process.pid, SIGCONT);
     }
   }
-  const auto deadline = std::chrono::steady_clock::now() + kStopTimeout;
-  while (std::ranges::any_of(processes, is_process_running)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(10ms);
-  }
-  return true;
+  return wait_until(kStopTimeout, [&] { return std::ranges::none_of(processes, is_process_running); });
 }
 
 }  // namespace
@@ -172,18 +212,12 @@ NodeStatus query_node_status(const LocalProcess& process) {
   if (!is_process_running(process)) {
     return {Error{ErrorCode::kUnavailable, "stopped"}};
   }
-  NodeStatus status;
-  if (const auto page = fetch_page(process, "/readyz"); !page.is_ok()) {
-    status.readiness = page.get_error();
+  const auto status = fetch_status(process);
+  if (!status.is_ok()) {
+    return {status.get_error()};
   }
-  const auto metrics = fetch_page(process, "/metrics");
-  std::istringstream lines(metrics.is_ok() ? *metrics : "");
-  for (std::string line; std::getline(lines, line);) {
-    if (line.substr(0, line.find_first_of(" {")) == "twinfer_pool_bundle_count") {
-      status.pool_bundle_count += static_cast<size_t>(std::atof(line.c_str() + line.rfind(' ') + 1));
-    }
-  }
-  return status;
+  return {status->is_ready() ? Status() : Error{ErrorCode::kUnavailable, status->unready_reason()},
+          status->pool_bundle_count()};
 }
 
 Result<LocalCluster> load_local_cluster(const std::filesystem::path& directory) {
@@ -197,7 +231,8 @@ Result<LocalCluster> load_local_cluster(const std::filesystem::path& directory) 
       return make_error(ErrorCode::kDataLoss, "{}/processes.json is not in the format '{}'", directory.string(),
                         kFormat);
     }
-    return LocalCluster{directory, state.at("processes").get<std::vector<LocalProcess>>()};
+    return LocalCluster{directory, state.at("processes").get<std::vector<LocalProcess>>(),
+                        state.value("port_holders", std::vector<LocalProcess>())};
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kDataLoss, "{}/processes.json: {}", directory.string(), error.what());
   }
@@ -216,35 +251,93 @@ Status start_local_cluster(const std::filesystem::path& directory, const Cluster
     return make_error(ErrorCode::kFailedPrecondition,
                       "{}/cluster.toml is not from a local cluster; use another directory", directory.string());
   }
+  if (previous.is_ok()) {
+    signal_and_wait(previous->port_holders, SIGKILL);
+  }
   TWINFER_RETURN_IF_ERROR(save_cluster({directory}));
   PortReservations ports;
   TWINFER_ASSIGN_OR_RETURN(LocalCluster cluster, write_cluster_layout(directory, options, ports));
-  Status status = spawn_all_processes(cluster);
+  Status status = spawn_all_processes(cluster, ports);
   if (!status.is_ok()) {
     signal_and_wait(cluster.processes, SIGKILL);
+    signal_and_wait(cluster.port_holders, SIGKILL);
   }
   return status;
 }
 
-Status restart_process(const std::filesystem::path& directory, const std::string& name) {
-  TWINFER_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+Result<NodeStatus> restart_process(const std::filesystem::path& directory, const std::string& name) {
+  TWINFER_ASSIGN_OR_RETURN(auto lock, lock_directory(directory));
   TWINFER_ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(directory));
   const auto process = std::ranges::find(cluster.processes, name, &LocalProcess::name);
   if (process == cluster.processes.end()) {
     return make_error(ErrorCode::kNotFound, "the cluster has no node '{}'; see 'twinfer cluster status'", name);
   }
-  for (int attempt = 0; attempt < 200 && is_process_running(*process); ++attempt) {  // It may be exiting.
-    std::this_thread::sleep_for(10ms);
-  }
-  if (is_process_running(*process)) {
+  if (!wait_until(2s, [&] { return !is_process_running(*process); })) {  // It may be exiting.
     return make_error(ErrorCode::kFailedPrecondition, "{} is still running with pid {}", name, process->pid);
   }
   TWINFER_RETURN_IF_ERROR(spawn_process(cluster, *process));
-  return wait_for_page(cluster, {process, 1}, "/healthz");
+  lock.reset();
+  if (process->role == "shaper") {
+    return NodeStatus();
+  }
+  TWINFER_RETURN_IF_ERROR(wait_for_page(cluster, {process, 1}, "/healthz"));
+  const auto is_blocking_pair = [&](const LocalProcess& other) {
+    return other.pair >= 0 && other.pair == process->pair &&
+           (!is_process_running(other) || (other.role == "server" && !fetch_page(other, "/healthz").is_ok()));
+  };
+  wait_until(kResponseTimeout, [&] {
+    return fetch_page(*process, "/readyz").is_ok() || std::ranges::any_of(cluster.processes, is_blocking_pair);
+  });
+  return query_node_status(*process);
+}
+
+Result<std::string> add_local_dealer(const std::filesystem::path& directory, std::optional<int> region,
+                                     const std::vector<std::string>& settings) {
+  TWINFER_ASSIGN_OR_RETURN(const auto lock, lock_directory(directory));
+  TWINFER_ASSIGN_OR_RETURN(LocalCluster cluster, load_local_cluster(directory));
+  if (std::ranges::none_of(cluster.processes, is_process_running)) {
+    return make_error(ErrorCode::kFailedPrecondition, "the cluster in {} is not running", directory.string());
+  }
+  PortReservations ports;
+  TWINFER_RETURN_IF_ERROR(write_dealer_layout(cluster, region, settings, ports));
+  TWINFER_RETURN_IF_ERROR(spawn_port_holder(cluster, ports));
+  LocalProcess& dealer = cluster.processes.back();
+  TWINFER_RETURN_IF_ERROR(spawn_process(cluster, dealer));
+  TWINFER_RETURN_IF_ERROR(wait_for_page(cluster, {&dealer, 1}, "/readyz"));
+  TWINFER_RETURN_IF_ERROR(reload_local_cluster(cluster));
+  return dealer.name;
+}
+
+Status reload_local_cluster(const LocalCluster& cluster) {
+  std::vector<std::pair<const LocalProcess*, uint64_t>> reload_counts;
+  for (const LocalProcess& process : cluster.processes) {
+    if (process.role != "shaper" && is_process_running(process)) {
+      if (const auto status = fetch_status(process); status.is_ok()) {
+        reload_counts.emplace_back(&process, status->reload_count());
+      }
+      kill(process.pid, SIGHUP);
+    }
+  }
+  for (const auto& entry : reload_counts) {
+    Result<wire::NodeStatus> status = wire::NodeStatus();
+    if (!wait_until(kResponseTimeout, [&] {
+          status = fetch_status(*entry.first);
+          return status.is_ok() && status->reload_count() > entry.second;
+        })) {
+      return make_error(ErrorCode::kDeadlineExceeded, "{} did not reload within {} s", entry.first->name,
+                        kResponseTimeout.count());
+    }
+    if (!status->reload_error().empty()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} refused the reload: {}", entry.first->name,
+                        status->reload_error());
+    }
+  }
+  return {};
 }
 
 // Servers stop first, since they need their links to drain.
 Status stop_local_cluster(const LocalCluster& cluster) {
+  signal_and_wait(cluster.port_holders, SIGKILL);
   std::vector<LocalProcess> servers = cluster.processes;
   std::erase_if(servers, [](const LocalProcess& process) { return process.role != "server"; });
   if ((signal_and_wait(servers, SIGTERM) && signal_and_wait(cluster.processes, SIGTERM)) ||

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct LocalProcess {
 struct LocalCluster {
   std::filesystem::path directory;
   std::vector<LocalProcess> processes;
+  // Idle processes that keep the ports bound, so that no other program gets the port of a stopped node.
+  std::vector<LocalProcess> port_holders;
 };
 
 struct ClusterOptions {
@@ -49,8 +52,14 @@ struct NodeStatus {
 // Returns once every node is ready. Stops all processes on failure. Keeps the directory's CAs and data directories.
 Status start_local_cluster(const std::filesystem::path& directory, const ClusterOptions& options);
 Result<LocalCluster> load_local_cluster(const std::filesystem::path& directory);
-// Starts a stopped process, and returns once it is healthy. It may still wait for its partner.
-Status restart_process(const std::filesystem::path& directory, const std::string& name);
+// Starts a stopped process, and waits until it is healthy. If its partner responds, also waits for its readiness; a
+// node that stays unready is no failure.
+Result<NodeStatus> restart_process(const std::filesystem::path& directory, const std::string& name);
+// Starts one more dealer, reloads all nodes, and returns the dealer's name. `region` defaults to the one in turn.
+Result<std::string> add_local_dealer(const std::filesystem::path& directory, std::optional<int> region,
+                                     const std::vector<std::string>& settings);
+// Sends SIGHUP to each running node, and waits for those that respond. Fails if one refuses the reload.
+Status reload_local_cluster(const LocalCluster& cluster);
 Status stop_local_cluster(const LocalCluster& cluster);
 
 bool is_process_running(const LocalProcess& process);

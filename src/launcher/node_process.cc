@@ -1,128 +1,165 @@
 #include "launcher/node_process.h"
 
-#include <httplib.h>
-#include <prometheus/text_serializer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
-#include <csignal>
-#include <future>
+#include <mutex>
+#include <nlohmann/json.hpp>
 
 #include "base/system_event_loop.h"
 #include "base/worker_pool.h"
+#include "launcher/node_http_server.h"
+#include "launcher/node_log.h"
+#include "launcher/node_metrics.h"
+#include "launcher/signal_watcher.h"
 #include "transport/tls_network.h"
 
 namespace twinfer::launcher {
 namespace {
 
-// Runs `function` on the loop for an HTTP thread. Fails if the loop does not respond.
-Status call_on_loop(EventLoop& loop, std::function<Status()> function) {
-  std::packaged_task<Status()> task(std::move(function));
-  std::future<Status> result = task.get_future();
-  loop.post(std::move(task));
-  if (result.wait_for(std::chrono::seconds(1)) != std::future_status::ready) {
-    return make_error(ErrorCode::kUnavailable, "the event loop did not respond within 1 s");
-  }
-  return result.get();
+// A protobuf string must be UTF-8, but an error can quote a path of any bytes.
+std::string replace_invalid_utf8(const std::string& text) {
+  return nlohmann::json::parse(nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
-Status bind_http_server(httplib::Server& server, const config::Address& address, const NodeResources& resources,
-                        NodeService& service) {
-  const auto add_route = [&](const char* path, std::function<Status()> check, std::function<std::string()> get_body) {
-    server.Get(path, [&loop = resources.loop, check, get_body](const httplib::Request&, httplib::Response& response) {
-      const Status status = call_on_loop(loop, check);
-      response.status = status.is_ok() ? 200 : 503;
-      response.set_content(status.is_ok() ? get_body() : status.get_error().message, "text/plain; version=0.0.4");
+class ReplaceableVerifier final : public identity::SignatureVerifier {
+ public:
+  void set_trust_store(const identity::TrustStore& trust_store) {
+    const std::lock_guard lock(mutex_);
+    trust_store_ = trust_store;
+  }
+  Result<identity::Identity> verify_record(std::string_view record, std::string_view signature) const override {
+    const std::lock_guard lock(mutex_);
+    return trust_store_.verify_record(record, signature);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  identity::TrustStore trust_store_;
+};
+
+// Also the service's Network: it answers monitors itself, so that no service sees one.
+class NodeProcess final : private transport::Network {
+ public:
+  explicit NodeProcess(config::NodeConfig config)
+      : config_(std::move(config)),
+        io_threads_(config_.io_thread_count > 0 ? config_.io_thread_count
+                                                : std::clamp<size_t>(get_available_core_count() / 2, 1, 4)),
+        workers_(config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
+
+  Status run_service(const NodeServiceFactory& create_service) {
+    TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config_));
+    TWINFER_ASSIGN_OR_RETURN(network_,
+                             transport::create_tls_network(loop_, io_threads_, credentials, config_.cluster.trust_store,
+                                                           {config_.handshake_timeout, config_.max_connection_count}));
+    adopt_configuration(credentials);
+    TWINFER_ASSIGN_OR_RETURN(service_, create_service(resources_));
+    NodeHttpServer http_server(loop_, registry_, [this] { return update_status(); });
+    TWINFER_RETURN_IF_ERROR(http_server.start_listening(config_.metrics_address));
+    spdlog::info("listening at {}, metrics at {}", config_.listen_address.to_string(),
+                 config_.metrics_address.to_string());
+    signals_.start_delivery(loop_, [this](int signal) { signal == SIGHUP ? handle_reload() : handle_termination(); });
+    loop_.run_until_stopped();
+    signals_.stop_delivery();
+    return {};
+  }
+
+ private:
+  Result<std::unique_ptr<transport::Listener>> listen_at(const config::Address& address,
+                                                         transport::AcceptCallback on_accepted) override {
+    return network_->listen_at(address, [this, on_accepted = std::move(on_accepted)](auto connection) mutable {
+      if (connection->get_peer().role == identity::Role::kMonitor) {
+        connection->send_message(update_status());
+      } else {
+        on_accepted(std::move(connection));
+      }
     });
-  };
-  add_route(
-      "/healthz", [] { return Status(); }, [] { return "ok"; });
-  add_route(
-      "/readyz", [&service] { return service.check_readiness(); }, [] { return "ok"; });
-  add_route(
-      "/metrics",
-      [&service] {
-        service.update_metrics();
-        return Status();
-      },
-      [&metrics = resources.metrics] { return prometheus::TextSerializer().Serialize(metrics.Collect()); });
-  server.new_task_queue = [] { return new httplib::ThreadPool(4); };
-  server.set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1).set_payload_max_length(0);
-  server.set_socket_options([](int descriptor) {  // The default, SO_REUSEPORT, would let two nodes share the port.
-    const int enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  });
-  if (!server.bind_to_port(address.host, address.port)) {
-    return make_error(ErrorCode::kUnavailable, "cannot listen at metrics_address {}", address.to_string());
   }
-  return {};
-}
+  void connect_to(const config::Endpoint& endpoint, transport::ConnectCallback on_done) override {
+    network_->connect_to(endpoint, std::move(on_done));
+  }
 
-// `signals` must be blocked in every thread.
-void run_until_drained(SystemEventLoop& loop, NodeService& service, const sigset_t& signals) {
-  bool is_draining = false;
-  std::jthread signal_thread([&](const std::stop_token& stop) {
-    int signal = 0;
-    while (sigwait(&signals, &signal) == 0 && !stop.stop_requested()) {
-      loop.post([&] {
-        if (std::exchange(is_draining, true)) {
-          loop.request_stop();
-        } else {
-          spdlog::info("draining");
-          service.start_draining([&loop] { loop.request_stop(); });
-        }
-      });
+  void adopt_configuration(const identity::Credentials& credentials) {
+    spdlog::set_level(spdlog::level::from_str(config_.log_level));
+    verifier_.set_trust_store(config_.cluster.trust_store);
+    status_.set_software_version(TWINFER_VERSION);
+    status_.set_min_protocol_version(transport::ProtocolVersions().minimum);
+    status_.set_max_protocol_version(transport::ProtocolVersions().maximum);
+    status_.set_cluster_file_digest(config_.cluster.digest);
+    status_.set_certificate_expiry_unix_time_s(
+        identity::get_expiry_time(credentials.get_chain()).time_since_epoch().count());
+    metrics_.set_configuration(config_, status_);
+  }
+
+  // Changes nothing on failure.
+  Status reload_configuration() {
+    TWINFER_ASSIGN_OR_RETURN(config::NodeConfig config, config::reload_node_config(config_));
+    TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config));
+    TWINFER_RETURN_IF_ERROR(network_->replace_credentials(credentials, config.cluster.trust_store));
+    config_ = std::move(config);
+    adopt_configuration(credentials);
+    service_->apply_cluster(config_.cluster);
+    return {};
+  }
+
+  void handle_reload() {
+    const Status outcome = reload_configuration();
+    metrics_.count_reload(outcome.is_ok());
+    status_.set_reload_count(status_.reload_count() + 1);
+    status_.set_reload_error(outcome.is_ok() ? "" : replace_invalid_utf8(outcome.get_error().message));
+    if (outcome.is_ok()) {
+      spdlog::info("reloaded: cluster file {} has {} pairs and {} dealers", config_.cluster.digest,
+                   config_.cluster.pairs.size(), config_.cluster.dealers.size());
+    } else {
+      spdlog::error("reload refused, keeping the previous configuration: {}", outcome.get_error().message);
     }
-  });
-  loop.run_until_stopped();
-  signal_thread.request_stop();
-  pthread_kill(signal_thread.native_handle(), SIGINT);
-}
+  }
+
+  void handle_termination() {
+    if (std::exchange(is_draining_, true)) {
+      loop_.request_stop();
+    } else {
+      spdlog::info("draining");
+      service_->start_draining([this] { loop_.request_stop(); });
+    }
+  }
+
+  wire::NodeStatus update_status() {
+    wire::NodeStatus status = status_;
+    const Status readiness = service_->check_readiness();
+    status.set_is_ready(readiness.is_ok());
+    status.set_unready_reason(readiness.is_ok() ? "" : replace_invalid_utf8(readiness.get_error().message));
+    service_->update_metrics();
+    service_->describe_load(status);
+    metrics_.update_metrics(status);
+    return status;
+  }
+
+  SignalWatcher signals_{{SIGTERM, SIGINT, SIGHUP}};
+  config::NodeConfig config_;
+  wire::NodeStatus status_;  // The fields that only a reload changes.
+  ReplaceableVerifier verifier_;
+  SystemEventLoop loop_;
+  prometheus::Registry registry_;
+  NodeMetrics metrics_{registry_};
+  transport::IoThreads io_threads_;
+  WorkerPool workers_;
+  WorkerPool disk_executor_{1};
+  std::unique_ptr<transport::TlsNetwork> network_;
+  const NodeResources resources_{loop_, workers_, disk_executor_, *this, registry_, verifier_};
+  std::unique_ptr<NodeService> service_;
+  bool is_draining_ = false;
+};
 
 }  // namespace
 
 Status run_node_process(const config::NodeConfig& config, const NodeServiceFactory& create_service) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  sigaddset(&signals, SIGTERM);
-  sigaddset(&signals, SIGINT);
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
   file_limit.rlim_cur = file_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &file_limit);
-  spdlog::set_level(spdlog::level::from_str(config.log_level));
-  spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l " + config.identity.name + ": %v", spdlog::pattern_time_type::utc);
-
-  TWINFER_ASSIGN_OR_RETURN(const auto credentials, identity::Credentials::load_files(config.credentials));
-  const auto certified = config.cluster.trust_store.authenticate_chain(credentials.get_chain());
-  if (!certified.is_ok() || *certified != config.identity) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not a certificate of {}: {}",
-                      config.credentials.certificate.string(), config.identity.to_string(),
-                      certified.is_ok() ? "it names " + certified->to_string() : certified.get_error().message);
-  }
-
-  const size_t core_count = get_available_core_count();
-  SystemEventLoop loop;
-  prometheus::Registry metrics;
-  transport::IoThreads io_threads(config.io_thread_count > 0 ? config.io_thread_count
-                                                             : std::clamp<size_t>(core_count / 2, 1, 4));
-  WorkerPool workers(config.worker_thread_count > 0 ? config.worker_thread_count : core_count);
-  WorkerPool disk_executor(1);
-  TWINFER_ASSIGN_OR_RETURN(const auto network,
-                           transport::create_tls_network(loop, io_threads, credentials, config.cluster.trust_store,
-                                                         {config.handshake_timeout, config.max_connection_count}));
-  const NodeResources resources{loop, workers, disk_executor, *network, metrics};
-  TWINFER_ASSIGN_OR_RETURN(const auto service, create_service(resources));
-  httplib::Server http_server;
-  TWINFER_RETURN_IF_ERROR(bind_http_server(http_server, config.metrics_address, resources, *service));
-  const auto http_thread = std::async(std::launch::async, [&] { http_server.listen_after_bind(); });
-
-  spdlog::info("listening at {}, metrics at {}", config.listen_address.to_string(), config.metrics_address.to_string());
-  run_until_drained(loop, *service, signals);
-  do {  // stop() has no effect before the server runs.
-    http_server.stop();
-  } while (http_thread.wait_for(std::chrono::seconds(2)) != std::future_status::ready);
+  start_structured_log(config.identity);
+  TWINFER_RETURN_IF_ERROR(NodeProcess(config).run_service(create_service));
   spdlog::info("stopped");
   return {};
 }

@@ -1,5 +1,5 @@
-// What every node process has: an event loop, workers, the network, signal handling, logging, and one HTTP port with
-// /metrics, /healthz and /readyz.
+// What every node process has: an event loop, workers, the network, signal handling, reloading, logging, an HTTP port
+// (launcher/node_http_server.h) and answers to monitors.
 #pragma once
 
 #include <prometheus/registry.h>
@@ -9,6 +9,7 @@
 
 #include "base/event_loop.h"
 #include "config/node_config.h"
+#include "node_status.pb.h"
 #include "transport/network.h"
 
 namespace twinfer::launcher {
@@ -20,6 +21,7 @@ struct NodeResources {
   Executor& disk_executor;  // One thread, for calls that block on the disk.
   transport::Network& network;
   prometheus::Registry& metrics;
+  const identity::SignatureVerifier& verifier;  // Follows reloads of the cluster file.
 };
 
 // A server or dealer. Created, called and destroyed on the loop's thread. Tasks that are running on the executors may
@@ -32,6 +34,10 @@ class NodeService {
   virtual Status check_readiness() const = 0;
   // Called before each answer of /metrics.
   virtual void update_metrics() {}
+  // Fills the scan and bundle counts for `twinfer status`.
+  virtual void describe_load(wire::NodeStatus&) const {}
+  // Called after SIGHUP has loaded a valid cluster file. The network and the verifier already use it.
+  virtual void apply_cluster(const config::ClusterConfig&) {}
   // Called at the first SIGTERM or SIGINT. The process exits after `on_drained`, or at a second signal.
   virtual void start_draining(Task on_drained) { on_drained(); }
 };

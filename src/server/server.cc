@@ -96,7 +96,15 @@ void Server::start_session(Handshake handshake) {
   });
 }
 
+void Server::set_cluster(config::ClusterConfig cluster) {
+  config_.location = cluster.find_server(config_.node.identity.name).value_or(config_.location);
+  config_.node.cluster = std::move(cluster);
+}
+
 Status Server::check_readiness() const {
+  if (config_.node.cluster.pairs[config_.location.pair_index].is_draining) {
+    return make_error(ErrorCode::kUnavailable, "the pair is draining");
+  }
   if (connector_ == nullptr) {
     return make_error(ErrorCode::kUnavailable, "the server is shutting down");
   }

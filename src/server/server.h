@@ -39,6 +39,9 @@ class Server {
   // Refuses new attempts. Calls `on_drained` once the accepted ones are answered, or have failed at the drain timeout.
   void start_draining(Task on_drained);
 
+  // Applies a reloaded cluster file, which lists this server under the same party.
+  void set_cluster(config::ClusterConfig cluster);
+
   ModelCatalog& get_catalog() { return catalog_; }
 
  private:

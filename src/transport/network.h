@@ -25,9 +25,13 @@ namespace twinfer::transport {
 using config::Address;
 using config::Endpoint;
 
-// The version of the framing, of the messages in proto/ and of the gates' messages and corrections. The handshake fails
-// between different versions.
-constexpr int kProtocolVersion = 2;
+// Versions of the framing, of the messages in proto/ and of the gates' messages and corrections. A connection uses the
+// highest one that both sides support, so a release that keeps `minimum` can be installed one node at a time. A change
+// of the gates must also raise `minimum`: both servers and the dealer must agree on them, across three connections.
+struct ProtocolVersions {
+  int minimum = 2;
+  int maximum = 2;
+};
 
 // Bytes to send, which stay alive and unchanged until the last copy of the Payload is destroyed, on any thread.
 class Payload {
@@ -105,6 +109,7 @@ class Connection {
   static constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 
   virtual const identity::Identity& get_peer() const = 0;
+  virtual int get_protocol_version() const { return ProtocolVersions().maximum; }
 
   // Called once, with limits that suit the peer's role. Nothing is read or reported before.
   virtual void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) = 0;

@@ -5,24 +5,17 @@
 
 #include <system_error>
 
-#include "transport/network.h"
-
 namespace twinfer::transport {
 namespace {
 
 // The bytes per read and write system call. See journal/transport.md.
 constexpr size_t kSocketBufferBytes = 128 << 10;
 
-// In ALPN wire format: a length byte, then the name.
-const std::string& get_protocol_list() {
-  static const std::string kName = fmt::format("twinfer/{}", kProtocolVersion);
-  static const std::string kList = static_cast<char>(kName.size()) + kName;
-  return kList;
-}
+std::string format_protocol_name(int version) { return fmt::format("twinfer/{}", version); }
 
 int select_protocol(SSL*, const uint8_t** selected, uint8_t* selected_size, const uint8_t* offered,
-                    unsigned offered_size, void*) {
-  const std::string& supported = get_protocol_list();
+                    unsigned offered_size, void* protocol_list) {
+  const std::string& supported = *static_cast<const std::string*>(protocol_list);
   const int outcome = SSL_select_next_proto(const_cast<uint8_t**>(selected), selected_size,
                                             reinterpret_cast<const uint8_t*>(supported.data()), supported.size(),
                                             offered, offered_size);
@@ -45,18 +38,16 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
                       verification.expected_peer->to_string());
   }
   verification.result = peer;
+  verification.chain = std::move(chain);
   X509_STORE_CTX_set_error(store_context, peer.is_ok() ? X509_V_OK : X509_V_ERR_CERT_REJECTED);
   return peer.is_ok() ? 1 : 0;
-}
-
-Error make_version_error() {
-  return make_error(ErrorCode::kFailedPrecondition, "the peer does not support protocol version {}", kProtocolVersion);
 }
 
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const identity::Credentials& credentials,
-                                                                     const identity::TrustStore& trust_store) {
+                                                                     const identity::TrustStore& trust_store,
+                                                                     ProtocolVersions versions) {
   const identity::CertificateChain& chain = credentials.get_chain();
   if (const auto own_identity = trust_store.authenticate_chain(chain); !own_identity.is_ok()) {
     return add_context(own_identity.get_error(), "the local credentials do not belong to this cluster");
@@ -74,10 +65,15 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   SSL_CTX_set_default_read_buffer_len(context, kSocketBufferBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
-  const std::string& protocols = get_protocol_list();
+  result->versions_ = versions;
+  std::string& protocols = result->protocol_list_;
+  for (int version = versions.maximum; version >= versions.minimum; --version) {
+    const std::string name = format_protocol_name(version);
+    protocols += static_cast<char>(name.size()) + name;
+  }
   TWINFER_CHECK(
       SSL_CTX_set_alpn_protos(context, reinterpret_cast<const uint8_t*>(protocols.data()), protocols.size()) == 0);
-  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, &protocols);
 
   bool is_usable = SSL_CTX_use_certificate(context, chain.front().get()) == 1 &&
                    SSL_CTX_use_PrivateKey(context, credentials.get_private_key().get()) == 1;
@@ -106,17 +102,25 @@ TlsSession TlsContext::create_session(int socket_descriptor, PeerVerification& v
   return session;
 }
 
-Status check_protocol_version(const SSL* session) {
+Result<int> TlsContext::get_protocol_version(const SSL* session) const {
   const uint8_t* name = nullptr;
   unsigned size = 0;
   SSL_get0_alpn_selected(session, &name, &size);
-  if (std::string_view(reinterpret_cast<const char*>(name), size) != get_protocol_list().substr(1)) {
-    return make_version_error();
+  for (int version = versions_.minimum; version <= versions_.maximum; ++version) {
+    if (std::string_view(reinterpret_cast<const char*>(name), size) == format_protocol_name(version)) {
+      return version;
+    }
   }
-  return {};
+  return make_version_error();
 }
 
-Error take_tls_error(int ssl_error) {
+Error TlsContext::make_version_error() const {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "the peer supports none of the protocol versions {} to {}; upgrade the older side",
+                    versions_.minimum, versions_.maximum);
+}
+
+Error TlsContext::take_tls_error(int ssl_error) const {
   const int system_error = errno;
   const int reason = ERR_GET_REASON(ERR_peek_error());
   const std::string description = identity::take_openssl_error();
@@ -129,7 +133,7 @@ Error take_tls_error(int ssl_error) {
   if (reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE) {
     return make_error(ErrorCode::kPermissionDenied, "the peer rejected the local certificate; its log names the cause");
   }
-  if (reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL) {
+  if (reason == SSL_R_TLSV1_ALERT_NO_APPLICATION_PROTOCOL || reason == SSL_R_NO_APPLICATION_PROTOCOL) {
     return make_version_error();
   }
   return make_error(ErrorCode::kProtocolViolation, "TLS failure: {}", description);

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "identity/credentials.h"
 #include "identity/trust_store.h"
+#include "transport/network.h"
 
 namespace twinfer::transport {
 
@@ -14,6 +16,7 @@ namespace twinfer::transport {
 struct PeerVerification {
   std::optional<identity::Identity> expected_peer;  // Set on the connecting side only.
   std::optional<Result<identity::Identity>> result;
+  identity::CertificateChain chain;
 };
 
 using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;
@@ -22,19 +25,42 @@ using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;
 class TlsContext {
  public:
   static Result<std::shared_ptr<const TlsContext>> create_context(const identity::Credentials& credentials,
-                                                                  const identity::TrustStore& trust_store);
+                                                                  const identity::TrustStore& trust_store,
+                                                                  ProtocolVersions versions);
 
   // A session on a non-blocking socket that batches many records per system call. Output needs a BIO_flush().
   TlsSession create_session(int socket_descriptor, PeerVerification& verification) const;
 
+  const identity::TrustStore& get_trust_store() const { return trust_store_; }
+  // The version that the completed handshake of `session` selected.
+  Result<int> get_protocol_version(const SSL* session) const;
+  // Describes and clears the failure of an SSL_* call for which SSL_get_error() returned `ssl_error`.
+  Error take_tls_error(int ssl_error) const;
+
  private:
+  Error make_version_error() const;
+
   identity::TrustStore trust_store_;
+  ProtocolVersions versions_;
+  std::string protocol_list_;  // In ALPN wire format, with the highest version first.
   std::shared_ptr<SSL_CTX> context_;
 };
 
-// Fails unless the completed handshake of `session` selected kProtocolVersion.
-Status check_protocol_version(const SSL* session);
-// Describes and clears the failure of an SSL_* call for which SSL_get_error() returned `ssl_error`.
-Error take_tls_error(int ssl_error);
+// The current context of one network. Thread-safe.
+class TlsContextHolder {
+ public:
+  std::shared_ptr<const TlsContext> get_context() const {
+    const std::lock_guard lock(mutex_);
+    return context_;
+  }
+  void set_context(std::shared_ptr<const TlsContext> context) {
+    const std::lock_guard lock(mutex_);
+    context_.swap(context);
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  std::shared_ptr<const TlsContext> context_;
+};
 
 }  // namespace twinfer::transport

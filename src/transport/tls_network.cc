@@ -71,7 +71,7 @@ class TlsConnection final : public Connection {
  public:
   // On the stream's thread.
   TlsConnection(EventLoop& loop, TlsStream& stream, Identity peer)
-      : stream_(stream.weak_from_this()), peer_(std::move(peer)) {
+      : stream_(stream.weak_from_this()), peer_(std::move(peer)), protocol_version_(stream.get_protocol_version()) {
     mailbox_ = std::make_shared<Mailbox>(
         loop, [stream = stream_] { post_to_stream(stream, std::mem_fn(&TlsStream::read_messages)); });
     stream.set_mailbox(mailbox_);
@@ -82,6 +82,7 @@ class TlsConnection final : public Connection {
   }
 
   const Identity& get_peer() const override { return peer_; }
+  int get_protocol_version() const override { return protocol_version_; }
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) override {
     mailbox_->set_callbacks(std::make_shared<ConnectionCallbacks>(std::move(callbacks)));
     post_to_stream(stream_, [limits](TlsStream& stream) { stream.start_reading(limits); });
@@ -99,6 +100,7 @@ class TlsConnection final : public Connection {
  private:
   std::weak_ptr<TlsStream> stream_;
   Identity peer_;
+  int protocol_version_;
   std::shared_ptr<Mailbox> mailbox_;
 };
 
@@ -126,7 +128,7 @@ class SocketCounter : public std::enable_shared_from_this<SocketCounter> {
 struct NetworkSettings {
   EventLoop& loop;
   IoThreads::State& threads;
-  std::shared_ptr<const TlsContext> context;
+  std::shared_ptr<TlsContextHolder> context_holder;
   TlsOptions options;
 };
 
@@ -191,12 +193,13 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
         return;
       }
       const ErrorCode code = peer.get_error().code;
-      const bool is_refusal = code == ErrorCode::kPermissionDenied || code == ErrorCode::kResourceExhausted;
+      const bool is_refusal = code == ErrorCode::kPermissionDenied || code == ErrorCode::kFailedPrecondition ||
+                              code == ErrorCode::kResourceExhausted;
       spdlog::log(is_refusal ? spdlog::level::warn : spdlog::level::debug, "an incoming handshake failed: {}",
                   peer.get_error().message);
     };
-    auto stream = std::make_shared<TlsStream>(thread, settings_.context, settings_.options.handshake_timeout,
-                                              std::move(on_handshake));
+    auto stream =
+        std::make_shared<TlsStream>(thread, settings_.context_holder, settings_.options, std::move(on_handshake));
     asio::post(thread.context, [stream = std::move(stream), socket = std::move(socket),
                                 admit_peer = create_admission_check(std::move(token))]() mutable {
       stream->accept_socket(std::move(socket), std::move(admit_peer));
@@ -235,9 +238,24 @@ class TlsListener final : public Listener {
   Lifetime lifetime_;
 };
 
-class TlsNetwork final : public Network {
+class AsioNetwork final : public TlsNetwork {
  public:
-  explicit TlsNetwork(NetworkSettings settings) : settings_(std::move(settings)) {}
+  explicit AsioNetwork(NetworkSettings settings) : settings_(std::move(settings)) {}
+
+  Status replace_credentials(const identity::Credentials& credentials,
+                             const identity::TrustStore& trust_store) override {
+    TWINFER_ASSIGN_OR_RETURN(auto context,
+                             TlsContext::create_context(credentials, trust_store, settings_.options.protocol_versions));
+    settings_.context_holder->set_context(std::move(context));
+    for (IoThread& thread : settings_.threads.io_threads) {
+      asio::post(thread.context, [&thread, holder = settings_.context_holder] {
+        for (const auto& stream : std::vector(thread.streams.begin(), thread.streams.end())) {
+          stream->reauthenticate_peer(*holder);
+        }
+      });
+    }
+    return {};
+  }
 
   Result<std::unique_ptr<Listener>> listen_at(const Address& address, AcceptCallback on_accepted) override {
     asio::io_context& context = settings_.threads.select_thread().context;
@@ -266,8 +284,8 @@ class TlsNetwork final : public Network {
           [on_done = std::move(on_done), outcome = std::move(outcome)]() mutable { on_done(std::move(outcome)); });
     };
     IoThread& thread = settings_.threads.select_thread();
-    auto stream = std::make_shared<TlsStream>(thread, settings_.context, settings_.options.handshake_timeout,
-                                              std::move(on_handshake));
+    auto stream =
+        std::make_shared<TlsStream>(thread, settings_.context_holder, settings_.options, std::move(on_handshake));
     asio::post(thread.context, [stream = std::move(stream), endpoint] { stream->connect_to(endpoint); });
   }
 
@@ -278,13 +296,14 @@ class TlsNetwork final : public Network {
 
 }  // namespace
 
-Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, IoThreads& threads,
-                                                    const identity::Credentials& credentials,
-                                                    const identity::TrustStore& trust_store,
-                                                    const TlsOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(auto context, TlsContext::create_context(credentials, trust_store));
-  return std::unique_ptr<Network>(
-      std::make_unique<TlsNetwork>(NetworkSettings{loop, threads.get_state(), std::move(context), options}));
+Result<std::unique_ptr<TlsNetwork>> create_tls_network(EventLoop& loop, IoThreads& threads,
+                                                       const identity::Credentials& credentials,
+                                                       const identity::TrustStore& trust_store,
+                                                       const TlsOptions& options) {
+  std::unique_ptr<TlsNetwork> network = std::make_unique<AsioNetwork>(
+      NetworkSettings{loop, threads.get_state(), std::make_shared<TlsContextHolder>(), options});
+  TWINFER_RETURN_IF_ERROR(network->replace_credentials(credentials, trust_store));
+  return network;
 }
 
 }  // namespace twinfer::transport

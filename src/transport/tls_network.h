@@ -14,6 +14,9 @@ struct TlsOptions {
   Duration handshake_timeout = std::chrono::seconds(5);
   // Per Listener. One organisation gets at most a quarter. Handshakes in progress have a separate, equal limit.
   size_t max_connection_count = 4096;
+  // A connection that receives nothing inside a message closes after one to two times this duration.
+  Duration message_stall_timeout = std::chrono::seconds(30);
+  ProtocolVersions protocol_versions;
 };
 
 // The threads that encrypt, decrypt and call the kernel. The networks of many identities can share them. Destruction
@@ -30,10 +33,18 @@ class IoThreads {
   std::unique_ptr<State> state_;
 };
 
+class TlsNetwork : public Network {
+ public:
+  // Later handshakes use `credentials`. Open connections stay, unless `trust_store` refuses their peer: those close
+  // with kPermissionDenied. Changes nothing on failure.
+  virtual Status replace_credentials(const identity::Credentials& credentials,
+                                     const identity::TrustStore& trust_store) = 0;
+};
+
 // `loop` must outlive `threads`. Fails if `trust_store` does not authenticate `credentials`.
-Result<std::unique_ptr<Network>> create_tls_network(EventLoop& loop, IoThreads& threads,
-                                                    const identity::Credentials& credentials,
-                                                    const identity::TrustStore& trust_store,
-                                                    const TlsOptions& options = {});
+Result<std::unique_ptr<TlsNetwork>> create_tls_network(EventLoop& loop, IoThreads& threads,
+                                                       const identity::Credentials& credentials,
+                                                       const identity::TrustStore& trust_store,
+                                                       const TlsOptions& options = {});
 
 }  // namespace twinfer::transport

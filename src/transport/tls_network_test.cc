@@ -1,8 +1,10 @@
 #include <gmock/gmock.h>
+#include <openssl/ssl.h>
 
 #include <asio/ip/tcp.hpp>
 
 #include "transport/testing/tls_fixture.h"
+#include "transport/tls_context.h"
 
 namespace twinfer::transport {
 namespace {
@@ -55,6 +57,74 @@ TEST(TlsNetworkTest, LimitsTheConnectionsOfOneOrganisation) {
   bool is_admitted = false;
   EXPECT_TRUE(fixture.run_until(
       [&] { return is_admitted = is_admitted || fixture.connect_and_wait(*client, fixture.get_endpoint()).is_ok(); }));
+}
+
+// Returns where the reason for the connection's close will be stored.
+std::shared_ptr<std::optional<Error>> watch_connection(Connection& connection) {
+  auto reason = std::make_shared<std::optional<Error>>();
+  connection.start_receiving({.max_payload_bytes = 1024},
+                             {.on_message = [](Message) {}, .on_closed = [reason](Error error) { *reason = error; }});
+  return reason;
+}
+
+TEST(TlsNetworkTest, ARevocationClosesOnlyTheRevokedPeersConnection) {
+  TlsFixture fixture;
+  const auto revoked = fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "revoked");
+  const auto revoked_client = *create_tls_network(fixture.loop, fixture.client_threads, revoked, fixture.trust_store);
+  const auto other_client = fixture.create_client(fixture.hospital_authority);
+  const auto other_connection = *fixture.connect_and_wait(*other_client, fixture.get_endpoint());
+  const auto revoked_connection = *fixture.connect_and_wait(*revoked_client, fixture.get_endpoint());
+  const auto other_reason = watch_connection(*fixture.accepted.at(0));
+  const auto revoked_reason = watch_connection(*fixture.accepted.at(1));
+
+  ASSERT_TRUE(
+      fixture.server_network
+          ->replace_credentials(fixture.operator_authority.issue_credentials(identity::Role::kServer, "server"),
+                                fixture.create_trust_store(fixture.hospital_authority,
+                                                           {identity::get_serial_number(revoked.get_chain().front())}))
+          .is_ok());
+  ASSERT_TRUE(fixture.run_until([&] { return revoked_reason->has_value(); }));
+  EXPECT_THAT(revoked_reason->value_or(Error()).message, ::testing::HasSubstr("revokes"));
+  EXPECT_FALSE(fixture.connect_and_wait(*revoked_client, fixture.get_endpoint()).is_ok());
+  EXPECT_TRUE(fixture.connect_and_wait(*other_client, fixture.get_endpoint()).is_ok());
+  EXPECT_FALSE(other_reason->has_value());
+}
+
+TEST(TlsNetworkTest, SelectsTheHighestCommonProtocolVersion) {
+  TlsFixture fixture({.protocol_versions = {2, 4}});
+  const auto connect = [&](ProtocolVersions versions) {
+    const auto client = fixture.create_client(fixture.hospital_authority, {.protocol_versions = versions});
+    const auto connection = fixture.connect_and_wait(*client, fixture.get_endpoint());
+    return connection.is_ok() ? std::to_string((*connection)->get_protocol_version()) : connection.get_error().message;
+  };
+  EXPECT_EQ(connect({1, 3}), "3");
+  EXPECT_EQ(fixture.accepted.at(0)->get_protocol_version(), 3);
+  EXPECT_EQ(connect({3, 5}), "4");
+  EXPECT_THAT(connect({5, 6}), ::testing::HasSubstr("none of the protocol versions 5 to 6"));
+}
+
+TEST(TlsNetworkTest, ClosesAConnectionThatStallsInsideAMessageButNotAnIdleOne) {
+  TlsFixture fixture({.message_stall_timeout = 100ms});
+  const auto idle_client = fixture.create_client(fixture.hospital_authority);
+  const auto idle_connection = *fixture.connect_and_wait(*idle_client, fixture.get_endpoint());
+  const auto idle_reason = watch_connection(*fixture.accepted.at(0));
+
+  asio::io_context context;
+  tcp::socket socket(context);
+  socket.connect({asio::ip::address_v4::loopback(), fixture.listener->get_address().port});
+  const auto tls = *TlsContext::create_context(
+      fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "stalled"), fixture.trust_store, {});
+  PeerVerification verification{fixture.server_identity};
+  const TlsSession session = tls->create_session(socket.native_handle(), verification);
+  const std::array<uint32_t, 3> sizes_and_first_bytes = {0, 1024, 0};
+  ASSERT_GT(SSL_write(session.get(), sizes_and_first_bytes.data(), sizeof(sizes_and_first_bytes)), 0);
+  ASSERT_EQ(BIO_flush(SSL_get_wbio(session.get())), 1);
+
+  ASSERT_TRUE(fixture.run_until([&] { return fixture.accepted.size() == 2; }));
+  const auto stalled_reason = watch_connection(*fixture.accepted.at(1));
+  ASSERT_TRUE(fixture.run_until([&] { return stalled_reason->has_value(); }));
+  EXPECT_EQ(stalled_reason->value_or(Error()).code, ErrorCode::kDeadlineExceeded);
+  EXPECT_FALSE(idle_reason->has_value());
 }
 
 TEST(TlsNetworkTest, ReportsAnAddressInUse) {

@@ -3,6 +3,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <spdlog/spdlog.h>
 
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
@@ -35,11 +36,11 @@ void set_socket_options(int descriptor) {
 
 }  // namespace
 
-TlsStream::TlsStream(IoThread& thread, std::shared_ptr<const TlsContext> context, Duration handshake_timeout,
+TlsStream::TlsStream(IoThread& thread, std::shared_ptr<const TlsContextHolder> holder, const TlsOptions& options,
                      HandshakeCallback on_handshake)
     : thread_(thread),
-      context_(std::move(context)),
-      handshake_timeout_(handshake_timeout),
+      holder_(std::move(holder)),
+      options_(options),
       on_handshake_(std::move(on_handshake)),
       socket_(thread.context),
       resolver_(thread.context),
@@ -47,7 +48,7 @@ TlsStream::TlsStream(IoThread& thread, std::shared_ptr<const TlsContext> context
 
 void TlsStream::register_stream() {
   thread_.streams.insert(shared_from_this());
-  start_timer(thread_.is_stopping ? Duration::zero() : handshake_timeout_, "the handshake");
+  start_timer(thread_.is_stopping ? Duration::zero() : options_.handshake_timeout, "the handshake");
 }
 
 void TlsStream::start_timer(Duration timeout, const char* operation) {
@@ -100,6 +101,7 @@ void TlsStream::accept_socket(tcp::socket socket, AdmissionCheck admit_peer) {
 void TlsStream::start_tls() {
   socket_.non_blocking(true);
   set_socket_options(socket_.native_handle());
+  context_ = holder_->get_context();
   session_ = context_->create_session(socket_.native_handle(), verification_);
   continue_handshake();
 }
@@ -123,7 +125,7 @@ void TlsStream::continue_handshake() {
 }
 
 void TlsStream::fail_handshake(int ssl_error) {
-  const Error tls_error = take_tls_error(ssl_error);
+  const Error tls_error = context_->take_tls_error(ssl_error);
   const auto& peer = verification_.result;
   close_socket(peer && !peer->is_ok() ? peer->get_error() : tls_error);
 }
@@ -135,7 +137,8 @@ void TlsStream::finish_handshake() {
     return;
   }
   const identity::Identity peer = **verification_.result;
-  Status status = check_protocol_version(session_.get());
+  const Result<int> version = context_->get_protocol_version(session_.get());
+  Status status = version.is_ok() ? check_peer_trust() : version.get_error();
   if (status.is_ok() && admit_peer_) {
     status = admit_peer_(peer);
   }
@@ -144,7 +147,8 @@ void TlsStream::finish_handshake() {
     return;
   }
   phase_ = Phase::kOpen;
-  timer_.cancel();
+  protocol_version_ = *version;
+  schedule_stall_check();
   std::exchange(on_handshake_, nullptr)(*this, peer);
   if (admit_peer_) {
     if (SSL_write(session_.get(), &kAcceptedByte, 1) != 1) {  // The output buffer is empty, so this cannot block.
@@ -152,6 +156,45 @@ void TlsStream::finish_handshake() {
     }
     write_messages();
   }
+}
+
+Status TlsStream::check_peer_trust() const {
+  const auto current_context = holder_->get_context();
+  if (current_context == context_) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto peer,
+                           current_context->get_trust_store().reauthenticate_chain(verification_.chain));
+  if (peer != **verification_.result) {
+    return make_error(ErrorCode::kPermissionDenied, "the peer's CA now belongs to {}", peer.organisation);
+  }
+  return {};
+}
+
+void TlsStream::reauthenticate_peer(const TlsContextHolder& holder) {
+  if (&holder == holder_.get() && phase_ == Phase::kOpen) {
+    if (const Status status = check_peer_trust(); !status.is_ok()) {
+      spdlog::warn("closing a connection: {}", status.get_error().message);
+      close_socket(status.get_error());
+    }
+  }
+}
+
+// An incomplete message holds its whole buffer, so a peer must not keep one open indefinitely.
+void TlsStream::schedule_stall_check() {
+  timer_.expires_after(options_.message_stall_timeout);
+  timer_.async_wait([self = shared_from_this(), this](std::error_code error) {
+    if (error || phase_ != Phase::kOpen) {
+      return;
+    }
+    const bool is_inside_message = next_part_ != Part::kSizes || part_offset_ > 0;
+    if (!std::exchange(has_read_since_stall_check_, false) && is_inside_message) {
+      close_socket(make_error(ErrorCode::kDeadlineExceeded, "the peer sent nothing for {} s inside a message",
+                              to_seconds(options_.message_stall_timeout)));
+    } else {
+      schedule_stall_check();
+    }
+  });
 }
 
 void TlsStream::start_reading(MessageLimits limits) {
@@ -225,11 +268,12 @@ bool TlsStream::read_part(void* part, size_t size) {
       if (const int ssl_error = SSL_get_error(session_.get(), 0); ssl_error == SSL_ERROR_WANT_READ) {
         wait_for_socket(tcp::socket::wait_read, &TlsStream::read_messages);
       } else {
-        close_socket(take_tls_error(ssl_error));
+        close_socket(context_->take_tls_error(ssl_error));
       }
       return false;
     }
     part_offset_ += byte_count;
+    has_read_since_stall_check_ = true;
     read_budget_bytes_ -= std::min(read_budget_bytes_, byte_count);
   }
   part_offset_ = 0;

@@ -13,6 +13,7 @@
 
 #include "transport/mailbox.h"
 #include "transport/tls_context.h"
+#include "transport/tls_network.h"
 
 namespace twinfer::transport {
 
@@ -30,7 +31,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   using HandshakeCallback = Callback<void(TlsStream&, Result<identity::Identity>)>;
   using AdmissionCheck = Callback<Status(const identity::Identity&)>;
 
-  TlsStream(IoThread& thread, std::shared_ptr<const TlsContext> context, Duration handshake_timeout,
+  TlsStream(IoThread& thread, std::shared_ptr<const TlsContextHolder> holder, const TlsOptions& options,
             HandshakeCallback on_handshake);
 
   void connect_to(const Endpoint& endpoint);
@@ -45,7 +46,11 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Sends the queue, then waits for the peer's close, within Connection::kLingerTimeout.
   void close_gracefully();
 
+  // Closes an open stream of `holder` whose peer the current trust store refuses.
+  void reauthenticate_peer(const TlsContextHolder& holder);
+
   IoThread& get_thread() const { return thread_; }
+  int get_protocol_version() const { return protocol_version_; }
 
  private:
   enum class Phase { kHandshake, kOpen, kClosing, kClosed };
@@ -63,6 +68,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void continue_handshake();
   void fail_handshake(int ssl_error);
   void finish_handshake();
+  Status check_peer_trust() const;
+  void schedule_stall_check();
 
   // Returns whether `part`, the next bytes of the input, is complete.
   bool read_part(void* part, size_t size);
@@ -82,8 +89,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void close_socket(const Error& error);
 
   IoThread& thread_;
-  std::shared_ptr<const TlsContext> context_;
-  Duration handshake_timeout_;
+  std::shared_ptr<const TlsContextHolder> holder_;
+  std::shared_ptr<const TlsContext> context_;  // That of the handshake.
+  TlsOptions options_;
+  int protocol_version_ = 0;
   HandshakeCallback on_handshake_;
   AdmissionCheck admit_peer_;
   asio::ip::tcp::socket socket_;
@@ -102,6 +111,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   size_t skipped_byte_count_ = 0;  // What remains of a discarded payload.
   size_t read_budget_bytes_ = 0;
   bool is_read_waiting_ = false;
+  bool has_read_since_stall_check_ = false;
 
   std::deque<OutgoingMessage> outgoing_;
   bool is_write_waiting_ = false;

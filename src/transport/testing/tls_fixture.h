@@ -17,10 +17,14 @@ struct TlsFixture {
                                           [this](auto connection) { accepted.push_back(std::move(connection)); });
   }
 
-  identity::TrustStore create_trust_store(const Credentials& trusted_hospital_authority) const {
+  identity::TrustStore create_trust_store(const Credentials& trusted_hospital_authority,
+                                          const std::set<std::string>& revoked_serial_numbers = {}) const {
     return *identity::TrustStore::create_store(
         {{"operator", {Role::kServer}, identity::encode_certificates(operator_authority.get_chain())},
-         {"hospital", {Role::kHospital}, identity::encode_certificates(trusted_hospital_authority.get_chain())}},
+         {"hospital",
+          {Role::kHospital},
+          identity::encode_certificates(trusted_hospital_authority.get_chain()),
+          revoked_serial_numbers}},
         {server_identity});
   }
   std::unique_ptr<Network> create_client(const Credentials& authority, const TlsOptions& options = {}) {
@@ -56,7 +60,7 @@ struct TlsFixture {
   SystemEventLoop loop;
   IoThreads server_threads{1};
   IoThreads client_threads{1};
-  std::unique_ptr<Network> server_network;
+  std::unique_ptr<TlsNetwork> server_network;
   std::unique_ptr<Listener> listener;
   std::vector<std::unique_ptr<Connection>> accepted;
 };

@@ -1,0 +1,185 @@
+// twinfer status: asks every node of a cluster file for its state, over mutual TLS.
+#include "base/system_event_loop.h"
+#include "cli/client_credentials.h"
+#include "cli/command.h"
+#include "cli/scan_output.h"
+#include "config/cluster_config.h"
+#include "node_status.pb.h"
+#include "transport/tls_network.h"
+
+namespace twinfer::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using identity::Role;
+
+struct StatusOptions {
+  std::filesystem::path cluster_path;
+  identity::CredentialFiles credentials;
+  double timeout_s = 5;
+  bool prints_json = false;
+};
+
+struct NodeQuery {
+  config::Endpoint endpoint;
+  bool is_draining = false;
+  Result<wire::NodeStatus> status = Error{ErrorCode::kDeadlineExceeded, "no answer within --timeout-s"};
+};
+
+std::vector<NodeQuery> list_nodes(const config::ClusterConfig& cluster) {
+  std::vector<NodeQuery> nodes;
+  for (const config::PairEntry& pair : cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      nodes.push_back({server, pair.is_draining});
+    }
+  }
+  for (const config::DealerEntry& dealer : cluster.dealers) {
+    nodes.push_back({dealer.endpoint, dealer.is_draining});
+  }
+  return nodes;
+}
+
+Result<identity::Credentials> load_monitor_credentials(const StatusOptions& options,
+                                                       const config::ClusterConfig& cluster) {
+  const auto files = options.credentials.certificate.empty() ? cluster.monitor_credentials : options.credentials;
+  return load_client_credentials(options.cluster_path, cluster, files, Role::kMonitor);
+}
+
+Status query_nodes(const StatusOptions& options, const config::ClusterConfig& cluster, std::vector<NodeQuery>& nodes) {
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials, load_monitor_credentials(options, cluster));
+  const Duration timeout = from_seconds(options.timeout_s);
+  SystemEventLoop loop;
+  transport::IoThreads io_threads(1);
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto network, transport::create_tls_network(loop, io_threads, credentials, cluster.trust_store, {timeout}));
+  std::map<NodeQuery*, std::unique_ptr<transport::Connection>> open_queries;
+  const auto finish_query = [&](NodeQuery* node, Result<wire::NodeStatus> status) {
+    node->status = std::move(status);
+    open_queries.erase(node);
+    if (open_queries.empty()) {
+      loop.request_stop();
+    }
+  };
+  for (NodeQuery& entry : nodes) {
+    open_queries[&entry] = nullptr;
+    network->connect_to(entry.endpoint, [&, node = &entry](Result<std::unique_ptr<transport::Connection>> connection) {
+      if (!connection.is_ok()) {
+        finish_query(node, connection.get_error());
+        return;
+      }
+      (*connection)
+          ->start_receiving({}, {.on_message =
+                                     [&, node](const transport::Message& message) {
+                                       finish_query(node, message.parse_header<wire::NodeStatus>());
+                                     },
+                                 .on_closed = [&, node](const Error& error) { finish_query(node, error); }});
+      open_queries[node] = *std::move(connection);
+    });
+  }
+  loop.post_after(timeout, [&loop] { loop.request_stop(); });
+  loop.run_until_stopped();
+  return {};
+}
+
+bool is_ready(const NodeQuery& node) { return node.status.is_ok() && node.status->is_ready(); }
+
+std::string describe_state(const NodeQuery& node, const config::ClusterConfig& cluster) {
+  if (!node.status.is_ok()) {
+    return node.status.get_error().message;
+  }
+  std::string state = is_ready(node) ? "ready" : node.status->unready_reason();
+  if (node.status->cluster_file_digest() != cluster.digest) {
+    state += "; uses another cluster file";
+  }
+  if (!node.status->reload_error().empty()) {
+    state += "; refused its last reload: " + node.status->reload_error();
+  }
+  return state;
+}
+
+Json describe_node(const NodeQuery& node, const config::ClusterConfig& cluster) {
+  const identity::Identity& identity = node.endpoint.identity;
+  Json fields{{"name", identity.name},
+              {"role", identity::get_role_name(identity.role)},
+              {"organisation", identity.organisation},
+              {"address", node.endpoint.address.to_string()},
+              {"draining", node.is_draining},
+              {"reachable", node.status.is_ok()},
+              {"ready", is_ready(node)},
+              {"state", describe_state(node, cluster)}};
+  if (node.status.is_ok()) {
+    const wire::NodeStatus& status = *node.status;
+    fields.update({{"software_version", status.software_version()},
+                   {"min_protocol_version", status.min_protocol_version()},
+                   {"max_protocol_version", status.max_protocol_version()},
+                   {"cluster_file_digest", status.cluster_file_digest()},
+                   {"certificate_expiry_unix_time_s", status.certificate_expiry_unix_time_s()},
+                   {"reload_count", status.reload_count()},
+                   {"reload_error", status.reload_error()}});
+    if (identity.role == Role::kServer) {
+      fields.update({{"pool_bundle_count", status.pool_bundle_count()},
+                     {"queued_scan_count", status.queued_scan_count()},
+                     {"running_scan_count", status.running_scan_count()}});
+    }
+  }
+  return fields;
+}
+
+// A node's text can hold control characters, which JSON escapes.
+std::string format_cell(const Json& node, const char* key) {
+  const std::string text = node.contains(key) ? format_json_line(node[key]) : "-";
+  return text.starts_with('"') ? text.substr(1, text.size() - 2) : text;
+}
+
+void print_table(const Json& nodes) {
+  constexpr const char* kRow = "{:<24} {:<8} {:>5} {:>6} {:>7} {:>16}  {}\n";
+  fmt::print(kRow, "name", "version", "pool", "queued", "running", "certificate days", "state");
+  for (const Json& node : nodes) {
+    const int64_t expiry_time_s = node.value("certificate_expiry_unix_time_s", int64_t{0});
+    fmt::print(kRow, format_cell(node, "name"), format_cell(node, "software_version"),
+               format_cell(node, "pool_bundle_count"), format_cell(node, "queued_scan_count"),
+               format_cell(node, "running_scan_count"),
+               expiry_time_s <= 0 ? "-" : std::to_string((expiry_time_s - std::time(nullptr)) / 86400),
+               format_cell(node, "state"));
+  }
+}
+
+Status run_status(const StatusOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.cluster_path));
+  std::vector<NodeQuery> nodes = list_nodes(cluster);
+  TWINFER_RETURN_IF_ERROR(query_nodes(options, cluster, nodes));
+  Json descriptions = Json::array();
+  size_t unready_count = 0;
+  for (const NodeQuery& node : nodes) {
+    descriptions.push_back(describe_node(node, cluster));
+    unready_count += is_ready(node) || node.is_draining ? 0 : 1;
+  }
+  if (options.prints_json) {
+    fmt::print("{}\n", format_json_line({{"cluster_file_digest", cluster.digest}, {"nodes", descriptions}}));
+  } else {
+    print_table(descriptions);
+  }
+  if (unready_count > 0) {
+    return make_error(ErrorCode::kUnavailable, "{} of {} nodes are not ready", unready_count, nodes.size());
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("status", "Show the state of every server and dealer in a cluster file");
+  const auto options = std::make_shared<StatusOptions>();
+  command.add_option("--cluster", options->cluster_path, "The cluster file")->required();
+  add_credential_options(command, options->credentials, Role::kMonitor);
+  command.add_option("--timeout-s", options->timeout_s, "For all answers")
+      ->check(CLI::Range(0.01, 600.0))
+      ->capture_default_str();
+  command.add_flag("--json", options->prints_json, "Print one JSON object");
+  command.footer(
+      "The exit code is 1 if a node is neither ready nor draining.\n\n"
+      "Example:\n  twinfer status --cluster cluster.toml --certificate monitor.crt --private-key monitor.key");
+  set_action(command, [options] { return run_status(*options); });
+}
+
+}  // namespace twinfer::cli

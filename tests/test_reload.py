@@ -1,0 +1,162 @@
+"""Reloading the cluster file and the credentials, under load."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+
+import pytest
+from conftest import wait_until
+from small_models import compile_linear_model, write_scans
+
+SUCCEEDED = "twinfer_succeeded_attempts_total"
+SUPPLIED = "twinfer_dealer_completed_bundles_total"
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, tmp_path_factory):
+    return compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "linear")
+
+
+@pytest.fixture
+def cluster(start_cluster, run_twinfer, model):
+    with start_cluster(pairs=2, round_trip_ms=4) as running_cluster:
+        run_twinfer("model", "publish", model, "--cluster", running_cluster.file, "--activate")
+        yield running_cluster
+
+
+@pytest.fixture
+def run_load(twinfer_binary, cluster, model, tmp_path):
+    """`with run_load() as process:` fails unless every request of the load succeeds with the reference's result."""
+
+    @contextlib.contextmanager
+    def run_process(cluster_file=cluster.file):
+        command = [twinfer_binary, "load", "--cluster", cluster_file, "--scans", write_scans(tmp_path / "scans", 4)]
+        command += ["--verify", model, "--model", "linear", "--rate", "30", "--duration-s", "12", "--json"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+            assert "submitting" in process.stderr.readline()
+            yield process
+            output, errors = process.communicate()
+        assert process.returncode == 0, errors
+        assert json.loads(output)["succeeded_count"] == json.loads(output)["submitted_count"]
+
+    return run_process
+
+
+def edit_file(path, pattern, replacement):
+    text, count = re.subn(pattern, replacement, path.read_text(), count=1)
+    assert count == 1
+    path.write_text(text)
+
+
+def wait_for_increase(cluster, node_name, metric_name, amount=5):
+    initial_value = cluster.get_metric(node_name, metric_name)
+    wait_until(lambda: cluster.get_metric(node_name, metric_name) >= initial_value + amount)
+
+
+def query_status(run_twinfer, cluster):
+    result = run_twinfer("status", "--cluster", cluster.file, "--json", check=False)
+    return {node["name"]: node for node in json.loads(result.stdout)["nodes"]}
+
+
+def test_dealers_are_added_drained_and_removed_without_a_failure(cluster, run_load):
+    with run_load():
+        assert cluster.run_command("add-dealer").stdout == "dealer2\n"
+        edit_file(cluster.file, r"name = 'dealer0'", r"\g<0>\ndraining = true")
+        edit_file(cluster.file, r"name = 'dealer1'", r"\g<0>\ndraining = true")
+        cluster.run_command("reload")
+        wait_for_increase(cluster, "dealer2", SUPPLIED)
+        wait_until(lambda: cluster.get_metric("dealer0", "twinfer_dealer_pending_bundle_count") == 0)
+        supplied_count = cluster.get_metric("dealer0", SUPPLIED)
+        wait_for_increase(cluster, "dealer2", SUPPLIED)
+        assert cluster.get_metric("dealer0", SUPPLIED) == supplied_count
+
+        edit_file(cluster.file, r"\[\[dealers\]\][^\[]*'dealer0'[^\[]*", "")
+        assert "dealer0 refused the reload" in cluster.run_command("reload", check=False).stderr
+        wait_until(lambda: cluster.get_metric("dealer0", "twinfer_dealer_connected_server_count") == 0)
+    assert cluster.get_metric("pair0-party0", "twinfer_sessions_total") == 1
+
+
+def test_a_pair_drains_and_returns_without_a_failure(cluster, run_load, run_twinfer):
+    with run_load():
+        wait_for_increase(cluster, "pair1-party0", SUCCEEDED)
+        edit_file(cluster.file, r"\nid = 1\n", r"\g<0>draining = true\n")
+        cluster.run_command("reload")
+        wait_until(lambda: query_status(run_twinfer, cluster)["pair1-party0"]["running_scan_count"] == 0)
+        wait_for_increase(cluster, "pair0-party0", SUCCEEDED)
+        succeeded_count = cluster.get_metric("pair1-party0", SUCCEEDED)
+        wait_for_increase(cluster, "pair0-party0", SUCCEEDED, 20)
+        assert cluster.get_metric("pair1-party0", SUCCEEDED) == succeeded_count
+        assert "the pair is draining" in run_twinfer("status", "--cluster", cluster.file).stdout
+
+        edit_file(cluster.file, "draining = true", "draining = false")
+        cluster.run_command("reload")
+        wait_for_increase(cluster, "pair1-party0", SUCCEEDED)
+
+
+def test_a_running_client_uses_a_pair_that_a_reload_adds(cluster, run_load):
+    client_file = cluster.directory / "client.toml"
+    client_file.write_text(cluster.file.read_text())
+    edit_file(client_file, r"(?s)\[\[pairs\]\]\nid = 1\n.*?(?=\n\[|\Z)", "")
+    with run_load(client_file) as process:
+        wait_for_increase(cluster, "pair0-party0", SUCCEEDED)
+        assert cluster.get_metric("pair1-party0", SUCCEEDED) == 0
+        client_file.write_text("pairs = ")
+        process.send_signal(signal.SIGHUP)
+        assert "reload refused" in process.stderr.readline()
+        client_file.write_text(cluster.file.read_text())
+        process.send_signal(signal.SIGHUP)
+        wait_for_increase(cluster, "pair1-party0", SUCCEEDED)
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement", "expected"),
+    [
+        (r"\nid = 1\n", r"\nid = 0\n", "key 'pairs[1].id': another pair has the id 0"),
+        (r"(?s)\[\[pairs\]\].*", "[[pai", "cluster.toml:"),
+        (r"region = 'party1'", "region = 'party0'", "moves it to another party or region"),
+    ],
+)
+def test_a_bad_file_is_refused_and_the_previous_one_stays(cluster, run_twinfer, pattern, replacement, expected):
+    original_text = cluster.file.read_text()
+    edit_file(cluster.file, pattern, replacement)
+    assert expected in cluster.run_command("reload", check=False).stderr
+    cluster.file.write_text(original_text)
+    dealer = query_status(run_twinfer, cluster)["dealer0"]
+    assert dealer["ready"]
+    assert dealer["state"].startswith("ready; refused its last reload")
+    assert cluster.get_metric("dealer0", "twinfer_last_reload_refused") == 1
+
+
+def test_a_revocation_ends_an_open_session_until_the_certificate_is_replaced(cluster, run_twinfer, tmp_path):
+    directory = cluster.directory / "credentials"
+    certificate = directory / "pair0-party1.crt"
+    serial_number = json.loads(run_twinfer("certificate", "show", certificate, "--json").stdout)["serial_number"]
+    edit_file(cluster.file, "name = 'operator1'", rf"\g<0>\nrevoked_serial_numbers = ['{serial_number.lower()}']")
+    assert "revokes certificate" in cluster.run_command("reload", check=False).stderr
+    wait_until(lambda: "revokes certificate" in query_status(run_twinfer, cluster)["pair0-party0"]["state"])
+    assert cluster.get_metric("pair1-party0", "twinfer_sessions_total") == 1
+
+    subject = ["--role", "server", "--name", "pair0-party1"]
+    (directory / "pair0-party1.key").unlink()
+    request = tmp_path / "request.csr"
+    run_twinfer(
+        "certificate", "request", *subject, "--private-key", directory / "pair0-party1.key", "--output", request
+    )
+    authority = ["--ca-certificate", directory / "operator1-ca.crt", "--ca-private-key", directory / "operator1-ca.key"]
+    run_twinfer("certificate", "issue", request, *subject, *authority, "--output", certificate)
+    cluster.run_command("reload")
+    wait_until(lambda: all(node["ready"] for node in query_status(run_twinfer, cluster).values()))
+
+
+def test_the_port_of_a_stopped_node_stays_reserved_and_restart_waits_for_readiness(cluster, run_twinfer):
+    port = int(query_status(run_twinfer, cluster)["pair0-party1"]["address"].split(":")[1])
+    os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
+    wait_until(lambda: cluster.get_node("pair0-party1")["pid"] is None)
+    with socket.socket() as other_socket, pytest.raises(OSError, match="in use"):
+        other_socket.bind(("127.0.0.1", port))
+    cluster.restart_node("pair0-party1")
+    assert cluster.get_node("pair0-party1")["ready"]
