@@ -30,7 +30,7 @@ include(cmake/modules.cmake)
 # A module includes only the modules before it.
 add_subdirectory(proto)
 foreach(module base identity config imaging ring model compiler protocol pipeline transport dealer server client
-        launcher cli)
+        gateway launcher cli)
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(tests)

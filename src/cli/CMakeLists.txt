@@ -1,4 +1,4 @@
-twinfer_add_module(cli LIBRARIES twinfer_client twinfer_compiler twinfer_dealer twinfer_launcher twinfer_server
+twinfer_add_module(cli LIBRARIES twinfer_client twinfer_compiler twinfer_dealer twinfer_gateway twinfer_launcher twinfer_server
                    nlohmann_json::nlohmann_json TEST_LIBRARIES twinfer_model_testing)
 add_executable(twinfer main.cc)
 target_link_libraries(twinfer PRIVATE twinfer_cli)

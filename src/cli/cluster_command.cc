@@ -51,9 +51,14 @@ Status print_status(const Arguments& arguments) {
       state = status.readiness.is_ok() ? "ready" : status.readiness.get_error().message;
       pool = is_server ? std::to_string(status.pool_bundle_count) : pool;
       entry.update({{"ready", status.readiness.is_ok()},
-                    {"data_directory", is_server ? Json(process.data_directory) : Json()},
+                    {"data_directory", process.data_directory.empty() ? Json() : Json(process.data_directory)},
                     {"metrics_url", fmt::format("http://127.0.0.1:{}/metrics", process.metrics_port)},
                     {"pool_bundle_count", is_server ? Json(status.pool_bundle_count) : Json()}});
+    }
+    if (process.role == "gateway") {
+      const std::string http_url = fmt::format("http://127.0.0.1:{}", process.http_port);
+      entry["http_url"] = http_url;
+      state += ", " + http_url;
     }
     output[process.role == "shaper" ? "shapers" : "nodes"].push_back(entry);
     table += fmt::format("{:<28} {:>8} {:>5}  {}\n", process.name, is_running ? std::to_string(process.pid) : "-", pool,
@@ -87,8 +92,10 @@ void add_up_options(CLI::App& up, Arguments& arguments) {
   };
   add_number("--pairs", options.pair_count, 1, 1024, "Pairs of servers");
   add_number("--dealers", options.dealer_count, 1, 1024, "Dealers, alternating between the two regions");
+  add_number("--gateways", options.gateway_count, 0, 1024, "Gateways, each for one hospital");
   add_number("--server-cores", options.server_core_count, 0, 1024, "Cores of its own for each server; 0 shares all");
   add_number("--dealer-cores", options.dealer_core_count, 0, 1024, "Cores of its own for each dealer; 0 shares all");
+  add_number("--gateway-cores", options.gateway_core_count, 0, 1024, "Cores of its own for each gateway; 0 shares all");
   add_number("--round-trip-ms", options.round_trip_ms, 0, 1e4, "Round trip between the servers of a pair");
   add_number("--jitter-ms", options.jitter_ms, 0, 1e4, "Largest random addition to the round trip");
   add_number("--bandwidth-mbit-s", options.bandwidth_mbit_s, 0, 1e6, "Rate each way within a pair; 0 is unlimited");
@@ -99,6 +106,7 @@ void add_up_options(CLI::App& up, Arguments& arguments) {
       ->check(CLI::Range(1, 1 << 30));
   up.add_option("--server-set", options.server_settings, "KEY=VALUE for each server's file; repeatable");
   up.add_option("--dealer-set", options.dealer_settings, "KEY=VALUE for each dealer's file; repeatable");
+  up.add_option("--gateway-set", options.gateway_settings, "[TABLE.]KEY=VALUE for each gateway's file; repeatable");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/scan_output.h"
 #include "config/node_config.h"
+#include "gateway/config.h"
 
 namespace twinfer::cli {
 namespace {
@@ -48,7 +49,8 @@ void add_config_command(CLI::App& parent) {
   const std::map<std::string, Status (*)(const CheckOptions&)> checks = {
       {"cluster", check_cluster_file},
       {"server", check_node_file<config::load_server_config>},
-      {"dealer", check_node_file<config::load_dealer_config>}};
+      {"dealer", check_node_file<config::load_dealer_config>},
+      {"gateway", check_node_file<gateway::load_gateway_config>}};
   const auto options = std::make_shared<CheckOptions>();
   command.add_option("kind", options->kind, "The kind of file")->required()->check(CLI::IsMember(checks));
   command.add_option("file", options->path, "A TOML file")->required();

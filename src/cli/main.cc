@@ -32,6 +32,7 @@ int main(int argument_count, char** arguments) {
   add_lifecycle_commands(model);
   add_server_command(application);
   add_dealer_command(application);
+  add_gateway_command(application);
   add_decoder_command(application);
   add_shaper_command(application);
   add_reference_command(application);

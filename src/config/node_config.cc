@@ -50,13 +50,25 @@ std::optional<Party> find_party(const ClusterConfig& cluster, const identity::Id
   return dealer != nullptr && node.role == Role::kDealer ? std::optional(dealer->region) : std::nullopt;
 }
 
+// The cluster file does not list hospitals' names, so the certificate gives the organisation.
+Result<identity::Identity> identify_hospital(const NodeConfig& node, const std::string& name) {
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials, identity::Credentials::load_files(node.credentials));
+  TWINFER_ASSIGN_OR_RETURN(const auto certified, node.cluster.trust_store.authenticate_chain(credentials.get_chain()));
+  return identity::Identity{Role::kHospital, certified.organisation, name};
+}
+
+}  // namespace
+
 NodeConfig read_node_keys(TableReader& table, Role role) {
   NodeConfig node;
   const std::string name = table.read_name("name");
   node.listen_address = table.read_address("listen_address");
   node.metrics_address = table.read_address("metrics_address");
   read_reloadable_keys(table, node);
-  if (const Endpoint* endpoint = find_endpoint(node.cluster, name); endpoint && endpoint->identity.role == role) {
+  if (role == Role::kHospital) {
+    node.identity = table.get_value_or_report("certificate", identify_hospital(node, name));
+  } else if (const Endpoint* endpoint = find_endpoint(node.cluster, name);
+             endpoint && endpoint->identity.role == role) {
     node.identity = endpoint->identity;
   } else {
     table.report_error("name", fmt::format("the cluster file has no {} '{}'", identity::get_role_name(role), name));
@@ -68,8 +80,6 @@ NodeConfig read_node_keys(TableReader& table, Role role) {
   table.read_seconds("handshake_timeout_s", node.handshake_timeout);
   return node;
 }
-
-}  // namespace
 
 Result<NodeConfig> reload_node_config(const NodeConfig& running) {
   TWINFER_ASSIGN_OR_RETURN(TableReader table, TableReader::open_file(running.path));

@@ -28,6 +28,11 @@ struct NodeConfig {
   std::string log_level = "info";
 };
 
+class TableReader;
+
+// Reports errors to `table`. A gateway has the role kHospital.
+NodeConfig read_node_keys(TableReader& table, identity::Role role);
+
 // Reads the keys that SIGHUP applies: cluster_file, address_overrides, certificate, private_key and log_level. The
 // other fields stay those of `running`. Fails if the cluster file moves the node to another party or region.
 Result<NodeConfig> reload_node_config(const NodeConfig& running);

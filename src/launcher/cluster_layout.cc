@@ -1,5 +1,6 @@
 #include "launcher/cluster_layout.h"
 
+#include <absl/strings/ascii.h>
 #include <sched.h>
 #include <toml++/toml.h>
 
@@ -25,16 +26,23 @@ Status write_table(const std::filesystem::path& path, const toml::table& table) 
   return write_file_durably(path, text.str());
 }
 
-// A value that is not valid TOML is a string.
-void apply_settings(const std::vector<std::string>& settings, toml::table& table) {
+// A dotted key selects a nested table. A value that is not valid TOML is a string.
+void apply_settings(const std::vector<std::string>& settings, toml::table& file) {
   for (const std::string& setting : settings) {
-    try {
-      for (const auto& [key, value] : toml::parse(setting)) {
-        table.insert_or_assign(key, value);
+    std::string key(absl::StripAsciiWhitespace(setting.substr(0, setting.find('='))));
+    const std::string value = setting.substr(setting.find('=') + 1);
+    toml::table* table = &file;
+    for (size_t dot = 0; (dot = key.find('.')) != std::string::npos; key.erase(0, dot + 1)) {
+      const std::string name = key.substr(0, dot);
+      if (!(*table)[name].is_table()) {
+        table->insert_or_assign(name, toml::table());
       }
+      table = (*table)[name].as_table();
+    }
+    try {
+      table->insert_or_assign(key, toml::parse("value=" + value).at("value"));
     } catch (const toml::parse_error&) {
-      const size_t separator = setting.find('=');
-      table.insert_or_assign(setting.substr(0, separator), setting.substr(separator + 1));
+      table->insert_or_assign(key, value);
     }
   }
 }
@@ -48,18 +56,20 @@ Status assign_cores(const ClusterOptions& options, std::vector<LocalProcess>& pr
       cores.push_back(core);
     }
   }
-  const size_t pinned_count =
-      2 * options.pair_count * options.server_core_count + options.dealer_count * options.dealer_core_count;
+  const size_t pinned_count = 2 * options.pair_count * options.server_core_count +
+                              options.dealer_count * options.dealer_core_count +
+                              options.gateway_count * options.gateway_core_count;
   if (pinned_count > cores.size()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "--server-cores and --dealer-cores need {} cores, but {} are available", pinned_count,
-                      cores.size());
+                      "--server-cores, --dealer-cores and --gateway-cores need {} cores, but {} are available",
+                      pinned_count, cores.size());
   }
   auto next_core = cores.begin();
   for (LocalProcess& process : processes) {
-    const size_t count = process.role == "server"   ? options.server_core_count
-                         : process.role == "dealer" ? options.dealer_core_count
-                                                    : 0;
+    const size_t count = process.role == "server"    ? options.server_core_count
+                         : process.role == "dealer"  ? options.dealer_core_count
+                         : process.role == "gateway" ? options.gateway_core_count
+                                                     : 0;
     if (count > 0) {
       process.cores.assign(next_core, next_core + count);
       next_core += count;
@@ -92,6 +102,9 @@ class LayoutWriter {
       const std::string name = fmt::format("hospital{}", index);
       TWINFER_ASSIGN_OR_RETURN(toml::table files, issue_credentials(name, Role::kHospital, name, "credentials/"));
       hospitals.push_back(std::move(files));
+    }
+    for (size_t index = 0; index < options_.gateway_count; ++index) {
+      TWINFER_RETURN_IF_ERROR(add_gateway(index));
     }
     TWINFER_ASSIGN_OR_RETURN(toml::table vendor, issue_credentials("vendor", Role::kVendor, "vendor", "credentials/"));
     TWINFER_ASSIGN_OR_RETURN(toml::table monitor,
@@ -202,32 +215,48 @@ class LayoutWriter {
     return entry;
   }
 
-  // Returns the node's entry in the cluster file.
-  Result<toml::table> add_node(LocalProcess node, const toml::table& address_overrides) {
+  // Gateway N belongs to hospital N.
+  Status add_gateway(size_t index) {
+    LocalProcess node{fmt::format("gateway{}", index), "gateway"};
+    node.http_port = get_listen_port(node.name);
+    return write_node_file(std::move(node), fmt::format("hospital{}", index % kHospitalCount), Role::kHospital,
+                           toml::table(), options_.gateway_settings);
+  }
+
+  // Returns the server's or dealer's entry in the cluster file.
+  Result<toml::table> add_node(const LocalProcess& node, const toml::table& address_overrides) {
     const bool is_server = node.role == "server";
     const std::string organisation = is_server ? fmt::format("operator{}", node.party) : "dealer-operator";
+    TWINFER_RETURN_IF_ERROR(write_node_file(node, organisation, is_server ? Role::kServer : Role::kDealer,
+                                            toml::table{{"address_overrides", address_overrides}},
+                                            is_server ? options_.server_settings : options_.dealer_settings));
+    return toml::table{
+        {"name", node.name}, {"organisation", organisation}, {"address", format_address(get_listen_port(node.name))}};
+  }
+
+  // `file` holds the keys that are particular to the role.
+  Status write_node_file(LocalProcess node, const std::string& organisation, Role role, toml::table file,
+                         const std::vector<std::string>& settings) {
     const std::filesystem::path directory = cluster_.directory / "nodes" / node.name;
-    const std::string address = format_address(get_listen_port(node.name));
     node.metrics_port = ports_.reserve_port();
     node.arguments = {node.role, "--config", directory / "node.toml"};
-    TWINFER_ASSIGN_OR_RETURN(
-        toml::table file,
-        issue_credentials(organisation, is_server ? Role::kServer : Role::kDealer, node.name, "../../credentials/"));
+    TWINFER_ASSIGN_OR_RETURN(const toml::table credentials,
+                             issue_credentials(organisation, role, node.name, "../../credentials/"));
+    file.insert(credentials.begin(), credentials.end());
     file.insert("format_version", 1);
     file.insert("name", node.name);
-    file.insert("listen_address", address);
+    file.insert("listen_address", format_address(get_listen_port(node.name)));
     file.insert("metrics_address", format_address(node.metrics_port));
     file.insert("cluster_file", "../../cluster.toml");
-    file.insert("address_overrides", address_overrides);
-    if (is_server) {
+    if (role != Role::kDealer) {
       node.data_directory = directory / "data";
       file.insert("data_directory", "data");
     }
-    apply_settings(is_server ? options_.server_settings : options_.dealer_settings, file);
-    std::filesystem::create_directories(is_server ? directory / "data" : directory);
+    apply_settings(settings, file);
+    std::filesystem::create_directories(role != Role::kDealer ? directory / "data" : directory);
     TWINFER_RETURN_IF_ERROR(write_table(directory / "node.toml", file));
-    cluster_.processes.push_back(node);
-    return toml::table{{"name", node.name}, {"organisation", organisation}, {"address", address}};
+    cluster_.processes.push_back(std::move(node));
+    return {};
   }
 
   LocalCluster cluster_;

@@ -15,7 +15,7 @@
 namespace twinfer::launcher {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalProcess, name, role, pair, party, data_directory, metrics_port, arguments,
-                                   cores, pid, start_stamp)
+                                   cores, pid, http_port, start_stamp)
 
 namespace {
 
@@ -335,12 +335,15 @@ Status reload_local_cluster(const LocalCluster& cluster) {
   return {};
 }
 
-// Servers stop first, since they need their links to drain.
+// Gateways stop first and servers next, since each needs the later processes to drain.
 Status stop_local_cluster(const LocalCluster& cluster) {
   signal_and_wait(cluster.port_holders, SIGKILL);
-  std::vector<LocalProcess> servers = cluster.processes;
-  std::erase_if(servers, [](const LocalProcess& process) { return process.role != "server"; });
-  if ((signal_and_wait(servers, SIGTERM) && signal_and_wait(cluster.processes, SIGTERM)) ||
+  const auto stop_role = [&](std::string_view role) {
+    std::vector<LocalProcess> processes = cluster.processes;
+    std::erase_if(processes, [&](const LocalProcess& process) { return process.role != role; });
+    return signal_and_wait(processes, SIGTERM);
+  };
+  if ((stop_role("gateway") && stop_role("server") && signal_and_wait(cluster.processes, SIGTERM)) ||
       signal_and_wait(cluster.processes, SIGKILL)) {
     return {};
   }

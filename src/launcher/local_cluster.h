@@ -12,14 +12,15 @@ namespace twinfer::launcher {
 
 struct LocalProcess {
   std::string name;
-  std::string role;  // "server", "dealer" or "shaper".
+  std::string role;  // "server", "dealer", "gateway" or "shaper".
   int pair = -1;
   int party = -1;              // A dealer's region.
-  std::string data_directory;  // Servers only.
+  std::string data_directory;  // Servers and gateways only.
   uint16_t metrics_port = 0;   // Nodes only.
   std::vector<std::string> arguments;
   std::vector<int> cores;
   int pid = 0;
+  uint16_t http_port = 0;   // Gateways only.
   std::string start_stamp;  // The boot id and start time, which distinguish the process from a later one with its pid.
 };
 
@@ -33,8 +34,10 @@ struct LocalCluster {
 struct ClusterOptions {
   size_t pair_count = 1;
   size_t dealer_count = 2;
+  size_t gateway_count = 0;
   size_t server_core_count = 0;  // 0 means no pinning.
   size_t dealer_core_count = 0;
+  size_t gateway_core_count = 0;
   double round_trip_ms = 30;
   double jitter_ms = 0;
   double bandwidth_mbit_s = 1000;  // 0 means no limit.
@@ -42,6 +45,7 @@ struct ClusterOptions {
   // KEY=VALUE lines for the node files.
   std::vector<std::string> server_settings;
   std::vector<std::string> dealer_settings;
+  std::vector<std::string> gateway_settings;
 };
 
 struct NodeStatus {

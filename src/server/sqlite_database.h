@@ -27,10 +27,14 @@ class SqliteDatabase {
 
     uint64_t get_integer(int column) const { return sqlite3_column_int64(statement_, column); }
     bool is_null(int column) const { return sqlite3_column_type(statement_, column) == SQLITE_NULL; }
+    // Valid until the next row.
+    std::string_view get_bytes(int column) const {
+      const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_, column));
+      return {data, size_t(sqlite3_column_bytes(statement_, column))};
+    }
     template <typename Tag>
     Status read_id(int column, Id<Tag>& id) const {
-      const auto* data = static_cast<const char*>(sqlite3_column_blob(statement_, column));
-      TWINFER_ASSIGN_OR_RETURN(id, Id<Tag>::parse_bytes({data, size_t(sqlite3_column_bytes(statement_, column))}));
+      TWINFER_ASSIGN_OR_RETURN(id, Id<Tag>::parse_bytes(get_bytes(column)));
       return {};
     }
 

@@ -1,0 +1,50 @@
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "gateway/gateway.h"
+#include "launcher/node_process.h"
+
+namespace twinfer::cli {
+namespace {
+
+class GatewayService final : public launcher::NodeService {
+ public:
+  explicit GatewayService(std::unique_ptr<gateway::Gateway> gateway) : gateway_(std::move(gateway)) {}
+
+  Status check_readiness() const override {
+    gateway_->publish_state();  // So that /v2/health/ready agrees with /readyz.
+    return gateway_->check_readiness();
+  }
+  void update_metrics() override { gateway_->publish_state(); }
+  void apply_cluster(const config::ClusterConfig& cluster) override {
+    if (const Status status = gateway_->set_pairs(cluster.pairs); !status.is_ok()) {
+      spdlog::error("keeping the previous pairs: {}", status.get_error().message);
+    }
+  }
+  void start_draining(Task on_drained) override { gateway_->start_draining(std::move(on_drained)); }
+
+ private:
+  std::unique_ptr<gateway::Gateway> gateway_;
+};
+
+Status run_gateway(const std::string& config_path) {
+  TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
+  return launcher::run_node_process(
+      config.node, [&](const launcher::NodeResources& resources) -> Result<std::unique_ptr<launcher::NodeService>> {
+        TWINFER_ASSIGN_OR_RETURN(auto gateway, gateway::Gateway::start(config, resources.loop, resources.disk_executor,
+                                                                       resources.network, resources.metrics));
+        return std::unique_ptr<launcher::NodeService>(std::make_unique<GatewayService>(std::move(gateway)));
+      });
+}
+
+}  // namespace
+
+void add_gateway_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("gateway", "Run a hospital's gateway, which takes scans in the clear");
+  command.footer("Example:\n  twinfer gateway --config /etc/twinfer/gateway.toml");
+  const auto config_path = std::make_shared<std::string>();
+  command.add_option("--config", *config_path, "The gateway's node file")->required();
+  set_action(command, [config_path] { return run_gateway(*config_path); });
+}
+
+}  // namespace twinfer::cli

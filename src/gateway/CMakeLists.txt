@@ -1,0 +1,17 @@
+find_package(prometheus-cpp CONFIG REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+twinfer_add_module(gateway
+                   LIBRARIES twinfer_client twinfer_server nlohmann_json::nlohmann_json PkgConfig::httplib
+                             prometheus-cpp::core absl::strings
+                   TEST_LIBRARIES twinfer_client_testing)
+target_compile_definitions(twinfer_gateway PRIVATE TWINFER_VERSION="${PROJECT_VERSION}")
+
+# The status page and the OpenAPI file are compiled into the program.
+foreach(asset page/page.html page/page.css page/page.js page/icon.svg openapi.json)
+  cmake_path(GET asset FILENAME file_name)
+  string(MAKE_C_IDENTIFIER ${file_name} variable)
+  file(READ http/${asset} ${variable})
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS http/${asset})
+endforeach()
+configure_file(http/assets.h.in gateway_assets.h @ONLY)
+target_include_directories(twinfer_gateway PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,92 @@
+#include "gateway/config.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include "base/file.h"
+#include "base/worker_pool.h"
+#include "config/table_reader.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMinTokenLength = 16;
+constexpr size_t kMaxTokenFileBytes = size_t{1} << 20;
+constexpr size_t kMaxDefaultDecoderCount = 8;
+
+// One token per line.
+Result<std::vector<std::string>> read_tokens(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(std::string text, read_file(path, kMaxTokenFileBytes));
+  if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; text.starts_with(kByteOrderMark)) {
+    text.erase(0, kByteOrderMark.size());
+  }
+  std::vector<std::string> tokens = absl::StrSplit(text, '\n', absl::SkipWhitespace());
+  for (std::string& token : tokens) {
+    absl::StripAsciiWhitespace(&token);
+    const auto is_token_character = [](char character) { return absl::ascii_isgraph(character) && character != '%'; };
+    if (token.size() < kMinTokenLength || !std::ranges::all_of(token, is_token_character)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "each line of {} must be one token of at least {} visible ASCII characters other than '%'",
+                        path.string(), kMinTokenLength);
+    }
+  }
+  if (tokens.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} holds no token", path.string());
+  }
+  return tokens;
+}
+
+void read_http_keys(config::TableReader table, GatewayConfig& gateway) {
+  HttpOptions& http = gateway.http;
+  if (table.has_key("certificate") || table.has_key("private_key") || table.has_key("client_ca_certificate")) {
+    http.tls_credentials = table.read_credential_files();
+  }
+  if (table.has_key("client_ca_certificate")) {
+    http.client_ca_certificate = table.read_path("client_ca_certificate");
+  }
+  if (table.has_key("token_file")) {
+    http.tokens = table.get_value_or_report("token_file", read_tokens(table.read_path("token_file")));
+  }
+  if (http.tls_credentials && http.tokens.empty() && http.client_ca_certificate.empty()) {
+    table.report_error("certificate", "TLS needs authentication: set http.token_file or http.client_ca_certificate");
+  }
+  table.read_mebibytes("max_body_mib", http.max_body_bytes);
+  table.read_mebibytes("max_buffered_mib", http.max_buffered_bytes);
+  if (http.max_body_bytes > http.max_buffered_bytes) {
+    table.report_error("max_body_mib", "expected at most http.max_buffered_mib");
+  }
+  table.read_integer("thread_count", http.thread_count, 8, 512);
+  table.read_seconds("synchronous_timeout_s", gateway.synchronous_timeout);
+}
+
+}  // namespace
+
+Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(config::TableReader table, config::TableReader::open_file(path));
+  GatewayConfig gateway{config::read_node_keys(table, identity::Role::kHospital)};
+  gateway.data_directory = table.read_path("data_directory");
+  if (table.has_key("default_model")) {
+    gateway.default_model = table.read_name("default_model");
+  }
+  table.read_mebibytes("spool_limit_mib", gateway.spool.limit_bytes);
+  double retention_hours = to_seconds(gateway.spool.retention) / 3600;
+  table.read_number("result_retention_hours", retention_hours, 1e-4, 24 * 366);
+  gateway.spool.retention = from_seconds(retention_hours * 3600);
+  table.read_seconds("live_timeout_s", gateway.service.timeouts[size_t(Priority::kLive)]);
+  table.read_seconds("backfill_timeout_s", gateway.service.timeouts[size_t(Priority::kBackfill)]);
+  table.read_seconds("drain_timeout_s", gateway.drain_timeout);
+  gateway.service.decoder_process_count = std::min(get_available_core_count(), kMaxDefaultDecoderCount);
+  table.read_integer("decoder_process_count", gateway.service.decoder_process_count, 1, 256);
+
+  read_http_keys(table.read_table("http"), gateway);
+  gateway.http.address = gateway.node.listen_address;
+  if (!is_loopback_host(gateway.http.address.host) && !gateway.http.tls_credentials) {
+    table.report_error("listen_address",
+                       "an address other than loopback needs TLS and authentication: set http.certificate, "
+                       "http.private_key, and http.token_file or http.client_ca_certificate");
+  }
+  TWINFER_RETURN_IF_ERROR(table.finish_reading());
+  return gateway;
+}
+
+}  // namespace twinfer::gateway

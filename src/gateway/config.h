@@ -1,0 +1,25 @@
+// The gateway's node file. See docs/gateway.md.
+#pragma once
+
+#include "config/node_config.h"
+#include "gateway/http/server.h"
+#include "gateway/spooling_service.h"
+
+namespace twinfer::gateway {
+
+struct GatewayConfig {
+  config::NodeConfig node;  // `listen_address` is that of the HTTP listener.
+  std::filesystem::path data_directory;
+  std::string default_model;  // Preselected on the status page.
+  SpoolOptions spool;
+  ServiceOptions service;
+  HttpOptions http;
+  // The time for which a synchronous HTTP request waits for its result. tritonclient gives up after 60 s.
+  Duration synchronous_timeout = std::chrono::seconds(50);
+  // The time for which SIGTERM waits for running requests.
+  Duration drain_timeout = std::chrono::seconds(10);
+};
+
+Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path);
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,112 @@
+#include "gateway/gateway.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/http/routes.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+// Bounds the time for which an ended request's input stays in the spool's write-ahead log.
+constexpr Duration kPurgeInterval = std::chrono::seconds(1);
+
+}  // namespace
+
+Result<std::unique_ptr<Gateway>> Gateway::start(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor,
+                                                transport::Network& network, prometheus::Registry& metrics) {
+  TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_directory(config.data_directory, config.spool));
+  TWINFER_ASSIGN_OR_RETURN(auto client,
+                           client::Client::create(loop, network, get_system_random(), config.node.cluster.pairs));
+  std::unique_ptr<Gateway> gateway(
+      new Gateway(config, loop, disk_executor, metrics, std::move(spool), std::move(client)));
+  TWINFER_RETURN_IF_ERROR(gateway->service_.resume_pending_requests());
+  gateway->run_periodic_checks();
+  gateway->purge_spool_periodically();
+  TWINFER_RETURN_IF_ERROR(gateway->start_interfaces());
+  return gateway;
+}
+
+Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
+                 std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client)
+    : config_(config),
+      loop_(loop),
+      disk_executor_(disk_executor),
+      spool_(std::move(spool)),
+      client_(std::move(client)),
+      telemetry_(metrics),
+      decoders_({.process_count = config.service.decoder_process_count}),
+      service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
+      http_server_(config.http, [this](int status) { telemetry_.record_http_response(status); }) {}
+
+Gateway::~Gateway() {
+  service_.cancel_waits();
+  if (const Result<SpoolUsage> usage = spool_->purge_deleted_data(get_wall_time()); !usage.is_ok()) {
+    spdlog::error("cannot purge the spool: {}", usage.get_error().message);
+  }
+}
+
+Status Gateway::start_interfaces() {
+  const RouteContext context = {
+      service_, *spool_, telemetry_, config_.node.identity.name, config_.default_model, config_.synchronous_timeout};
+  add_upload_routes(http_server_, context);
+  add_inference_protocol_routes(http_server_, context);
+  add_status_routes(http_server_, context);
+  return http_server_.start_listening();
+}
+
+Status Gateway::check_readiness() const {
+  if (service_.is_draining()) {
+    return Error{ErrorCode::kUnavailable, "the gateway is shutting down"};
+  }
+  const Status& write_status = service_.get_dispatcher().get_spool_status();
+  if (!write_status.is_ok() || !spool_usage_.is_ok()) {
+    return add_context(write_status.is_ok() ? spool_usage_.get_error() : write_status.get_error(), "the spool fails");
+  }
+  const client::PairPool& pool = client_->get_pair_pool();
+  return std::ranges::any_of(pool.get_channels(), &client::PairChannel::is_ready) ? Status()
+                                                                                  : pool.describe_unavailability();
+}
+
+void Gateway::publish_state() {
+  const client::PairPool& pool = client_->get_pair_pool();
+  const Dispatcher& dispatcher = service_.get_dispatcher();
+  GatewayState state = {.readiness = check_readiness(),
+                        .fleet_size = pool.get_fleet_size(),
+                        .pending_counts = {dispatcher.get_pending_count(Priority::kLive),
+                                           dispatcher.get_pending_count(Priority::kBackfill)},
+                        .spool = spool_usage_.is_ok() ? *spool_usage_ : SpoolUsage()};
+  for (const client::PairChannel* channel : pool.get_channels()) {
+    state.pairs.push_back({channel->get_pair().id, channel->is_ready() ? Status() : channel->describe_unavailability(),
+                           channel->estimate_scan_count()});
+  }
+  telemetry_.set_state(std::move(state));
+}
+
+void Gateway::start_draining(Task on_drained) {
+  service_.start_draining();
+  on_drained_ = std::move(on_drained);
+  drain_deadline_ = loop_.get_time() + config_.drain_timeout;
+}
+
+void Gateway::run_periodic_checks() {
+  publish_state();
+  if (on_drained_ && (service_.is_drained() || loop_.get_time() >= drain_deadline_)) {
+    std::exchange(on_drained_, nullptr)();
+  }
+  loop_.post_after(kCheckInterval, lifetime_.bind_callback([this] { run_periodic_checks(); }));
+}
+
+void Gateway::purge_spool_periodically() {
+  run_in_background(
+      disk_executor_, 0, loop_, [spool = spool_] { return spool->purge_deleted_data(get_wall_time()); },
+      lifetime_.bind_callback([this](Result<SpoolUsage> usage) {
+        if (!usage.is_ok() && spool_usage_.is_ok()) {
+          spdlog::error("cannot purge the spool: {}", usage.get_error().message);
+        }
+        spool_usage_ = std::move(usage);
+        loop_.post_after(kPurgeInterval, lifetime_.bind_callback([this] { purge_spool_periodically(); }));
+      }));
+}
+
+}  // namespace twinfer::gateway

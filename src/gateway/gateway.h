@@ -1,0 +1,49 @@
+// A hospital's gateway: its interfaces, the spool, and the client for the pairs.
+#pragma once
+
+#include "gateway/config.h"
+
+namespace twinfer::gateway {
+
+// Created, called and destroyed on the event loop's thread. The references outlive it.
+class Gateway {
+ public:
+  // Resumes the spool's pending requests and starts to listen.
+  static Result<std::unique_ptr<Gateway>> start(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor,
+                                                transport::Network& network, prometheus::Registry& metrics);
+  ~Gateway();
+
+  // Success if the spool works and a pair takes scans. Without a ready pair, requests are still accepted and wait.
+  Status check_readiness() const;
+  // Samples the state for the metrics, the status page and /v2/health/ready.
+  void publish_state();
+  Status set_pairs(std::vector<config::PairEntry> pairs) { return client_->set_pairs(std::move(pairs)); }
+  // Refuses new requests, and calls `on_drained` once the running ones have ended, or after the drain timeout.
+  void start_draining(Task on_drained);
+
+ private:
+  Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
+          std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
+
+  Status start_interfaces();
+  void run_periodic_checks();
+  void purge_spool_periodically();
+
+  const GatewayConfig config_;
+  EventLoop& loop_;
+  Executor& disk_executor_;
+  const std::shared_ptr<Spool> spool_;
+  const std::unique_ptr<client::Client> client_;
+  Telemetry telemetry_;
+  imaging::DecoderPool decoders_;
+  SpoolingService service_;
+  // The interfaces' threads use the members above, so the interfaces are destroyed first.
+  HttpServer http_server_;
+
+  Result<SpoolUsage> spool_usage_ = SpoolUsage();
+  Task on_drained_;
+  TimePoint drain_deadline_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::gateway

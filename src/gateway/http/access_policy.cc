@@ -1,0 +1,69 @@
+#include "gateway/http/access_policy.h"
+
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
+#include <arpa/inet.h>
+#include <httplib.h>
+
+namespace twinfer::gateway {
+namespace {
+
+// Of "host", "host:port" or "[IPv6]:port".
+std::string extract_host(const std::string& authority) {
+  return authority.starts_with('[') ? authority.substr(1, authority.find(']') - 1)
+                                    : authority.substr(0, authority.find(':'));
+}
+
+std::string extract_token(const std::string& authorization) {
+  std::string value = authorization.substr(authorization.find(' ') + 1);
+  if (absl::StartsWithIgnoreCase(authorization, "Bearer ")) {
+    return value;
+  }
+  std::string credentials;
+  if (absl::StartsWithIgnoreCase(authorization, "Basic ") && absl::Base64Unescape(value, &credentials)) {
+    return credentials.substr(credentials.find(':') + 1);
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_loopback_host(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1) {
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return absl::EqualsIgnoreCase(host, "localhost") || host == "::1";
+}
+
+AccessPolicy::AccessPolicy(bool uses_tls, const std::vector<std::string>& tokens) : uses_tls_(uses_tls) {
+  for (const std::string& token : tokens) {
+    token_digests_.push_back(model::compute_digest({model::view_as_bytes(token)}));
+  }
+}
+
+Status AccessPolicy::check_origin(const httplib::Request& request) const {
+  const std::string host = request.get_header_value("Host");
+  if (!uses_tls_ && !is_loopback_host(extract_host(host))) {
+    return Error{ErrorCode::kPermissionDenied, "without TLS, the Host header must be localhost or a loopback address"};
+  }
+  const bool has_other_origin =
+      request.has_header("Origin") &&
+      !absl::EqualsIgnoreCase(request.get_header_value("Origin"), (uses_tls_ ? "https://" : "http://") + host);
+  const std::string site = request.get_header_value("Sec-Fetch-Site");
+  const bool is_from_other_site = !site.empty() && site != "same-origin" && site != "none";
+  const bool is_link_to_page =
+      request.method == "GET" && request.path == "/" && request.get_header_value("Sec-Fetch-Dest") == "document";
+  if (has_other_origin || (is_from_other_site && !is_link_to_page)) {
+    return Error{ErrorCode::kPermissionDenied, "requests from web pages of other origins are refused"};
+  }
+  return {};
+}
+
+bool AccessPolicy::is_authenticated(const httplib::Request& request) const {
+  const std::string token = extract_token(request.get_header_value("Authorization"));
+  return token_digests_.empty() ||
+         std::ranges::count(token_digests_, model::compute_digest({model::view_as_bytes(token)})) > 0;
+}
+
+}  // namespace twinfer::gateway

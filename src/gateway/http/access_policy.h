@@ -1,0 +1,37 @@
+// Decides from its headers whether a request may be served.
+//
+// A browser lets any web page send requests to a loopback port, so the address alone does not protect the listener:
+// - A request that a browser marks as coming from another origin is refused.
+// - Without TLS the Host header must name the loopback interface, which defeats DNS rebinding.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "model/digest.h"
+
+namespace httplib {
+struct Request;
+}
+
+namespace twinfer::gateway {
+
+// "localhost", an address in 127.0.0.0/8, or "::1".
+bool is_loopback_host(const std::string& host);
+
+class AccessPolicy {
+ public:
+  AccessPolicy(bool uses_tls, const std::vector<std::string>& tokens);
+
+  Status check_origin(const httplib::Request& request) const;
+  // Accepts "Bearer TOKEN", and Basic credentials with any user name and a token as the password.
+  bool is_authenticated(const httplib::Request& request) const;
+
+ private:
+  bool uses_tls_;
+  std::vector<model::Digest> token_digests_;  // Comparing digests reveals nothing about a token through timing.
+};
+
+}  // namespace twinfer::gateway

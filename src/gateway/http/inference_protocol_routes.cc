@@ -1,0 +1,78 @@
+// The Open Inference Protocol (KServe V2) over HTTP.
+#include "gateway/http/inference_codec.h"
+#include "gateway/http/routes.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// The time after a request's timeout in which its stored failure, which names the cause, can still arrive.
+constexpr Duration kFailureReportTimeout = std::chrono::seconds(2);
+
+Result<std::shared_ptr<const model::ModelVersion>> resolve_path(const RouteContext& context,
+                                                                const HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(const auto version_id, parse_version_id(request.path_groups[1]));
+  return context.service.resolve_model(request.path_groups[0], version_id);
+}
+
+Result<HttpResponse> describe_server(const RouteContext&, HttpRequest&) {
+  return make_json_response(
+      {{"name", "twinfer"}, {"version", TWINFER_VERSION}, {"extensions", Json::array({"binary_tensor_data"})}});
+}
+
+Result<HttpResponse> check_liveness(const RouteContext&, HttpRequest&) { return make_json_response({{"live", true}}); }
+
+Result<HttpResponse> check_readiness(const RouteContext& context, HttpRequest&) {
+  if (const Status readiness = context.telemetry.get_state().readiness; !readiness.is_ok()) {
+    return make_error_response(503, readiness.get_error().message);
+  }
+  return make_json_response({{"ready", true}});
+}
+
+Result<HttpResponse> check_model_readiness(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(resolve_path(context, request));
+  return check_readiness(context, request);
+}
+
+Result<HttpResponse> get_model_metadata(const RouteContext& context, HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(const auto version, resolve_path(context, request));
+  return make_json_response(describe_model(*version));
+}
+
+Result<HttpResponse> infer_tensor(const RouteContext& context, HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(Submission submission, parse_submission(request, Interface::kInferenceProtocol));
+  TWINFER_ASSIGN_OR_RETURN(submission.version_id, parse_version_id(request.path_groups[1]));
+  TWINFER_ASSIGN_OR_RETURN(submission.resolved_version, resolve_path(context, request));
+  // The protocol has no polling, so the request is not retried after its client has given up.
+  submission.timeout = context.synchronous_timeout;
+  TWINFER_ASSIGN_OR_RETURN(const InferenceRequest inference,
+                           parse_inference_request(submission.resolved_version->manifest, request.body.get_contents(),
+                                                   request.get_header(kJsonLengthHeader)));
+  request.body.release_contents();
+  TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, context.service.submit_tensor(submission, inference.tensor));
+  TWINFER_ASSIGN_OR_RETURN(
+      const RequestRecord record,
+      context.service.wait_for_request(acceptance.record.id, context.synchronous_timeout + kFailureReportTimeout));
+  if (record.state == RequestState::kPending) {
+    return make_error_response(504,
+                               "the request has not ended; its result will be at /v1/requests/" + record.id.to_hex());
+  }
+  if (record.state == RequestState::kFailed) {
+    return make_error_response(record.error.code == ErrorCode::kDeadlineExceeded ? 504 : 502, record.error.message);
+  }
+  return encode_inference_response(inference, record);
+}
+
+}  // namespace
+
+void add_inference_protocol_routes(HttpServer& server, const RouteContext& context) {
+  using enum HttpServer::Method;
+  const std::string model_path = "/v2/models/([^/]+)(?:/versions/([^/]+))?";
+  server.add_route(kGet, "/v2/?", create_handler(context, describe_server));
+  server.add_route(kGet, "/v2/health/live", create_handler(context, check_liveness));
+  server.add_route(kGet, "/v2/health/ready", create_handler(context, check_readiness));
+  server.add_route(kGet, model_path, create_handler(context, get_model_metadata));
+  server.add_route(kGet, model_path + "/ready", create_handler(context, check_model_readiness));
+  server.add_route(kPost, model_path + "/infer", create_handler(context, infer_tensor));
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,235 @@
+// The status page. Text enters the document only as text nodes, never as markup.
+"use strict";
+
+const REFRESH_INTERVAL_MS = 1000;
+const UPLOAD_CONCURRENCY = 4; // A browser opens six connections per host, and the refresh needs one.
+const MAX_SHOWN_SCORE_COUNT = 20;
+const INTERFACE_NAMES = { upload: "Upload", inference_protocol: "KServe V2", dicom: "DICOM" };
+
+const getElement = (id) => document.getElementById(id);
+const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+const formatSeconds = (seconds) => (seconds == null ? "–" : `${seconds.toFixed(2)} s`);
+const sortScores = (scores) => Object.entries(scores).sort((left, right) => right[1] - left[1]);
+
+function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+function createShape(tag, attributes, ...children) {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.append(...children);
+  return shape;
+}
+
+async function fetchJson(path, options) {
+  // location.origin omits the credentials that the page's address may hold, which fetch() refuses.
+  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  const body = await response.json();
+  if (!response.ok && !body.request_id) throw new Error(body.error);
+  return body;
+}
+
+// Draws the axes for `history` and returns the mappings from an interval's index and a value to coordinates.
+function drawAxes(plot, history, largestValue) {
+  const [left, right, top, bottom] = [34, plot.clientWidth - 2, 8, plot.clientHeight - 20];
+  const magnitude = 10 ** Math.floor(Math.log10(largestValue || 1));
+  const maximum = magnitude * [1, 2, 3, 4, 6, 8, 10].find((factor) => factor * magnitude >= largestValue);
+  const step = (right - left) / history.intervals.length;
+  const getY = (value) => bottom - ((bottom - top) * value) / maximum;
+  plot.replaceChildren();
+  for (const value of [0, maximum / 2, maximum]) {
+    plot.append(
+      createShape("line", { x1: left, x2: right, y1: getY(value), y2: getY(value) }),
+      createShape("text", { x: left - 6, y: getY(value) + 4, "text-anchor": "end" }, `${+value.toPrecision(3)}`),
+    );
+  }
+  for (let ageS = 0; ageS < history.intervals.length * history.interval_s; ageS += 60) {
+    const position = { x: right - (ageS / history.interval_s) * step, y: bottom + 16 };
+    const label = ageS ? `−${ageS / 60} min` : "now";
+    plot.append(createShape("text", { ...position, "text-anchor": ageS ? "middle" : "end" }, label));
+  }
+  return { getX: (index) => left + (index + 0.5) * step, getY, step };
+}
+
+function drawThroughput(history) {
+  const plot = getElement("throughput-plot");
+  const rates = history.intervals.map((interval) =>
+    [interval.succeeded_count, interval.succeeded_count + interval.failed_count].map((count) => count / history.interval_s),
+  );
+  const { getX, getY, step } = drawAxes(plot, history, Math.max(...rates.flat()));
+  rates.forEach(([succeeded, total], index) => {
+    for (const [className, low, high] of [["primary", 0, succeeded], ["failure", succeeded, total]]) {
+      const box = { x: getX(index) - 0.38 * step, y: getY(high), width: 0.76 * step, height: getY(low) - getY(high) };
+      if (high > low) plot.append(createShape("rect", { class: className, rx: 1.5, ...box }));
+    }
+  });
+}
+
+function drawLatency(history) {
+  const plot = getElement("latency-plot");
+  const { getX, getY } = drawAxes(plot, history, Math.max(...history.intervals.map((item) => item.latency_p99_s ?? 0)));
+  for (const [key, className] of [["latency_p99_s", "primary"], ["latency_p50_s", "secondary"]]) {
+    let outline = "";
+    history.intervals.forEach((interval, index) => {
+      if (interval[key] == null) return;
+      const [cx, cy] = [getX(index), getY(interval[key])];
+      outline += `${history.intervals[index - 1]?.[key] == null ? "M" : "L"}${cx} ${cy}`;
+      plot.append(createShape("circle", { class: className, cx, cy, r: 2 }));
+    });
+    plot.append(createShape("path", { class: className, d: outline }));
+  }
+}
+
+function showReadiness(isReady, label, reason) {
+  Object.assign(getElement("readiness"), { textContent: label, className: `badge ${isReady ? "succeeded" : "failed"}` });
+  Object.assign(getElement("unready-reason"), { textContent: reason, hidden: isReady });
+}
+
+function showFigures({ history, spool }) {
+  const lastMinute = history.intervals.slice(-1 - 60 / history.interval_s, -1); // The last interval is incomplete.
+  const succeededCount = lastMinute.reduce((sum, interval) => sum + interval.succeeded_count, 0);
+  getElement("throughput").textContent = (succeededCount / 60).toFixed(1);
+  getElement("latency").textContent = formatSeconds(history.latency_p99_s);
+  getElement("pending").textContent = spool.live_count + spool.backfill_count;
+  getElement("spool").textContent = `${((100 * spool.used_bytes) / spool.limit_bytes).toFixed(1)}%`;
+  getElement("undelivered").textContent = spool.undelivered_count ? `${spool.undelivered_count} reports await delivery` : "";
+}
+
+function createPairItem(pair) {
+  return createElement(
+    "li", "",
+    createElement("strong", "", `Pair ${pair.id}`),
+    createElement("span", `badge ${pair.ready ? "succeeded" : "failed"}`, pair.ready ? "ready" : "unavailable"),
+    createElement("span", "muted", pair.ready ? `scans in flight: ${pair.scan_count}` : pair.reason),
+  );
+}
+
+function createRequestRow(request) {
+  const link = createElement("a", "", request.request_id.slice(0, 8));
+  link.href = `v1/requests/${request.request_id}`;
+  const [label, score] = request.scores ? sortScores(request.scores)[0] : [];
+  return createElement(
+    "tr", "",
+    createElement("td", "", new Date(request.accepted_at).toLocaleTimeString()),
+    createElement("td", "", link),
+    createElement("td", "", INTERFACE_NAMES[request.interface]),
+    createElement("td", "", request.priority),
+    createElement("td", "", `${request.model} `, createElement("span", "muted", request.model_version.slice(0, 8))),
+    createElement("td", "", createElement("span", `badge ${request.status}`, request.status)),
+    createElement("td", "number", formatSeconds(request.latency_s)),
+    createElement("td", request.error ? "error" : "", request.error ?? (label ? `${label} ${score.toFixed(3)}` : "")),
+  );
+}
+
+// Leaves an unchanged list alone, so that a selection or the keyboard focus in it survives a refresh.
+function showList(id, items, createItem) {
+  const [list, serialized] = [getElement(id), JSON.stringify(items)];
+  if (list.shownItems !== serialized) list.replaceChildren(...items.map(createItem));
+  list.shownItems = serialized;
+}
+
+function showStatus(status) {
+  getElement("gateway-name").textContent = status.name;
+  showReadiness(status.ready, status.ready ? "Ready" : "Not ready", status.reason);
+  const modelInput = getElement("model-name");
+  modelInput.defaultValue ||= status.default_model || (status.recent_requests[0]?.model ?? "");
+  showFigures(status);
+  drawThroughput(status.history);
+  drawLatency(status.history);
+  const readyCount = status.pairs.filter((pair) => pair.ready).length;
+  getElement("pair-summary").textContent = `${readyCount} ready, ${status.pairs.length} in use, ${status.fleet_size} in the fleet`;
+  showList("pairs", status.pairs, createPairItem);
+  showList("requests", status.recent_requests, createRequestRow);
+}
+
+async function refreshPeriodically() {
+  for (;;) {
+    try {
+      showStatus(await fetchJson("v1/status", { signal: AbortSignal.timeout(5000) }));
+    } catch (error) {
+      showReadiness(false, "Unreachable", `The figures below are out of date: ${error.message}`);
+    }
+    await sleepFor(REFRESH_INTERVAL_MS);
+  }
+}
+
+function createScoreRow([label, score]) {
+  const fill = createElement("div", "");
+  fill.style.width = `${100 * Math.min(Math.max(score, 0), 1)}%`;
+  const name = Object.assign(createElement("span", "", label), { title: label });
+  return createElement("div", "score", name, createElement("div", "bar", fill), createElement("span", "number", score.toFixed(3)));
+}
+
+function createPreview(file) {
+  const preview = createElement("div", "preview", "No preview");
+  const image = Object.assign(new Image(), { alt: "", src: URL.createObjectURL(file) });
+  image.decode().then(() => preview.replaceChildren(image), () => {}).finally(() => URL.revokeObjectURL(image.src));
+  return preview;
+}
+
+// Adds the file to the list, and returns the function that classifies it. The file's name is never sent.
+function addUpload(file, modelName) {
+  const badge = createElement("span", "badge pending", "pending");
+  const details = createElement("div", "");
+  const heading = createElement("div", "card-header", createElement("strong", "file-name", file.name), badge);
+  getElement("uploads").prepend(createElement("div", "upload", createPreview(file), createElement("div", "", heading, details)));
+  return async () => {
+    try {
+      if (!modelName) throw new Error("Enter the model's name first.");
+      let request = await fetchJson(`v1/models/${encodeURIComponent(modelName)}/requests`, { method: "POST", body: file });
+      while (request.status === "pending") request = await pollRequest(request);
+      if (request.error) throw new Error(request.error);
+      Object.assign(badge, { className: "badge succeeded", textContent: formatSeconds(request.latency_s) });
+      details.append(...sortScores(request.scores).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
+    } catch (error) {
+      Object.assign(badge, { className: "badge failed", textContent: "failed" });
+      details.append(createElement("div", "error", error.message));
+    }
+  };
+}
+
+// An accepted request survives a restart of the gateway, so a network error (a TypeError) is retried.
+async function pollRequest(request) {
+  try {
+    return await fetchJson(`v1/requests/${request.request_id}?wait_s=20`);
+  } catch (error) {
+    if (!(error instanceof TypeError)) throw error;
+    await sleepFor(REFRESH_INTERVAL_MS);
+    return request;
+  }
+}
+
+const queuedUploads = [];
+let runningUploadCount = 0;
+
+function startQueuedUploads() {
+  while (queuedUploads.length && runningUploadCount < UPLOAD_CONCURRENCY) {
+    ++runningUploadCount;
+    queuedUploads.shift()().finally(() => {
+      --runningUploadCount;
+      startQueuedUploads();
+    });
+  }
+}
+
+function classifyFiles(files) {
+  queuedUploads.push(...Array.from(files, (file) => addUpload(file, getElement("model-name").value.trim())));
+  startQueuedUploads();
+}
+
+getElement("file-input").addEventListener("change", ({ target }) => {
+  classifyFiles(target.files);
+  target.value = "";
+});
+for (const eventName of ["dragover", "dragleave", "drop"]) {
+  document.addEventListener(eventName, (event) => {
+    event.preventDefault();
+    document.body.classList.toggle("dragging", eventName === "dragover");
+    if (eventName === "drop") classifyFiles(event.dataTransfer.files);
+  });
+}
+refreshPeriodically();

@@ -1,0 +1,88 @@
+#include "gateway/http/routes.h"
+
+#include <fmt/chrono.h>
+#include <httplib.h>
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMaxIdempotencyKeyLength = 256;
+
+// RFC 3339.
+std::string format_time(WallTime time) {
+  const int64_t milliseconds = time.time_since_epoch() / std::chrono::milliseconds(1);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{milliseconds / 1000}), milliseconds % 1000);
+}
+
+}  // namespace
+
+HttpServer::Handler create_handler(const RouteContext& context,
+                                   Result<HttpResponse> (*handle_request)(const RouteContext&, HttpRequest&)) {
+  return [context, handle_request](HttpRequest& request) {
+    Result<HttpResponse> response = handle_request(context, request);
+    return response.is_ok() ? *std::move(response) : make_error_response(response.get_error());
+  };
+}
+
+Result<std::optional<ModelVersionId>> parse_version_id(const std::string& text) {
+  std::optional<ModelVersionId> version_id;
+  if (!text.empty()) {
+    const Result<ModelVersionId> parsed = ModelVersionId::parse_hex(text);
+    if (!parsed.is_ok()) {
+      return add_context(parsed.get_error(), "invalid model version");
+    }
+    version_id = *parsed;
+  }
+  return version_id;
+}
+
+Result<Submission> parse_submission(const HttpRequest& request, Interface interface, std::string_view extra_parameter) {
+  for (const auto& [name, value] : request.message.params) {
+    if (name != "priority" && name != extra_parameter) {
+      return make_error(ErrorCode::kInvalidArgument, "unknown query parameter '{}'; see /openapi.json", name);
+    }
+  }
+  Submission submission = {.model_name = request.path_groups[0],
+                           .interface = interface,
+                           .idempotency_key = request.get_header("Idempotency-Key")};
+  if (submission.idempotency_key.size() > kMaxIdempotencyKeyLength) {
+    return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes, limit {}",
+                      submission.idempotency_key.size(), kMaxIdempotencyKeyLength);
+  }
+  const std::string priority = request.get_parameter("priority");
+  if (priority == get_name(Priority::kBackfill)) {
+    submission.priority = Priority::kBackfill;
+  } else if (!priority.empty() && priority != get_name(Priority::kLive)) {
+    return make_error(ErrorCode::kInvalidArgument, "priority is '{}', expected live or backfill", priority);
+  }
+  return submission;
+}
+
+Json describe_request(const RequestRecord& record) {
+  const model::Manifest& manifest = record.version->manifest;
+  Json description = {{"request_id", record.id.to_hex()},
+                      {"status", get_name(record.state)},
+                      {"model", manifest.name},
+                      {"model_version", record.version->id.to_hex()},
+                      {"priority", get_name(record.priority)},
+                      {"interface", get_name(record.interface)},
+                      {"accepted_at", format_time(record.acceptance_time)}};
+  if (record.state != RequestState::kPending) {
+    description["latency_s"] = to_seconds(record.end_time - record.acceptance_time);
+  }
+  if (record.state == RequestState::kFailed) {
+    description["error"] = record.error.message;
+  } else if (record.state == RequestState::kSucceeded) {
+    const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
+    Json::object_t scores;  // The labels are distinct, so appending avoids a linear search per key.
+    for (size_t index = 0; index < manifest.labels.size(); ++index) {
+      scores.emplace_back(manifest.labels[index], prediction.scores[index]);
+    }
+    description["logits_fixed_point"] = prediction.logits_fixed_point;
+    description["logits"] = prediction.logits;
+    description["scores"] = std::move(scores);
+  }
+  return description;
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,112 @@
+#include "gateway/telemetry.h"
+
+namespace twinfer::gateway {
+namespace {
+
+template <typename Builder>
+auto& add_family(Builder builder, prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return builder.Name("twinfer_gateway_" + name).Help(help).Register(registry);
+}
+
+prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name, const std::string& help) {
+  return add_family(prometheus::BuildGauge(), registry, name, help).Add({});
+}
+
+prometheus::Histogram::BucketBoundaries get_bucket_boundaries_s() {
+  return {0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 1.5, 2, 2.5, 3, 5, 10, 60, 600};
+}
+
+const char* get_outcome_name(const Result<Acceptance>& acceptance) {
+  if (acceptance.is_ok()) {
+    return acceptance->is_duplicate ? "duplicate" : "accepted";
+  }
+  switch (acceptance.get_error().code) {
+    case ErrorCode::kInvalidArgument:
+    case ErrorCode::kNotFound:
+    case ErrorCode::kFailedPrecondition:
+      return "invalid";
+    case ErrorCode::kResourceExhausted:
+      return "spool_full";
+    default:
+      return "unavailable";
+  }
+}
+
+int64_t get_interval_index(WallTime time) { return time.time_since_epoch() / Telemetry::kIntervalDuration; }
+WallTime get_interval_start(int64_t index) { return WallTime(index * Telemetry::kIntervalDuration); }
+
+}  // namespace
+
+Telemetry::Telemetry(prometheus::Registry& registry)
+    : submissions_(add_family(prometheus::BuildCounter(), registry, "submissions_total", "Submitted scans")),
+      ended_requests_(add_family(prometheus::BuildCounter(), registry, "ended_requests_total", "Stored outcomes")),
+      http_responses_(add_family(prometheus::BuildCounter(), registry, "http_responses_total", "HTTP responses")),
+      acceptance_seconds_(add_family(prometheus::BuildHistogram(), registry, "acceptance_seconds",
+                                     "From a received scan to its sync, including decoding")),
+      request_seconds_(
+          add_family(prometheus::BuildHistogram(), registry, "request_seconds", "From acceptance to the outcome")),
+      pending_request_count_(add_family(prometheus::BuildGauge(), registry, "pending_request_count",
+                                        "Accepted requests without an outcome")),
+      ready_pair_count_(add_gauge(registry, "ready_pair_count", "Connected pairs that take scans")),
+      spool_used_bytes_(add_gauge(registry, "spool_used_bytes", "Counted against spool_limit_mib")),
+      undelivered_result_count_(add_gauge(registry, "undelivered_result_count", "Results that await delivery")) {}
+
+void Telemetry::record_submission(Interface interface, const Result<Acceptance>& acceptance, Duration duration) {
+  submissions_.Add({{"interface", get_name(interface)}, {"outcome", get_outcome_name(acceptance)}}).Increment();
+  if (acceptance.is_ok() && !acceptance->is_duplicate) {
+    acceptance_seconds_.Add({{"interface", get_name(interface)}}, get_bucket_boundaries_s())
+        .Observe(to_seconds(duration));
+  }
+}
+
+void Telemetry::record_outcome(const RequestRecord& record) {
+  const double latency_s = to_seconds(record.end_time - record.acceptance_time);
+  const bool has_succeeded = record.state == RequestState::kSucceeded;
+  ended_requests_.Add({{"priority", get_name(record.priority)}, {"status", get_name(record.state)}}).Increment();
+  request_seconds_.Add({{"priority", get_name(record.priority)}}, get_bucket_boundaries_s()).Observe(latency_s);
+
+  const int64_t index = get_interval_index(record.end_time);
+  const std::lock_guard lock(mutex_);
+  HistoryInterval& interval = history_[index % kIntervalCount];
+  if (interval.start_time != get_interval_start(index)) {
+    interval = {get_interval_start(index)};
+  }
+  ++(has_succeeded ? interval.succeeded_count : interval.failed_count);
+  if (has_succeeded && record.priority == Priority::kLive) {
+    interval.live_latencies_s.push_back(static_cast<float>(latency_s));
+  }
+}
+
+void Telemetry::record_http_response(int status) {
+  http_responses_.Add({{"code", std::to_string(status)}}).Increment();
+}
+
+void Telemetry::set_state(GatewayState state) {
+  for (const Priority priority : {Priority::kLive, Priority::kBackfill}) {
+    pending_request_count_.Add({{"priority", get_name(priority)}}).Set(double(state.pending_counts[size_t(priority)]));
+  }
+  ready_pair_count_.Set(
+      double(std::ranges::count_if(state.pairs, [](const PairHealth& pair) { return pair.readiness.is_ok(); })));
+  spool_used_bytes_.Set(double(state.spool.used_bytes));
+  undelivered_result_count_.Set(double(state.spool.undelivered_count));
+  const std::lock_guard lock(mutex_);
+  state_ = std::move(state);
+}
+
+GatewayState Telemetry::get_state() const {
+  const std::lock_guard lock(mutex_);
+  return state_;
+}
+
+std::vector<HistoryInterval> Telemetry::get_history(WallTime now) const {
+  std::vector<HistoryInterval> intervals;
+  const std::lock_guard lock(mutex_);
+  for (int64_t index = get_interval_index(now) - kIntervalCount + 1; index <= get_interval_index(now); ++index) {
+    const HistoryInterval& interval = history_[index % kIntervalCount];
+    intervals.push_back(interval.start_time == get_interval_start(index) ? interval
+                                                                         : HistoryInterval{get_interval_start(index)});
+  }
+  return intervals;
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,71 @@
+// The gateway's Prometheus metrics and the recent history for the status page. Labels come from fixed sets, never from
+// a request's text.
+#pragma once
+
+#include <prometheus/counter.h>
+#include <prometheus/gauge.h>
+#include <prometheus/histogram.h>
+#include <prometheus/registry.h>
+
+#include <mutex>
+
+#include "gateway/spool.h"
+
+namespace twinfer::gateway {
+
+struct PairHealth {
+  uint32_t pair_id = 0;
+  Status readiness;
+  size_t scan_count = 0;  // Of all hospitals.
+};
+
+// Sampled on the event loop's thread.
+struct GatewayState {
+  Status readiness;
+  std::vector<PairHealth> pairs;  // Those to which the gateway is connected.
+  size_t fleet_size = 0;
+  std::array<size_t, 2> pending_counts{};  // By Priority.
+  SpoolUsage spool;
+};
+
+struct HistoryInterval {
+  WallTime start_time;
+  size_t succeeded_count = 0;
+  size_t failed_count = 0;
+  std::vector<float> live_latencies_s;  // Of the succeeded live requests.
+};
+
+// Thread-safe.
+class Telemetry {
+ public:
+  static constexpr std::chrono::seconds kIntervalDuration{5};
+  static constexpr int kIntervalCount = 60;
+
+  explicit Telemetry(prometheus::Registry& registry);
+
+  void record_submission(Interface interface, const Result<Acceptance>& acceptance, Duration duration);
+  void record_outcome(const RequestRecord& record);
+  void record_http_response(int status);
+  void set_state(GatewayState state);
+
+  GatewayState get_state() const;
+  // The last kIntervalCount intervals, oldest first. The last one contains `now`.
+  std::vector<HistoryInterval> get_history(WallTime now) const;
+
+ private:
+  prometheus::Family<prometheus::Counter>& submissions_;
+  prometheus::Family<prometheus::Counter>& ended_requests_;
+  prometheus::Family<prometheus::Counter>& http_responses_;
+  prometheus::Family<prometheus::Histogram>& acceptance_seconds_;
+  prometheus::Family<prometheus::Histogram>& request_seconds_;
+  prometheus::Family<prometheus::Gauge>& pending_request_count_;
+  prometheus::Gauge& ready_pair_count_;
+  prometheus::Gauge& spool_used_bytes_;
+  prometheus::Gauge& undelivered_result_count_;
+
+  mutable std::mutex mutex_;
+  GatewayState state_;
+  std::array<HistoryInterval, kIntervalCount> history_;  // A ring buffer, indexed by time.
+};
+
+}  // namespace twinfer::gateway

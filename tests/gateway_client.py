@@ -1,0 +1,82 @@
+"""A minimal HTTP client for a gateway of a local cluster, and the bundled model with its reference results."""
+
+import http.client
+import json
+import subprocess
+import sys
+import urllib.parse
+from dataclasses import dataclass
+from pathlib import Path
+
+from conftest import REPOSITORY
+
+LABELS = ["normal", "bacterial", "viral"]
+INPUT_SIZE = 128
+RESULT_KEYS = ["status", "logits_fixed_point", "logits", "scores"]
+
+
+@dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    @property
+    def json(self):
+        return json.loads(self.body)
+
+
+class Gateway:
+    def __init__(self, cluster, name="gateway0"):
+        node = cluster.get_node(name)
+        self.url = node["http_url"]
+        self.address = urllib.parse.urlsplit(self.url).netloc
+        self.data_directory = Path(node["data_directory"])
+        self.config_file = self.data_directory.parent / "node.toml"
+
+    def send_request(self, path, body=None, headers=None, method=None):
+        connection = http.client.HTTPConnection(self.address, timeout=120)
+        try:
+            connection.request(method or ("GET" if body is None else "POST"), path, body, headers or {})
+            response = connection.getresponse()
+            return Response(response.status, response.headers, response.read())
+        finally:
+            connection.close()
+
+    def submit_scan(self, scan, query="", key=None, model="chest"):
+        headers = {"Idempotency-Key": key} if key else {}
+        return self.send_request(f"/v1/models/{model}/requests{query}", scan.read_bytes(), headers)
+
+    def wait_for_result(self, request_id):
+        for _ in range(5):
+            response = self.send_request(f"/v1/requests/{request_id}?wait_s=60")
+            assert response.status == 200, response.body
+            if response.json["status"] != "pending":
+                return response.json
+        raise AssertionError(f"request {request_id} is still pending after 300 s")
+
+
+def select_result(description):
+    return {key: description.get(key) for key in RESULT_KEYS}
+
+
+def compute_references(run_twinfer, model, scans):
+    """Returns the result of each scan by its path."""
+    lines = map(json.loads, run_twinfer("reference", model, *scans, "--json").stdout.splitlines())
+    return {Path(line["scan"]): select_result(line) for line in lines}
+
+
+def compile_chest_model(run_twinfer, directory, scan_count):
+    """Returns the path of the compiled bundled model, and the generated scans that calibrated it."""
+    generator = REPOSITORY / "tools/generate_scans.py"
+    subprocess.run([sys.executable, generator, "--output", directory / "scans", "--count", str(scan_count)], check=True)
+    model = directory / "chest.twm"
+    arguments = ["--name", "chest", "--labels", ",".join(LABELS), "--calibration", directory / "scans"]
+    run_twinfer("model", "compile", REPOSITORY / "models/chest_small.onnx", *arguments, "--output", model)
+    return model, sorted((directory / "scans").iterdir())
+
+
+def publish_model(run_twinfer, cluster, model):
+    """Returns the activated version."""
+    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
+    return json.loads(output)["model_version"]
