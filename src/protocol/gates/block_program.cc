@@ -1,5 +1,6 @@
 #include "protocol/gates/block_program.h"
 
+#include <bit>
 #include <cstring>
 
 #undef HWY_TARGET_INCLUDE
@@ -44,28 +45,48 @@ HWY_INLINE void combine_bits(const uint32_t* a, const uint32_t* b, const uint32_
   }
 }
 
-// One stage of a 32x32 bit transposition in each lane: swaps the off-diagonal squares of kSize x kSize bits.
-template <int kSize>
-HWY_INLINE void swap_squares(const uint32_t* source, uint32_t* result) {
+// The stages kSize, kSize / 2, ..., kStride of a 32x32 bit transposition in each lane, on the rows 0, kStride,
+// 2 * kStride, ... A stage swaps the off-diagonal squares of kSize x kSize bits.
+template <int kSize, int kStride, size_t kRowCount>
+HWY_INLINE void swap_squares(Vector (&rows)[kRowCount]) {
   const Vector mask = hn::Set(kTag, UINT32_MAX / ((1U << kSize) + 1));
-  constexpr size_t kDistance = kSize * kLanesPerPlane;
-  for (size_t group = 0; group < ring::kBlockElementCount; group += 2 * kDistance) {
-    for (size_t index = group; index < group + kDistance; index += hn::Lanes(kTag)) {
-      const Vector low = hn::Load(kTag, source + index);
-      const Vector high = hn::Load(kTag, source + index + kDistance);
-      const Vector difference = hn::And(hn::Xor(hn::ShiftRight<kSize>(low), high), mask);
-      hn::Store(hn::Xor(low, hn::ShiftLeft<kSize>(difference)), kTag, result + index);
-      hn::Store(hn::Xor(high, difference), kTag, result + index + kDistance);
+  constexpr size_t kDistance = kSize / kStride;
+#pragma GCC unroll 8
+  for (size_t index = 0; index < kRowCount; ++index) {
+    if ((index & kDistance) == 0) {
+      const Vector difference = hn::And(hn::Xor(hn::ShiftRight<kSize>(rows[index]), rows[index + kDistance]), mask);
+      rows[index] = hn::Xor(rows[index], hn::ShiftLeft<kSize>(difference));
+      rows[index + kDistance] = hn::Xor(rows[index + kDistance], difference);
+    }
+  }
+  if constexpr (kSize > kStride) {
+    swap_squares<kSize / 2, kStride>(rows);
+  }
+}
+
+// Runs several stages in registers, for one load and one store of each row.
+template <int kSize, int kStride>
+HWY_INLINE void transpose_rows(const uint32_t* source, uint32_t* result) {
+  constexpr size_t kRowCount = 2 * kSize / kStride;
+  for (size_t group = 0; group < ring::kBlockElementCount; group += 2 * kSize * kLanesPerPlane) {
+    for (size_t first = group; first < group + kStride * kLanesPerPlane; first += hn::Lanes(kTag)) {
+      Vector rows[kRowCount];
+#pragma GCC unroll 8
+      for (size_t index = 0; index < kRowCount; ++index) {
+        rows[index] = hn::Load(kTag, source + first + index * kStride * kLanesPerPlane);
+      }
+      swap_squares<kSize, kStride>(rows);
+#pragma GCC unroll 8
+      for (size_t index = 0; index < kRowCount; ++index) {
+        hn::Store(rows[index], kTag, result + first + index * kStride * kLanesPerPlane);
+      }
     }
   }
 }
 
 HWY_INLINE void slice_word(const uint32_t* word, uint32_t* planes) {
-  swap_squares<16>(word, planes);
-  swap_squares<8>(planes, planes);
-  swap_squares<4>(planes, planes);
-  swap_squares<2>(planes, planes);
-  swap_squares<1>(planes, planes);
+  transpose_rows<16, 4>(word, planes);
+  transpose_rows<2, 1>(planes, planes);
 }
 
 HWY_INLINE void extract_plane(const uint32_t* word, unsigned bit_index, uint32_t* plane) {
@@ -118,15 +139,30 @@ HWY_INLINE void transform_words(const Instruction& instruction, const uint32_t* 
   }
 }
 
+// `address` may be past the end of the tile, where the next tile usually starts.
+HWY_INLINE void prefetch_planes(uintptr_t address, size_t plane_count) {
+  for (size_t index = 0; index < plane_count; ++index) {
+    __builtin_prefetch(std::bit_cast<const void*>(address + index * kPlaneBytes), 0, 2);
+  }
+}
+
 // The part of a tile's buffers that belongs to one block.
 class BlockPorts {
  public:
-  BlockPorts(const TileBuffers& tile, size_t block_index) : tile_(tile), block_index_(block_index) {
-    const size_t block_count = tile.blocks.get_size();
-    const size_t tile_block_index = block_index - tile.blocks.begin;
+  explicit BlockPorts(const TileBuffers& tile) : tile_(tile), block_index_(tile.blocks.begin) {
     for (size_t port = 0; port < kPortCount; ++port) {
-      inputs_[port] = tile.inputs[port].data() + tile.inputs[port].size() / block_count * tile_block_index;
-      outputs_[port] = tile.outputs[port].data() + tile.outputs[port].size() / block_count * tile_block_index;
+      inputs_[port] = tile.inputs[port].data();
+      outputs_[port] = tile.outputs[port].data();
+      input_strides_[port] = tile.inputs[port].size() / tile.blocks.get_size();
+      output_strides_[port] = tile.outputs[port].size() / tile.blocks.get_size();
+    }
+  }
+
+  void advance_block() {
+    ++block_index_;
+    for (size_t port = 0; port < kPortCount; ++port) {
+      inputs_[port] += input_strides_[port];
+      outputs_[port] += output_strides_[port];
     }
   }
 
@@ -140,36 +176,44 @@ class BlockPorts {
     if (tile_.inputs[instruction.port].empty()) {
       fill_planes(0, instruction.plane_count, result);
     } else {
-      copy_planes(reinterpret_cast<const uint32_t*>(get_input(instruction)), instruction.plane_count, result);
+      copy_planes(reinterpret_cast<const uint32_t*>(get_input(instruction, instruction.plane_count)), instruction.plane_count, result);
     }
   }
 
   void store_planes(const Instruction& instruction, const uint32_t* planes) const {
-    copy_planes(planes, instruction.plane_count, reinterpret_cast<uint32_t*>(get_output(instruction)));
+    copy_planes(planes, instruction.plane_count, reinterpret_cast<uint32_t*>(get_output(instruction, instruction.plane_count)));
   }
 
   void unpack_word(const Instruction& instruction, uint32_t* result) const {
-    ring::unpack_bits({get_input(instruction), instruction.bit_count * kPlaneBytes}, instruction.bit_count,
+    ring::unpack_bits({get_input(instruction, instruction.bit_count), instruction.bit_count * kPlaneBytes}, instruction.bit_count,
                       {result, ring::kBlockElementCount});
   }
 
   void pack_word(const Instruction& instruction, const uint32_t* word) const {
     ring::pack_bits({word, ring::kBlockElementCount}, instruction.bit_count,
-                    {get_output(instruction), instruction.bit_count * kPlaneBytes});
+                    {get_output(instruction, instruction.bit_count), instruction.bit_count * kPlaneBytes});
   }
 
  private:
-  const uint8_t* get_input(const Instruction& instruction) const {
-    return inputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+  // Both return the instruction's planes and prefetch the same planes of the next block. A round reads only parts of
+  // each block, which the hardware prefetcher does not predict.
+  const uint8_t* get_input(const Instruction& instruction, size_t plane_count) const {
+    const uint8_t* planes = inputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+    prefetch_planes(reinterpret_cast<uintptr_t>(planes) + input_strides_[instruction.port], plane_count);
+    return planes;
   }
-  uint8_t* get_output(const Instruction& instruction) const {
-    return outputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+  uint8_t* get_output(const Instruction& instruction, size_t plane_count) const {
+    uint8_t* planes = outputs_[instruction.port] + instruction.port_offset * kPlaneBytes;
+    prefetch_planes(reinterpret_cast<uintptr_t>(planes) + output_strides_[instruction.port], plane_count);
+    return planes;
   }
 
   const TileBuffers& tile_;
   size_t block_index_;
   std::array<const uint8_t*, kPortCount> inputs_{};
   std::array<uint8_t*, kPortCount> outputs_{};
+  std::array<size_t, kPortCount> input_strides_{};
+  std::array<size_t, kPortCount> output_strides_{};
 };
 
 HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockPorts& ports, bool holds_corrections,
@@ -226,8 +270,8 @@ HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockP
 }  // namespace
 
 void run_blocks(const BlockProgram& program, const TileBuffers& tile, uint32_t* scratch) {
-  for (size_t block_index = tile.blocks.begin; block_index < tile.blocks.end; ++block_index) {
-    const BlockPorts ports(tile, block_index);
+  BlockPorts ports(tile);
+  for (size_t count = tile.blocks.get_size(); count > 0; --count, ports.advance_block()) {
     for (const Instruction& instruction : program.instructions) {
       execute_instruction(instruction, ports, tile.holds_corrections, scratch);
     }

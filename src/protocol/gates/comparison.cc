@@ -39,14 +39,14 @@ Bit ThresholdTable::look_up_entry(std::span<const Bit> digit, int addend) const 
   return select_entry(digit, addend);
 }
 
+// The highest bit selects first, so look-ups with different addends share most multiplexers.
 Bit ThresholdTable::select_entry(std::span<const Bit> digit, int first_index) const {
   if (digit.empty()) {
     return first_index < 0 ? entries_[entries_.size() - 2] ^ entries_.back() : entries_[first_index];
   }
-  const std::span<const Bit> low_bits = digit.first(digit.size() - 1);
-  const Bit if_clear = select_entry(low_bits, first_index);
-  const Bit if_set = select_entry(low_bits, first_index + (1 << low_bits.size()));
-  return select_bit(digit.back(), if_set, if_clear);
+  const Bit if_clear = select_entry(digit.subspan(1), first_index);
+  const Bit if_set = select_entry(digit.subspan(1), first_index + static_cast<int>((entries_.size() - 1) >> digit.size()));
+  return select_bit(digit.front(), if_set, if_clear);
 }
 
 ThresholdTable ThresholdTable::drop_lowest_bit() const {

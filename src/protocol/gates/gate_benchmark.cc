@@ -1,4 +1,4 @@
-// Elements per second of each participant of each gate, on a tensor that exceeds the L2 cache.
+// Elements per second of each participant of each gate.
 #include <benchmark/benchmark.h>
 
 #include <string>
@@ -11,14 +11,15 @@
 namespace twinfer::protocol {
 namespace {
 
-constexpr size_t kElementCount = 56 * 56 * 64;
+// One that fits the L2 cache, and one that exceeds the L3 cache.
+constexpr std::array<int64_t, 2> kElementCounts = {1 << 13, 1 << 21};
 
 enum class Participant { kCorrectedParty, kSeededParty, kDealer };
 
 void measure_gate(benchmark::State& state, const std::shared_ptr<const Gate>& gate, bool has_input_offset,
                   Participant participant) {
   testing::GateRunner runner(
-      *gate, std::vector<int64_t>(kElementCount), 32,
+      *gate, std::vector<int64_t>(state.range(0)), 32,
       {.has_input_offset = has_input_offset, .dealer_tile_block_count = 16, .party_tile_block_counts = {16, 16}});
   runner.run_protocol();
   while (state.KeepRunning()) {
@@ -30,7 +31,7 @@ void measure_gate(benchmark::State& state, const std::shared_ptr<const Gate>& ga
       runner.evaluate_round(participant == Participant::kCorrectedParty ? 0 : 1, round_index);
     }
   }
-  state.SetItemsProcessed(state.iterations() * kElementCount);
+  state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 
 void register_gate(const std::string& name, const std::shared_ptr<const Gate>& gate, bool has_input_offset) {
@@ -38,6 +39,8 @@ void register_gate(const std::string& name, const std::shared_ptr<const Gate>& g
                                             {"/seeded_party", Participant::kSeededParty},
                                             {"/dealer", Participant::kDealer}}) {
     benchmark::RegisterBenchmark((name + suffix).c_str(), measure_gate, gate, has_input_offset, participant)
+        ->Arg(kElementCounts[0])
+        ->Arg(kElementCounts[1])
         ->Unit(benchmark::kMicrosecond);
   }
 }
