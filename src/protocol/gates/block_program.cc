@@ -1,7 +1,6 @@
 #include "protocol/gates/block_program.h"
 
 #include <bit>
-#include <cstring>
 
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "protocol/gates/block_program.cc"
@@ -16,7 +15,6 @@ namespace {
 
 namespace hn = hwy::HWY_NAMESPACE;
 
-constexpr size_t kLanesPerPlane = kPlaneBytes / sizeof(uint32_t);
 using Tag = hn::CappedTag<uint32_t, kLanesPerPlane>;
 using Vector = hn::Vec<Tag>;
 constexpr Tag kTag;
@@ -28,12 +26,8 @@ HWY_INLINE void fill_planes(uint32_t value, size_t plane_count, uint32_t* result
 }
 
 HWY_INLINE void copy_planes(const uint32_t* source, size_t plane_count, uint32_t* result) {
-  if (plane_count > 1) {
-    std::memcpy(result, source, plane_count * kPlaneBytes);
-    return;
-  }
-  for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
-    hn::StoreU(hn::LoadU(kTag, source + lane), kTag, result + lane);
+  for (size_t index = 0; index < plane_count * kLanesPerPlane; index += hn::Lanes(kTag)) {
+    hn::StoreU(hn::LoadU(kTag, source + index), kTag, result + index);
   }
 }
 
@@ -176,17 +170,19 @@ class BlockPorts {
     if (tile_.inputs[instruction.port].empty()) {
       fill_planes(0, instruction.plane_count, result);
     } else {
-      copy_planes(reinterpret_cast<const uint32_t*>(get_input(instruction, instruction.plane_count)), instruction.plane_count, result);
+      copy_planes(reinterpret_cast<const uint32_t*>(get_input(instruction, instruction.plane_count)),
+                  instruction.plane_count, result);
     }
   }
 
   void store_planes(const Instruction& instruction, const uint32_t* planes) const {
-    copy_planes(planes, instruction.plane_count, reinterpret_cast<uint32_t*>(get_output(instruction, instruction.plane_count)));
+    copy_planes(planes, instruction.plane_count,
+                reinterpret_cast<uint32_t*>(get_output(instruction, instruction.plane_count)));
   }
 
   void unpack_word(const Instruction& instruction, uint32_t* result) const {
-    ring::unpack_bits({get_input(instruction, instruction.bit_count), instruction.bit_count * kPlaneBytes}, instruction.bit_count,
-                      {result, ring::kBlockElementCount});
+    ring::unpack_bits({get_input(instruction, instruction.bit_count), instruction.bit_count * kPlaneBytes},
+                      instruction.bit_count, {result, ring::kBlockElementCount});
   }
 
   void pack_word(const Instruction& instruction, const uint32_t* word) const {
@@ -218,14 +214,10 @@ class BlockPorts {
 
 HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockPorts& ports, bool holds_corrections,
                                     uint32_t* scratch) {
-  uint32_t* result = scratch + instruction.result * kLanesPerPlane;
-  const uint32_t* a = scratch + instruction.operands[0] * kLanesPerPlane;
-  const uint32_t* b = scratch + instruction.operands[1] * kLanesPerPlane;
-  const uint32_t* c = scratch + instruction.operands[2] * kLanesPerPlane;
-  // Most instructions have this opcode, and a conditional branch is cheaper than the jump table.
-  if (HWY_LIKELY(instruction.opcode == Opcode::kCombineBits)) {
-    return combine_bits(a, b, c, scratch + instruction.operands[3] * kLanesPerPlane, result);
-  }
+  uint32_t* result = scratch + instruction.result;
+  const uint32_t* a = scratch + instruction.operands[0];
+  const uint32_t* b = scratch + instruction.operands[1];
+  const uint32_t* c = scratch + instruction.operands[2];
   const auto constant = static_cast<uint32_t>(static_cast<int16_t>(instruction.argument));
   switch (instruction.opcode) {
     case Opcode::kConstant:
@@ -273,7 +265,13 @@ void run_blocks(const BlockProgram& program, const TileBuffers& tile, uint32_t* 
   BlockPorts ports(tile);
   for (size_t count = tile.blocks.get_size(); count > 0; --count, ports.advance_block()) {
     for (const Instruction& instruction : program.instructions) {
-      execute_instruction(instruction, ports, tile.holds_corrections, scratch);
+      // Most instructions have this opcode, and a conditional branch is cheaper than the jump table.
+      if (HWY_LIKELY(instruction.opcode == Opcode::kCombineBits)) {
+        const auto& [a, b, c, d] = instruction.operands;
+        combine_bits(scratch + a, scratch + b, scratch + c, scratch + d, scratch + instruction.result);
+      } else {
+        execute_instruction(instruction, ports, tile.holds_corrections, scratch);
+      }
     }
   }
 }

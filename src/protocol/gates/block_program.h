@@ -16,6 +16,7 @@
 namespace twinfer::protocol {
 
 inline constexpr size_t kPlaneBytes = ring::kBlockBytesPerBit;
+inline constexpr size_t kLanesPerPlane = kPlaneBytes / sizeof(uint32_t);
 inline constexpr uint16_t kPlanesPerWord = 32;
 inline constexpr uint16_t kAllBitsSet = UINT16_MAX;  // As the argument of a constant.
 
@@ -52,8 +53,8 @@ struct Instruction {
   uint16_t plane_count = 1;  // Of the result, or of the operand of kStore.
   uint16_t port_offset = 0;  // In planes, within the block.
   uint16_t argument = 0;
-  uint16_t result = 0;  // Registers are plane indexes in the scratch memory.
-  std::array<uint16_t, 4> operands{};
+  uint32_t result = 0;  // Registers are offsets in the scratch memory, in 32-bit words.
+  std::array<uint32_t, 4> operands{};
 
   auto operator<=>(const Instruction&) const = default;
 };

@@ -18,6 +18,11 @@ bool is_reloadable(const Circuit::Node& node) {
   return node.operands.empty() && opcode != Opcode::kLoad && opcode != Opcode::kUnpack;
 }
 
+// Such a word is packed in the state.
+bool is_narrow_word(const Instruction& instruction) {
+  return instruction.opcode == Opcode::kExtractBits && instruction.bit_count > 0;
+}
+
 // First-fit allocation of consecutive planes.
 class PlaneAllocator {
  public:
@@ -64,6 +69,12 @@ class Compiler {
         emit_node(node_index);
       }
     }
+    for (Instruction& instruction : instructions_) {
+      instruction.result *= kLanesPerPlane;
+      for (uint32_t& operand : instruction.operands) {
+        operand *= kLanesPerPlane;
+      }
+    }
     return {std::exchange(instructions_, {}), scratch_.get_peak_plane_count()};
   }
 
@@ -92,6 +103,15 @@ class Compiler {
     return instruction.result;
   }
 
+  Instruction describe_state_access(size_t node_index, Opcode plain_opcode, Opcode packed_opcode) const {
+    const Instruction& definition = nodes_[node_index].instruction;
+    return {.opcode = is_narrow_word(definition) ? packed_opcode : plain_opcode,
+            .port = kStatePort,
+            .bit_count = definition.bit_count,
+            .plane_count = definition.plane_count,
+            .port_offset = values_[node_index].state_offset};
+  }
+
   // Loading at the first use keeps the scratch memory small.
   uint16_t load_value(size_t node_index) {
     const Value& value = values_[node_index];
@@ -105,10 +125,7 @@ class Compiler {
     if (!is_used_from(node_index, round_index_ + 1)) {
       state_.release_planes(value.state_offset);
     }
-    return emit_definition(node_index, {.opcode = Opcode::kLoad,
-                                        .port = kStatePort,
-                                        .plane_count = node.instruction.plane_count,
-                                        .port_offset = value.state_offset});
+    return emit_definition(node_index, describe_state_access(node_index, Opcode::kLoad, Opcode::kUnpack));
   }
 
   void release_if_unused(size_t node_index) {
@@ -143,13 +160,11 @@ class Compiler {
 
   void save_if_used_later(size_t node_index, uint16_t scratch_offset) {
     if (is_used_from(node_index, round_index_ + 1)) {
-      const uint16_t plane_count = nodes_[node_index].instruction.plane_count;
-      values_[node_index].state_offset = state_.allocate_planes(plane_count);
-      instructions_.push_back({.opcode = Opcode::kStore,
-                               .port = kStatePort,
-                               .plane_count = plane_count,
-                               .port_offset = values_[node_index].state_offset,
-                               .operands = {scratch_offset}});
+      const Instruction& definition = nodes_[node_index].instruction;
+      values_[node_index].state_offset =
+          state_.allocate_planes(is_narrow_word(definition) ? definition.bit_count : definition.plane_count);
+      instructions_.push_back(describe_state_access(node_index, Opcode::kStore, Opcode::kPack));
+      instructions_.back().operands = {scratch_offset};
     }
   }
 

@@ -1,5 +1,6 @@
 // Records one participant's element-wise computation and compiles it to one BlockProgram per round. Compilation merges
 // equal expressions, drops unused ones, allocates registers and passes values between rounds through the state port.
+// A value belongs to the round in which it is recorded, so an early extract_bits() makes the state smaller.
 #pragma once
 
 #include <compare>

@@ -45,7 +45,8 @@ Bit ThresholdTable::select_entry(std::span<const Bit> digit, int first_index) co
     return first_index < 0 ? entries_[entries_.size() - 2] ^ entries_.back() : entries_[first_index];
   }
   const Bit if_clear = select_entry(digit.subspan(1), first_index);
-  const Bit if_set = select_entry(digit.subspan(1), first_index + static_cast<int>((entries_.size() - 1) >> digit.size()));
+  const Bit if_set =
+      select_entry(digit.subspan(1), first_index + static_cast<int>((entries_.size() - 1) >> digit.size()));
   return select_bit(digit.front(), if_set, if_clear);
 }
 

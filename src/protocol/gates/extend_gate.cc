@@ -15,10 +15,11 @@ std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bi
   const unsigned rest_bits = input_bits - 1;
   GateBuilder builder(input_offset);
   const Word share = builder.share_input(input_bits);
+  const Word rest = extract_bits(share, 0, rest_bits);
   const MaskedBit carry =
       builder.open_bits({{extract_plane(share, rest_bits), builder.get_secret_constant(false)}}).front();
   const Word carry_share = builder.convert_to_ring(carry, output_bits - rest_bits);
-  return builder.build_gate(extract_bits(share, 0, rest_bits) - (carry_share << rest_bits));
+  return builder.build_gate(rest - (carry_share << rest_bits));
 }
 
 }  // namespace twinfer::protocol

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "protocol/gates/gate.h"
 #include "protocol/testing/gate_runner.h"
+#include "ring/bit_packing.h"
 #include "ring/instruction_set.h"
 
 namespace twinfer::protocol {
@@ -31,6 +32,7 @@ void measure_gate(benchmark::State& state, const std::shared_ptr<const Gate>& ga
       runner.evaluate_round(participant == Participant::kCorrectedParty ? 0 : 1, round_index);
     }
   }
+  state.counters["state_bits"] = gate->get_state_bytes_per_block() / ring::kBlockBytesPerBit;
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 

@@ -100,17 +100,18 @@ MaskedInput GateBuilder::open_input(unsigned input_bits) {
   }
 
   input_mask_share_ = party_.record_word(describe_random(stream_index, kPlanesPerWord));
-  const Word sent = party_.record_word(load_values) + input_mask_share_;
+  const Word sum = party_.record_word(load_values) + input_mask_share_;
+  const Word sent = extract_bits(sum, 0, input_bits);
   party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, 0, input_bits), {sent.operand});
   const unsigned next_bit_index = input_bits % kPlanesPerWord;
-  const Bit own_next_bit = extract_plane(sent, next_bit_index);
+  const Bit own_next_bit = extract_plane(sum, next_bit_index);
   party_.start_next_round();
   cost_.online_bits_per_flight.push_back(input_bits);
   const Word opened = sent + party_.record_word(describe_access(Opcode::kUnpack, kMessagePort, 0, input_bits));
   const std::vector<Bit> opened_bits = slice_word(opened);
-  // The next bit of `opened` is the party's own bit plus the carry from the opened bits. One party adds the carry.
+  // The next bit of `opened` is the carry into the parties' own next bits.
   return {opened, input_mask_, opened_bits, slice_word(input_mask_),
-          select_bit(share_constant(true), opened_bits[next_bit_index], own_next_bit)};
+          multiply_and_add(share_constant(true), opened_bits[next_bit_index], own_next_bit)};
 }
 
 std::vector<MaskedBit> GateBuilder::open_bits(const std::vector<SharedBit>& bits) {
@@ -127,10 +128,11 @@ std::vector<MaskedBit> GateBuilder::open_bits(const std::vector<SharedBit>& bits
   cost_.online_bits_per_flight.push_back(bits.size());
 
   std::vector<MaskedBit> masked_bits;
+  const auto received = party_.record_bits(
+      {.opcode = Opcode::kLoad, .port = kMessagePort, .plane_count = static_cast<uint16_t>(bits.size())});
   for (size_t index = 0; index < bits.size(); ++index) {
-    const Bit received = party_.record_bits(describe_access(Opcode::kLoad, kMessagePort, index)).front();
     const Bit mask = seeded_masks[index] ^ corrected_masks[index];
-    masked_bits.push_back({sent[index] ^ received, mask ^ bits[index].secret_offset, mask_shares[index]});
+    masked_bits.push_back({sent[index] ^ received[index], mask ^ bits[index].secret_offset, mask_shares[index]});
   }
   return masked_bits;
 }

@@ -42,6 +42,7 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
   const unsigned low_bits = is_widening ? input_bits - 2 : input_bits;
   GateBuilder builder(input_offset);
   const MaskedInput input = builder.open_input(input_bits);
+  const Word opened_low = extract_bits(input.opened, 0, low_bits);
   std::vector<SharedBit> shared_bits;
   if (is_widening) {
     shared_bits.push_back(compute_high_is_one(builder, input, low_bits));
@@ -54,7 +55,7 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
   const Word complement = builder.deal_input_mask(low_bits, output_bits) - product;
   const Word subtrahend = select_word(is_non_negative.opened, complement, product);
   const Word non_negative_share = builder.convert_to_ring(is_non_negative, output_bits);
-  Word output = extract_bits(input.opened, 0, low_bits) * non_negative_share - subtrahend;
+  Word output = opened_low * non_negative_share - subtrahend;
   if (is_widening) {
     output = output + (builder.convert_to_ring(masked_bits.front(), output_bits - low_bits) << low_bits);
   }

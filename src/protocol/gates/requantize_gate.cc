@@ -118,6 +118,7 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   const unsigned output_bits = widths.output_bits;
   GateBuilder builder(InputOffset::kAllowed);
   const MaskedInput input = builder.open_input(widths.input_bits - 1);
+  Word opened_middle = extract_bits(input.opened, widths.shift, widths.activation_bits);
   const RangeBits bits = compute_range_bits(builder, input, widths, digits);
 
   // 2^activation_bits * is_positive vanishes in a ring of at most activation_bits bits.
@@ -132,7 +133,6 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
   const MaskedBit& is_in_range = masked_bits.front();
 
-  Word opened_middle = extract_bits(input.opened, widths.shift, widths.activation_bits);
   Word mask_middle = extract_bits(input.mask, widths.shift, widths.activation_bits);
   std::optional<Word> cross_term;
   if (widths.shift > 0) {
