@@ -33,4 +33,5 @@ foreach(module base identity config imaging ring model compiler protocol pipelin
         gateway launcher cli)
   add_subdirectory(src/${module})
 endforeach()
+add_subdirectory(bench/gates)
 add_subdirectory(tests)

@@ -144,6 +144,12 @@ class Lowering {
 
 }  // namespace
 
+std::vector<unsigned> derive_ring_bits(const model::Program& program) {
+  std::vector<unsigned> ring_bits;
+  std::ranges::transform(derive_widths(program), std::back_inserter(ring_bits), &TensorWidths::ring_bits);
+  return ring_bits;
+}
+
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
   return Lowering(std::move(program)).lower_program();

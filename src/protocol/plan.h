@@ -87,6 +87,9 @@ struct Plan {
 
 inline constexpr size_t kMaxChunkBytes = size_t{1} << 20;
 
+// The width of each tensor's ring, or 0 if no output depends on the tensor. Requires a valid program.
+std::vector<unsigned> derive_ring_bits(const model::Program& program);
+
 // Validates `program`, which may come from an untrusted source.
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program);
 

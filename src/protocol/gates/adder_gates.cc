@@ -1,28 +1,10 @@
 #include "protocol/gates/adder_gates.h"
 
-#include <bit>
-
 #include "base/check.h"
 #include "protocol/gates/boolean_circuit.h"
 
 namespace twinfer::protocol {
 namespace {
-
-struct CarryGroup {
-  Wire generates;
-  Wire propagates;
-};
-
-CarryGroup combine_groups(BooleanCircuit& circuit, std::span<const CarryGroup> groups) {
-  if (groups.size() == 1) {
-    return groups.front();
-  }
-  const size_t low_count = std::bit_floor(groups.size() - 1);
-  const CarryGroup low = combine_groups(circuit, groups.first(low_count));
-  const CarryGroup high = combine_groups(circuit, groups.subspan(low_count));
-  return {circuit.add_xor(high.generates, circuit.add_and(high.propagates, low.generates)),
-          circuit.add_and(high.propagates, low.propagates)};
-}
 
 // The bits of the gate's input, lowest first.
 std::vector<Wire> decompose_input(GateBuilder& builder, BooleanCircuit& circuit, unsigned input_bits) {

@@ -1,6 +1,7 @@
 #include "protocol/gates/boolean_circuit.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace twinfer::protocol {
 
@@ -74,6 +75,17 @@ std::vector<SharedBit> BooleanCircuit::evaluate_wires(const std::vector<Wire>& w
     results.push_back({nodes_[wire].share, builder_.get_secret_constant(false)});
   }
   return results;
+}
+
+CarryGroup combine_groups(BooleanCircuit& circuit, std::span<const CarryGroup> groups) {
+  if (groups.size() == 1) {
+    return groups.front();
+  }
+  const size_t low_count = std::bit_floor(groups.size() - 1);
+  const CarryGroup low = combine_groups(circuit, groups.first(low_count));
+  const CarryGroup high = combine_groups(circuit, groups.subspan(low_count));
+  return {circuit.add_xor(high.generates, circuit.add_and(high.propagates, low.generates)),
+          circuit.add_and(high.propagates, low.propagates)};
 }
 
 }  // namespace twinfer::protocol

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 #include <tuple>
 #include <vector>
 
@@ -45,5 +46,13 @@ class BooleanCircuit {
   std::map<std::tuple<Kind, Wire, Wire>, Wire> wires_;
   Wire one_;
 };
+
+struct CarryGroup {
+  Wire generates;
+  Wire propagates;
+};
+
+// Combines adjacent groups, lowest first, in Sklansky's tree, so that all prefixes of `groups` share gates.
+CarryGroup combine_groups(BooleanCircuit& circuit, std::span<const CarryGroup> groups);
 
 }  // namespace twinfer::protocol

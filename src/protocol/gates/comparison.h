@@ -67,8 +67,9 @@ uint64_t count_table_bits(const DigitWidths& widths);
 // The dealer bits of a polynomial that has the form of a comparison and the degree `degree`.
 uint64_t count_product_bits(size_t degree);
 // The weighted cost of a Comparison, without the opening of its result.
-uint64_t estimate_comparison_cost(const DigitWidths& widths);
+uint64_t estimate_comparison_cost(const DigitWidths& widths, uint64_t online_bit_weight);
 // The cheapest digits. `flight_cost` is charged if there are several, because combining them takes a flight.
-DigitWidths choose_comparison_digits(unsigned bit_count, uint64_t flight_cost);
+DigitWidths choose_comparison_digits(unsigned bit_count, uint64_t flight_cost,
+                                     uint64_t online_bit_weight = kOnlineBitWeight);
 
 }  // namespace twinfer::protocol

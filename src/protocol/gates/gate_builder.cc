@@ -33,8 +33,13 @@ bool has_plane_count(Bytes buffer, ring::Range blocks, size_t plane_count) {
 
 class CompiledGate final : public Gate {
  public:
-  CompiledGate(GateCost cost, InputOffset input_offset, CompiledCircuit dealer, CompiledCircuit party)
-      : cost_(std::move(cost)), input_offset_(input_offset), dealer_(std::move(dealer)), party_(std::move(party)) {}
+  CompiledGate(GateCost cost, InputOffset input_offset, size_t input_count, CompiledCircuit dealer,
+               CompiledCircuit party)
+      : cost_(std::move(cost)),
+        input_offset_(input_offset),
+        input_plane_count_(input_count * kPlanesPerWord),
+        dealer_(std::move(dealer)),
+        party_(std::move(party)) {}
 
   const GateCost& get_cost() const override { return cost_; }
   size_t get_state_bytes_per_block() const override { return party_.state_plane_count * kPlaneBytes; }
@@ -47,7 +52,7 @@ class CompiledGate final : public Gate {
     buffers.outputs[kCorrectionsPort] = tile.corrections;
     TWINFER_CHECK(tile.input_offset.empty() ||
                   (input_offset_ == InputOffset::kAllowed &&
-                   has_plane_count(buffers.inputs[kValuesPort], tile.blocks, kPlanesPerWord)));
+                   has_plane_count(buffers.inputs[kValuesPort], tile.blocks, input_plane_count_)));
     TWINFER_CHECK(has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
     run_block_program(dealer_.rounds.front(), buffers);
   }
@@ -65,7 +70,7 @@ class CompiledGate final : public Gate {
                     MutableBytes(), tile.state, tile.message}};
     TWINFER_CHECK(has_plane_count(tile.state, tile.blocks, party_.state_plane_count));
     TWINFER_CHECK(!tile.holds_corrections || has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
-    TWINFER_CHECK(round_index == 0 ? has_plane_count(buffers.inputs[kValuesPort], tile.blocks, kPlanesPerWord)
+    TWINFER_CHECK(round_index == 0 ? has_plane_count(buffers.inputs[kValuesPort], tile.blocks, input_plane_count_)
                                    : has_plane_count(tile.received, tile.blocks, flight_bits[round_index - 1]));
     TWINFER_CHECK(round_index == flight_bits.size()
                       ? has_plane_count(buffers.outputs[kValuesPort], tile.blocks, kPlanesPerWord)
@@ -76,6 +81,7 @@ class CompiledGate final : public Gate {
  private:
   GateCost cost_;
   InputOffset input_offset_;
+  size_t input_plane_count_;
   CompiledCircuit dealer_;
   CompiledCircuit party_;
 };
@@ -89,29 +95,42 @@ Word GateBuilder::share_input(unsigned input_bits) {
                                                : share + deal_word(dealer_.record_word(load_values), input_bits);
 }
 
-MaskedInput GateBuilder::open_input(unsigned input_bits) {
+std::vector<MaskedInput> GateBuilder::open_inputs(unsigned input_bits, size_t input_count) {
   TWINFER_CHECK(input_bits >= 1 && input_bits <= kPlanesPerWord && cost_.online_bits_per_flight.empty());
-  const uint16_t stream_index = allocate_stream();
-  const Instruction load_values = describe_access(Opcode::kLoad, kValuesPort, 0);
-  input_mask_ = dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kSeededPrg)) +
-                dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kCorrectedPrg));
-  if (input_offset_ == InputOffset::kAllowed) {
-    input_mask_ = input_mask_ - dealer_.record_word(load_values);
-  }
-
-  input_mask_share_ = party_.record_word(describe_random(stream_index, kPlanesPerWord));
-  const Word sum = party_.record_word(load_values) + input_mask_share_;
-  const Word sent = extract_bits(sum, 0, input_bits);
-  party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, 0, input_bits), {sent.operand});
   const unsigned next_bit_index = input_bits % kPlanesPerWord;
-  const Bit own_next_bit = extract_plane(sum, next_bit_index);
+  input_count_ = input_count;
+  std::vector<MaskedInput> inputs(input_count);
+  for (size_t index = 0; index < input_count; ++index) {
+    MaskedInput& input = inputs[index];
+    const uint16_t stream_index = allocate_stream();
+    const Instruction load_values = describe_access(Opcode::kLoad, kValuesPort, index * kPlanesPerWord);
+    input.mask = dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kSeededPrg)) +
+                 dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kCorrectedPrg));
+    if (input_offset_ == InputOffset::kAllowed) {
+      input.mask = input.mask - dealer_.record_word(load_values);
+    }
+    input.mask_bits = slice_word(input.mask);
+
+    input.mask_share = party_.record_word(describe_random(stream_index, kPlanesPerWord));
+    const Word masked_share = party_.record_word(load_values) + input.mask_share;
+    input.opened = extract_bits(masked_share, 0, input_bits);
+    input.next_bit_share = extract_plane(masked_share, next_bit_index);
+    party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, index * input_bits, input_bits),
+                              {input.opened.operand});
+  }
   party_.start_next_round();
-  cost_.online_bits_per_flight.push_back(input_bits);
-  const Word opened = sent + party_.record_word(describe_access(Opcode::kUnpack, kMessagePort, 0, input_bits));
-  const std::vector<Bit> opened_bits = slice_word(opened);
-  // The next bit of `opened` is the carry into the parties' own next bits.
-  return {opened, input_mask_, opened_bits, slice_word(input_mask_),
-          multiply_and_add(share_constant(true), opened_bits[next_bit_index], own_next_bit)};
+  cost_.online_bits_per_flight.push_back(input_bits * input_count);
+
+  for (size_t index = 0; index < input_count; ++index) {
+    MaskedInput& input = inputs[index];
+    input.opened = input.opened +
+                   party_.record_word(describe_access(Opcode::kUnpack, kMessagePort, index * input_bits, input_bits));
+    input.opened_bits = slice_word(input.opened);
+    // The next bit of `opened` is the carry into the parties' own next bits.
+    input.next_bit_share =
+        multiply_and_add(share_constant(true), input.opened_bits[next_bit_index], input.next_bit_share);
+  }
+  return inputs;
 }
 
 std::vector<MaskedBit> GateBuilder::open_bits(const std::vector<SharedBit>& bits) {
@@ -167,17 +186,17 @@ Word GateBuilder::deal_word(Word secret, unsigned bit_count) {
   return party_.record_word(access);
 }
 
-Word GateBuilder::deal_input_mask(unsigned low_bit_count, unsigned bit_count) {
-  const Word low_mask = extract_bits(input_mask_, 0, low_bit_count);
+Word GateBuilder::deal_input_mask(const MaskedInput& input, unsigned low_bit_count, unsigned bit_count) {
+  const Word low_mask = extract_bits(input.mask, 0, low_bit_count);
   if (input_offset_ == InputOffset::kAllowed) {
     return deal_word(low_mask, bit_count);
   }
   if (bit_count <= low_bit_count) {
-    return input_mask_share_;
+    return input.mask_share;
   }
   const unsigned high_bit_count = bit_count - low_bit_count;
-  const Word high_share = deal_word(extract_bits(input_mask_, low_bit_count, high_bit_count), high_bit_count);
-  return input_mask_share_ - (high_share << low_bit_count);
+  const Word high_share = deal_word(extract_bits(input.mask, low_bit_count, high_bit_count), high_bit_count);
+  return input.mask_share - (high_share << low_bit_count);
 }
 
 Word GateBuilder::convert_to_ring(const MaskedBit& bit, unsigned bit_count) {
@@ -193,7 +212,8 @@ Bit GateBuilder::share_constant(bool value) {
 
 std::unique_ptr<Gate> GateBuilder::build_gate(Word output_share) {
   party_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
-  return std::make_unique<CompiledGate>(cost_, input_offset_, dealer_.compile_rounds(), party_.compile_rounds());
+  return std::make_unique<CompiledGate>(cost_, input_offset_, input_count_, dealer_.compile_rounds(),
+                                        party_.compile_rounds());
 }
 
 }  // namespace twinfer::protocol

@@ -18,6 +18,7 @@ namespace twinfer::protocol {
 struct MaskedInput {
   Word opened;
   Word mask;
+  Word mask_share;  // Without an input offset, additive shares of `mask`.
   std::vector<Bit> opened_bits;
   std::vector<Bit> mask_bits;
   // XOR shares of bit `input_bits` of x + mask, which is not sent. Requires input_bits < 32.
@@ -44,7 +45,9 @@ class GateBuilder {
   // Additive shares of the input modulo 2^input_bits. Costs input_bits dealer bits if there may be an input offset.
   Word share_input(unsigned input_bits);
   // The first flight.
-  MaskedInput open_input(unsigned input_bits);
+  MaskedInput open_input(unsigned input_bits) { return open_inputs(input_bits, 1).front(); }
+  // The same for a gate whose input holds `input_count` consecutive blocks for each block of its output.
+  std::vector<MaskedInput> open_inputs(unsigned input_bits, size_t input_count);
   // One flight, which opens each bit under a fresh mask.
   std::vector<MaskedBit> open_bits(const std::vector<SharedBit>& bits);
 
@@ -54,7 +57,7 @@ class GateBuilder {
   Word deal_word(Word secret, unsigned bit_count);
   // Returns shares modulo 2^bit_count of the input mask's low `low_bit_count` bits. Without an input offset, the
   // parties already have shares modulo 2^low_bit_count, and only the bits above are dealt.
-  Word deal_input_mask(unsigned low_bit_count, unsigned bit_count);
+  Word deal_input_mask(const MaskedInput& input, unsigned low_bit_count, unsigned bit_count);
   // Boolean-to-arithmetic conversion. Returns shares modulo 2^bit_count. Costs bit_count dealer bits.
   Word convert_to_ring(const MaskedBit& bit, unsigned bit_count);
 
@@ -75,8 +78,7 @@ class GateBuilder {
   Circuit party_;
   GateCost cost_;
   uint16_t stream_count_ = 0;
-  Word input_mask_;
-  Word input_mask_share_;
+  size_t input_count_ = 1;
 };
 
 }  // namespace twinfer::protocol

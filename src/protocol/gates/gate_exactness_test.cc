@@ -1,38 +1,11 @@
-#include <gtest/gtest.h>
-
-#include <algorithm>
-#include <functional>
-#include <random>
-#include <string>
+#include "protocol/testing/gate_exactness.h"
 
 #include "protocol/gates/adder_gates.h"
 #include "protocol/gates/rectify_gate.h"
 #include "protocol/gates/requantize_gate.h"
-#include "protocol/testing/gate_runner.h"
 
-namespace twinfer::protocol {
+namespace twinfer::protocol::testing {
 namespace {
-
-struct Specification {
-  std::string description;
-  unsigned input_bits = 0;
-  unsigned output_bits = 0;
-  int64_t minimum = 0;  // The valid inputs, inclusive.
-  int64_t maximum = 0;
-  std::function<int64_t(int64_t)> compute_expected;
-};
-
-Specification specify_requantize(const RequantizeWidths& widths) {
-  const int64_t range_size = int64_t{1} << (widths.shift + widths.activation_bits);
-  const int64_t half_ring = int64_t{1} << (widths.input_bits - 1);
-  return {
-      "requantize shift=" + std::to_string(widths.shift) + " activation_bits=" + std::to_string(widths.activation_bits),
-      widths.input_bits,
-      widths.output_bits,
-      -(half_ring - 2 * range_size),
-      half_ring - range_size - 1,
-      [widths](int64_t x) { return std::clamp<int64_t>(x >> widths.shift, 0, 1 << widths.activation_bits); }};
-}
 
 Specification specify_rectify(unsigned input_bits, unsigned output_bits) {
   const int64_t half_ring = int64_t{1} << (input_bits - 1);
@@ -48,60 +21,6 @@ Specification specify_rectify(unsigned input_bits, unsigned output_bits) {
 Specification specify_extend(unsigned input_bits, unsigned output_bits) {
   return {"extend", input_bits, output_bits, 0, (int64_t{1} << (input_bits - 1)) - 1, [](int64_t x) { return x; }};
 }
-
-class GateExactnessTest : public ::testing::Test {
- protected:
-  // Every valid input, 16 * 2^input_bits times: a given pair of input and mask is missed with probability e^-16.
-  static std::vector<int64_t> enumerate_inputs(const Specification& specification) {
-    std::vector<int64_t> inputs;
-    for (int64_t x = specification.minimum; x <= specification.maximum; ++x) {
-      inputs.insert(inputs.end(), size_t{16} << specification.input_bits, x);
-    }
-    return inputs;
-  }
-
-  // Log-uniform distances from zero, from the range's edges and from powers of two, where the digits carry.
-  std::vector<int64_t> sample_inputs(const Specification& specification, size_t count) {
-    std::vector<int64_t> inputs(count);
-    for (int64_t& x : inputs) {
-      const int64_t power = int64_t{1} << draw_number(0, specification.input_bits - 1);
-      const int64_t centers[] = {0, specification.minimum, specification.maximum, power, -power};
-      const int64_t radius = int64_t{1} << draw_number(0, specification.input_bits - 1);
-      x = std::clamp(centers[draw_number(0, 4)] + draw_number(-radius, radius), specification.minimum,
-                     specification.maximum);
-    }
-    return inputs;
-  }
-
-  // Draws the masks, the party that holds the corrections and the tile sizes.
-  void expect_exact(const Gate& gate, const Specification& specification, const std::vector<int64_t>& inputs,
-                    InputOffset input_offset = InputOffset::kAllowed) {
-    testing::GateRunOptions options{.seed = generator_()};
-    options.gate_index = draw_number(0, 1000);
-    options.corrected_party = draw_number(0, 1);
-    options.has_input_offset = input_offset == InputOffset::kAllowed && draw_number(0, 3) > 0;
-    options.dealer_tile_block_count = draw_number(1, 9);
-    for (size_t& block_count : options.party_tile_block_counts) {
-      block_count = draw_number(1, 9);
-    }
-    testing::GateRunner runner(gate, inputs, specification.input_bits, options);
-    runner.run_protocol();
-    const std::vector<uint32_t> outputs = runner.reconstruct_outputs(specification.output_bits);
-    for (size_t index = 0; index < inputs.size(); ++index) {
-      ASSERT_EQ(outputs[index],
-                specification.compute_expected(inputs[index]) % (int64_t{1} << specification.output_bits))
-          << specification.description << " input_bits=" << specification.input_bits
-          << " output_bits=" << specification.output_bits << " x=" << inputs[index];
-    }
-  }
-
-  int64_t draw_number(int64_t minimum, int64_t maximum) {
-    return std::uniform_int_distribution<int64_t>(minimum, maximum)(generator_);
-  }
-
- private:
-  std::mt19937_64 generator_{1};
-};
 
 TEST_F(GateExactnessTest, RequantizeMatchesForEveryInputAtSmallWidths) {
   for (unsigned input_bits = 4; input_bits <= 8; ++input_bits) {
@@ -182,4 +101,4 @@ TEST_F(GateExactnessTest, RectifyMatchesForEveryInputWithSeveralDigits) {
 }
 
 }  // namespace
-}  // namespace twinfer::protocol
+}  // namespace twinfer::protocol::testing

@@ -10,21 +10,6 @@ namespace {
 // The weighted bits per element that one flight less is worth. Inputs of up to 8 bits take two flights.
 constexpr uint64_t kFlightCost = 48;
 
-SharedBit compute_non_negative(GateBuilder& builder, const MaskedInput& input, unsigned input_bits,
-                               const DigitWidths& digits) {
-  PolynomialVariables variables;
-  Comparison rest(variables, Relation::kGreaterOrEqual);
-  MaskedInput rounded = input;
-  rounded.mask_bits = slice_word(input.mask + convert_to_word(builder.get_secret_constant(true)));
-  rest.append_digits(builder, rounded, 1, digits);
-  Polynomial polynomial = rest.get_polynomial();
-  // The comparison of zero digits is true.
-  const Bit opened_top = input.opened_bits[input_bits - 1];
-  polynomial.push_back(variables.add_variable(builder.share_public_bit(digits.empty() ? ~opened_top : opened_top)));
-  const SharedBit bit = variables.evaluate_polynomials(builder, {polynomial}).front();
-  return {bit.share, bit.secret_offset ^ rounded.mask_bits[input_bits - 1]};
-}
-
 // [c_high - r_high = 1 modulo 4] for the two bits from `offset` on.
 SharedBit compute_high_is_one(GateBuilder& builder, const MaskedInput& input, unsigned offset) {
   const ThresholdTable table(builder, std::span(input.mask_bits).subspan(offset, 2));
@@ -34,6 +19,27 @@ SharedBit compute_high_is_one(GateBuilder& builder, const MaskedInput& input, un
 }
 
 }  // namespace
+
+std::vector<SharedBit> compute_non_negative(GateBuilder& builder, std::vector<MaskedInput> inputs,
+                                            const DigitWidths& digits) {
+  const unsigned top_index = std::accumulate(digits.begin(), digits.end(), 1U);
+  PolynomialVariables variables;
+  std::vector<Polynomial> polynomials;
+  for (MaskedInput& input : inputs) {
+    input.mask_bits = slice_word(input.mask + input.mask.circuit->get_constant_word(1));
+    Comparison middle(variables, Relation::kGreaterOrEqual);
+    middle.append_digits(builder, input, 1, digits);
+    // The comparison of zero digits is true.
+    const Bit opened_top = digits.empty() ? ~input.opened_bits[top_index] : input.opened_bits[top_index];
+    polynomials.push_back(middle.get_polynomial());
+    polynomials.back().push_back(variables.add_variable(builder.share_public_bit(opened_top)));
+  }
+  std::vector<SharedBit> bits = variables.evaluate_polynomials(builder, polynomials);
+  for (size_t index = 0; index < bits.size(); ++index) {
+    bits[index].secret_offset = bits[index].secret_offset ^ inputs[index].mask_bits[top_index];
+  }
+  return bits;
+}
 
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset,
                                           const DigitWidths& digits) {
@@ -47,12 +53,12 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
   if (is_widening) {
     shared_bits.push_back(compute_high_is_one(builder, input, low_bits));
   }
-  shared_bits.push_back(compute_non_negative(builder, input, input_bits, digits));
+  shared_bits.push_back(compute_non_negative(builder, {input}, digits).front());
   const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
   const MaskedBit& is_non_negative = masked_bits.back();
 
   const Word product = builder.deal_word(is_non_negative.mask * extract_bits(input.mask, 0, low_bits), output_bits);
-  const Word complement = builder.deal_input_mask(low_bits, output_bits) - product;
+  const Word complement = builder.deal_input_mask(input, low_bits, output_bits) - product;
   const Word subtrahend = select_word(is_non_negative.opened, complement, product);
   const Word non_negative_share = builder.convert_to_ring(is_non_negative, output_bits);
   Word output = opened_low * non_negative_share - subtrahend;

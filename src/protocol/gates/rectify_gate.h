@@ -19,6 +19,10 @@
 
 namespace twinfer::protocol {
 
+// is_non_negative for each input, in one flight or none.
+std::vector<SharedBit> compute_non_negative(GateBuilder& builder, std::vector<MaskedInput> inputs,
+                                            const DigitWidths& digits);
+
 // `digits` cover input_bits - 2 bits.
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset,
                                           const DigitWidths& digits);

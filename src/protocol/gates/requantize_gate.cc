@@ -17,29 +17,11 @@ void check_widths(const RequantizeWidths& widths) {
 }
 
 // The weighted cost of the polynomials is_in_range and is_positive, with their tables.
-uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high) {
+uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high, uint64_t online_bit_weight) {
   const size_t online_bits = 2 * middle.size() + (high.size() > 1 ? high.size() : 0);
-  return count_table_bits(middle) + count_product_bits(middle.size() + high.size()) + kOnlineBitWeight * online_bits +
-         estimate_comparison_cost(high);
+  return count_table_bits(middle) + count_product_bits(middle.size() + high.size()) + online_bit_weight * online_bits +
+         estimate_comparison_cost(high, online_bit_weight);
 }
-
-// Returns the bits of the difference, and then the borrow.
-std::vector<Bit> decrement_bits(GateBuilder& builder, std::span<const Bit> bits) {
-  std::vector<Bit> result;
-  Bit borrow = builder.get_public_constant(true);
-  for (const Bit bit : bits) {
-    result.push_back(bit ^ borrow);
-    borrow = borrow & result.back();
-  }
-  result.push_back(borrow);
-  return result;
-}
-
-struct RangeBits {
-  SharedBit is_in_range;
-  SharedBit is_positive;
-  SharedBit has_no_borrow;
-};
 
 RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, const RequantizeWidths& widths,
                              const RequantizeDigits& digits) {
@@ -52,9 +34,8 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
   const unsigned high_offset = widths.shift + widths.activation_bits;
   const auto opened_high = std::span(input.opened_bits).subspan(high_offset, widths.input_bits - 1 - high_offset);
   const auto mask_high = std::span(input.mask_bits).subspan(high_offset, opened_high.size() + 1);
-  // H >= 1 exactly if the top bit of (c_high - 1) - r_high is clear.
-  const std::vector<Bit> decremented = decrement_bits(builder, opened_high);
-  Comparison sign(variables, Relation::kGreaterOrEqual);
+  // is_positive = c_top ^ r_top ^ [c_high > r_high without their top bits].
+  Comparison sign(variables, Relation::kGreater);
   // Because the digits overlap by one bit, H is 0 or 1 exactly if the difference of every digit is.
   Monomial upper_digits_match = 0;
   unsigned offset = 0;
@@ -65,18 +46,17 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
     const Bit is_zero_or_one = previous_entry ^ table.look_up_entry(digit, 1);
     if (offset == 0) {
       range.append_shares(previous_entry ^ table.look_up_entry(digit, 0), is_zero_or_one);
-      sign.append_digit(table, std::span(decremented).first(width));
+      sign.append_digit(table, digit);
     } else {
       upper_digits_match |= variables.add_variable(is_zero_or_one);
-      sign.append_digit(table.drop_lowest_bit(), std::span(decremented).subspan(offset + 1, width - 1));
+      sign.append_digit(table.drop_lowest_bit(), digit.subspan(1));
     }
     offset += width - 1;
   }
   TWINFER_CHECK(offset + 1 == opened_high.size());
 
-  const Bit top_share = input.next_bit_share ^ builder.share_public_bit(decremented.back());
   Polynomial is_positive = sign.get_polynomial();
-  is_positive.push_back(variables.add_variable(top_share));
+  is_positive.push_back(variables.add_variable(input.next_bit_share));
   std::vector<SharedBit> bits = variables.evaluate_polynomials(
       builder, {multiply_polynomial(range.get_polynomial(), upper_digits_match), is_positive, low.get_polynomial()});
   bits[1].secret_offset = bits[1].secret_offset ^ mask_high.back();
@@ -93,16 +73,16 @@ Word multiply_by_secret(GateBuilder& builder, const MaskedBit& factor, Word secr
 
 }  // namespace
 
-RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths) {
+RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, uint64_t online_bit_weight) {
   check_widths(widths);
-  RequantizeDigits best{.low = choose_comparison_digits(widths.shift, 0)};
+  RequantizeDigits best{.low = choose_comparison_digits(widths.shift, 0, online_bit_weight)};
   uint64_t best_cost = UINT64_MAX;
   const unsigned table_bits = widths.input_bits - widths.shift - widths.activation_bits - 1;
   for (unsigned middle_count = 1; middle_count <= std::min(widths.activation_bits, kMaxDigitCount); ++middle_count) {
     for (unsigned high_count = 1; high_count <= std::min(table_bits - 1, kMaxDigitCount); ++high_count) {
       const DigitWidths middle = split_evenly(widths.activation_bits, middle_count);
       const DigitWidths high = split_evenly(table_bits + high_count - 1, high_count);
-      if (const uint64_t cost = estimate_range_cost(middle, high); cost < best_cost) {
+      if (const uint64_t cost = estimate_range_cost(middle, high, online_bit_weight); cost < best_cost) {
         best.middle = middle;
         best.high = high;
         best_cost = cost;
@@ -115,11 +95,17 @@ RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths) {
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits) {
   check_widths(widths);
   TWINFER_CHECK(sum_widths(digits.low) == widths.shift && sum_widths(digits.middle) == widths.activation_bits);
+  return create_requantize_gate(widths, [&](GateBuilder& builder, const MaskedInput& input) {
+    return compute_range_bits(builder, input, widths, digits);
+  });
+}
+
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RangeBitsProtocol& protocol) {
   const unsigned output_bits = widths.output_bits;
   GateBuilder builder(InputOffset::kAllowed);
   const MaskedInput input = builder.open_input(widths.input_bits - 1);
   Word opened_middle = extract_bits(input.opened, widths.shift, widths.activation_bits);
-  const RangeBits bits = compute_range_bits(builder, input, widths, digits);
+  const RangeBits bits = protocol(builder, input);
 
   // 2^activation_bits * is_positive vanishes in a ring of at most activation_bits bits.
   const bool has_positive_term = output_bits > widths.activation_bits;

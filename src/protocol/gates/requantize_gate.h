@@ -14,6 +14,8 @@
 // Flight 2 opens the digits' order and equality bits, and flight 3 the three bits above, each under a fresh mask.
 #pragma once
 
+#include <functional>
+
 #include "protocol/gates/comparison.h"
 #include "protocol/gates/gate.h"
 
@@ -26,7 +28,18 @@ struct RequantizeDigits {
   DigitWidths high;
 };
 
-RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths);
+RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths,
+                                          uint64_t online_bit_weight = kOnlineBitWeight);
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits);
+
+struct RangeBits {
+  SharedBit is_in_range;
+  SharedBit is_positive;
+  SharedBit has_no_borrow;
+};
+
+// The flights between the first and the last. The top bit of c is the input's next_bit_share.
+using RangeBitsProtocol = std::function<RangeBits(GateBuilder&, const MaskedInput&)>;
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RangeBitsProtocol& protocol);
 
 }  // namespace twinfer::protocol

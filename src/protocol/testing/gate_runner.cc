@@ -29,20 +29,20 @@ GateRunner::GateRunner(const Gate& gate, const std::vector<int64_t>& inputs, uns
                        const GateRunOptions& options)
     : gate_(gate),
       options_(options),
-      element_count_(inputs.size()),
-      block_count_(ring::divide_rounding_up(inputs.size(), ring::kBlockElementCount)) {
+      element_count_(inputs.size() / options.input_count),
+      block_count_(ring::divide_rounding_up(element_count_, ring::kBlockElementCount)) {
   const auto create_buffer = [&](size_t bytes_per_block) {
     Buffer buffer(block_count_ * bytes_per_block);
     std::ranges::fill(buffer, options.initial_byte);
     return buffer;
   };
   twinfer::testing::SeededRandom random(options.seed);
-  const size_t padded_count = block_count_ * ring::kBlockElementCount;
+  const size_t padded_count = options.input_count * block_count_ * ring::kBlockElementCount;
   corrections_ = create_buffer(gate.get_cost().dealer_bits * ring::kBlockBytesPerBit);
   for (Party& party : parties_) {
     party.prg = std::make_unique<ring::Prg>(random.generate_seed());
     party.input = RingArray(padded_count);
-    party.output = RingArray::create_zeroed(padded_count);
+    party.output = RingArray::create_zeroed(padded_count / options.input_count);
     party.state = create_buffer(gate.get_state_bytes_per_block());
     for (const unsigned bit_count : gate.get_cost().online_bits_per_flight) {
       party.messages.push_back(create_buffer(bit_count * ring::kBlockBytesPerBit));

@@ -14,6 +14,8 @@ struct GateRunOptions {
   uint32_t gate_index = 0;
   size_t corrected_party = 0;
   bool has_input_offset = false;
+  // The blocks of input for each block of output.
+  size_t input_count = 1;
   // The largest tile of the dealer, and of each party.
   size_t dealer_tile_block_count = SIZE_MAX;
   std::array<size_t, 2> party_tile_block_counts = {SIZE_MAX, SIZE_MAX};

@@ -1,0 +1,156 @@
+// Prints the flights, bytes and CPU time of each form of the gates, for the layers of one compiled model.
+#include <fmt/core.h>
+
+#include <map>
+
+#include "digit_tree_gate.h"
+#include "measurement.h"
+#include "model/model_file.h"
+#include "point_function_gate.h"
+#include "protocol/gates/adder_gates.h"
+#include "protocol/gates/requantize_gate.h"
+#include "protocol/plan.h"
+#include "protocol/steps/pooling_steps.h"
+#include "ring/instruction_set.h"
+#include "three_way_gate.h"
+
+namespace twinfer::protocol {
+namespace {
+
+constexpr InputOffset kAllowed = InputOffset::kAllowed;
+constexpr InputOffset kAbsent = InputOffset::kAbsent;
+
+struct Layer {
+  RequantizeWidths widths;
+  size_t element_count = 0;
+};
+
+Layer describe_layer(const model::Node& node, unsigned output_bits) {
+  const auto& requantize = std::get<model::Requantize>(node.operation);
+  return {{requantize.input_bits, requantize.shift, requantize.activation_bits, output_bits},
+          node.shape.get_element_count()};
+}
+
+std::vector<GateUse> create_narrow_gate_and_extension(const Layer& layer) {
+  RequantizeWidths narrow = layer.widths;
+  narrow.output_bits = std::min(narrow.output_bits, narrow.activation_bits + 2);
+  std::vector<GateUse> uses{{create_requantize_gate(narrow), layer.element_count, kAllowed}};
+  if (narrow.output_bits < layer.widths.output_bits) {
+    uses.push_back({create_extend_gate(narrow.output_bits, layer.widths.output_bits, kAbsent), layer.element_count});
+  }
+  return uses;
+}
+
+void compare_requantize_gates(const std::vector<Layer>& layers) {
+  const auto print_uses = [&](const std::string& name, const auto& list_uses) {
+    std::vector<GateUse> uses;
+    size_t element_count = 0;
+    for (const Layer& layer : layers) {
+      std::ranges::copy(list_uses(layer), std::back_inserter(uses));
+      element_count += layer.element_count;
+    }
+    print_table_row(name, uses, element_count);
+  };
+  const auto print_gate = [&](const std::string& name, const auto& create_gate) {
+    print_uses(name, [&](const Layer& layer) {
+      return std::vector<GateUse>{{create_gate(layer.widths), layer.element_count, kAllowed}};
+    });
+  };
+  print_table_header("Requantize layers");
+  for (const uint64_t weight : {0, 2, 4, 6, 8, 12, 32}) {
+    print_gate(fmt::format("Tables, online bit weight {}{}", weight, weight == kOnlineBitWeight ? " (default)" : ""),
+               [&](const RequantizeWidths& widths) {
+                 return create_requantize_gate(widths, choose_requantize_digits(widths, weight));
+               });
+  }
+  print_uses("Narrow output, then extend", create_narrow_gate_and_extension);
+  for (const unsigned digit_bits : {4, 3, 2, 1}) {
+    print_gate(fmt::format("AND tree on {}-bit digits", digit_bits),
+               [&](const RequantizeWidths& widths) { return create_digit_tree_gate(widths, digit_bits); });
+  }
+  print_gate("Adder", create_adder_requantize_gate);
+  print_uses("Point functions", [](const Layer& layer) {
+    return std::vector<GateUse>{
+        {create_point_function_gate(layer.widths), layer.element_count, kAllowed, 1, count_key_bits(layer.widths)}};
+  });
+}
+
+// For a 3x3 window: two comparisons for each result along the columns, and two for each result along the rows.
+void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ring::Shape& input_shape,
+                           unsigned wide_bits) {
+  const unsigned bits = get_difference_bits(std::get<model::MaxPool>(pool.operation));
+  const size_t row_count = pool.shape.get_element_count();
+  const size_t column_count = row_count / pool.shape.height * input_shape.height;
+  RequantizeWidths wide_widths = layer.widths;
+  wide_widths.output_bits = wide_bits;
+
+  const GateUse first{create_requantize_gate(layer.widths), layer.element_count, kAllowed};
+  const GateUse extend{create_extend_gate(bits, wide_bits, kAbsent), row_count};
+  GateUse parallel_extend = extend;
+  parallel_extend.is_parallel = true;
+  const auto use_rectify = [&](unsigned input_bits, unsigned output_bits, InputOffset offset) {
+    const std::shared_ptr<const Gate> gate = create_rectify_gate(input_bits, output_bits, offset);
+    return std::pair{GateUse{gate, column_count, offset}, GateUse{gate, row_count, offset}};
+  };
+  const auto [narrow_column, narrow_row] = use_rectify(bits, bits, kAbsent);
+  const auto [wide_column, wide_row] = use_rectify(bits, wide_bits, kAbsent);
+  const unsigned raw_bits = std::min(layer.widths.input_bits + 1, 32U);
+  const auto [raw_column, raw_row] = use_rectify(raw_bits, raw_bits, kAllowed);
+  const GateUse three_way_column{create_three_way_gate(bits), column_count, kAbsent, 2};
+  const GateUse three_way_row{three_way_column.gate, row_count, kAbsent, 2};
+
+  print_table_header(fmt::format("{} and its requantize layer", pool.name));
+  const auto print_form = [&](const std::string& name, const std::vector<GateUse>& uses) {
+    print_table_row(name, uses, row_count);
+  };
+  print_form("Narrow, widened at the last level (default)",
+             {first, narrow_column, narrow_column, narrow_row, wide_row, parallel_extend});
+  print_form("Narrow, then extend", {first, narrow_column, narrow_column, narrow_row, narrow_row, extend});
+  print_form("Wide", {{create_requantize_gate(wide_widths), layer.element_count, kAllowed},
+                      wide_column,
+                      wide_column,
+                      wide_row,
+                      wide_row});
+  print_form("Before the requantize gate",
+             {raw_column, raw_column, raw_row, raw_row, {create_requantize_gate(wide_widths), row_count, kAllowed}});
+  print_form("Three-way along the columns", {first, three_way_column, narrow_row, wide_row, parallel_extend});
+  print_form("Three-way along the rows, then extend", {first, narrow_column, narrow_column, three_way_row, extend});
+  print_form("Three-way along both, then extend", {first, three_way_column, three_way_row, extend});
+}
+
+Status compare_gates(const std::string& model_path) {
+  TWINFER_RETURN_IF_ERROR(ring::restrict_instruction_set_from_environment());
+  TWINFER_ASSIGN_OR_RETURN(const model::CompiledModel model, model::read_model_file(model_path));
+  const std::vector<model::Node>& nodes = model.manifest.program.nodes;
+  const std::vector<unsigned> ring_bits = derive_ring_bits(model.manifest.program);
+  fmt::print("Kernels: {}\n", ring::get_active_target_name());
+  std::map<size_t, Layer> layers_by_node;
+  std::vector<Layer> layers;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const model::Node& node = nodes[index];
+    const auto* pool = std::get_if<model::MaxPool>(&node.operation);
+    if (std::holds_alternative<model::Requantize>(node.operation) && ring_bits[index] > 0) {
+      layers.push_back(layers_by_node[index] = describe_layer(node, ring_bits[index]));
+    } else if (pool != nullptr && pool->window.rows.size == 3 && pool->window.columns.size == 3 &&
+               layers_by_node.contains(node.inputs[0]) && ring_bits[index] > get_difference_bits(*pool)) {
+      compare_pooling_forms(layers_by_node.at(node.inputs[0]), node, nodes[node.inputs[0]].shape, ring_bits[index]);
+    }
+  }
+  compare_requantize_gates(layers);
+  return {};
+}
+
+}  // namespace
+}  // namespace twinfer::protocol
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 2 || arguments[1][0] == '-') {
+    fmt::print("Compares the forms of the gates on the layers of a model.\nExample: compare_gates chest.twm\n");
+    return argument_count == 2 && arguments[1] == std::string_view("--help") ? 0 : 2;
+  }
+  const twinfer::Status status = twinfer::protocol::compare_gates(arguments[1]);
+  if (!status.is_ok()) {
+    fmt::print(stderr, "error: {}\n", status.get_error().message);
+  }
+  return status.is_ok() ? 0 : 1;
+}
