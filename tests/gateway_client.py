@@ -66,12 +66,12 @@ def compute_references(run_twinfer, model, scans):
     return {Path(line["scan"]): select_result(line) for line in lines}
 
 
-def compile_chest_model(run_twinfer, directory, scan_count):
+def compile_chest_model(run_twinfer, directory, scan_count, labels=LABELS):
     """Returns the path of the compiled bundled model, and the generated scans that calibrated it."""
     generator = REPOSITORY / "tools/generate_scans.py"
     subprocess.run([sys.executable, generator, "--output", directory / "scans", "--count", str(scan_count)], check=True)
     model = directory / "chest.twm"
-    arguments = ["--name", "chest", "--labels", ",".join(LABELS), "--calibration", directory / "scans"]
+    arguments = ["--name", "chest", "--labels", ",".join(labels), "--calibration", directory / "scans"]
     run_twinfer("model", "compile", REPOSITORY / "models/chest_small.onnx", *arguments, "--output", model)
     return model, sorted((directory / "scans").iterdir())
 

@@ -1,0 +1,87 @@
+"""TLS, authentication and the rule for listen addresses."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from conftest import wait_until
+from gateway_client import Gateway
+
+TOKEN = "0123456789abcdef-token"
+TLS_KEYS = "certificate = 'server.crt'\nprivate_key = 'server.key'\n"
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    with start_cluster(gateways=1, round_trip_ms=0) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def directory(cluster):
+    """The gateway's directory, with self-signed certificates and a token file as a Windows editor saves it."""
+    path = Gateway(cluster).config_file.parent
+    for name in ["server", "client", "stranger"]:
+        command = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext subjectAltName=IP:127.0.0.1"
+        subprocess.run([*command.split(), "-keyout", f"{name}.key", "-out", f"{name}.crt"], cwd=path, check=True)
+    (path / "tokens").write_bytes(f"\ufeff{TOKEN}\r\n\r\nanother-token-of-some-length\r\n".encode())
+    (path / "short_tokens").write_text("secret\n")
+    (path / "original.toml").write_text((path / "node.toml").read_text())
+    return path
+
+
+def restart_with_http_table(cluster, directory, keys):
+    os.kill(cluster.get_node("gateway0")["pid"], signal.SIGTERM)
+    wait_until(lambda: cluster.get_node("gateway0")["pid"] is None)
+    (directory / "node.toml").write_text((directory / "original.toml").read_text() + "\n[http]\n" + keys)
+    cluster.restart_node("gateway0")
+
+
+def fetch_status_code(cluster, directory, *options, scheme="https"):
+    """Returns 0 if there is no response."""
+    command = ["curl", "--silent", "--noproxy", "*", "--cacert", "server.crt", "--write-out", "%{http_code}", *options]
+    url = f"{scheme}://{Gateway(cluster).address}/v1/status"
+    return int(subprocess.run([*command, url], cwd=directory, capture_output=True, check=False).stdout[-3:])
+
+
+def test_tls_with_tokens(cluster, directory):
+    restart_with_http_table(cluster, directory, TLS_KEYS + "token_file = 'tokens'")
+    assert fetch_status_code(cluster, directory, "--oauth2-bearer", TOKEN) == 200
+    assert fetch_status_code(cluster, directory, "--user", f"radiology:{TOKEN}") == 200
+    assert fetch_status_code(cluster, directory) == 401
+    assert fetch_status_code(cluster, directory, "--oauth2-bearer", TOKEN[:-1]) == 401
+    assert fetch_status_code(cluster, directory, "--user", f"{TOKEN}:") == 401
+    assert fetch_status_code(cluster, directory, "--oauth2-bearer", TOKEN, "--header", "Origin: null") == 403
+    assert fetch_status_code(cluster, directory, "--oauth2-bearer", TOKEN, scheme="http") == 0
+
+
+def test_tls_with_client_certificates(cluster, directory):
+    restart_with_http_table(cluster, directory, TLS_KEYS + "client_ca_certificate = 'client.crt'")
+    assert fetch_status_code(cluster, directory, "--cert", "client.crt", "--key", "client.key") == 200
+    assert fetch_status_code(cluster, directory, "--cert", "stranger.crt", "--key", "stranger.key") == 0
+    assert fetch_status_code(cluster, directory) == 0
+
+
+@pytest.mark.parametrize(
+    ("keys", "message"),
+    [
+        ("", "needs TLS and authentication"),
+        ("token_file = 'tokens'", "needs TLS and authentication"),
+        (TLS_KEYS, "TLS needs authentication"),
+        (TLS_KEYS + "token_file = 'short_tokens'", "at least 16"),
+        (TLS_KEYS + "token_file = 'tokens'", None),
+    ],
+)
+def test_other_addresses_need_tls_and_authentication(run_twinfer, directory, keys, message):
+    """`config check` opens no port."""
+    text = (directory / "original.toml").read_text().replace("listen_address = '127.0.0.1", "listen_address = '0.0.0.0")
+    (directory / "public.toml").write_text(text + "\n[http]\n" + keys)
+    result = run_twinfer("config", "check", "gateway", directory / "public.toml", check=message is None)
+    assert message is None or message in result.stderr
+    assert "secret" not in result.stderr
+
+
+def test_second_gateway_on_one_spool_is_refused(run_twinfer, directory):
+    result = run_twinfer("gateway", "--config", directory / "original.toml", check=False, timeout_s=60)
+    assert (result.returncode, "locked" in result.stderr) == (1, True)

@@ -1,0 +1,117 @@
+"""The status page in headless Chromium."""
+
+import base64
+import http.server
+import os
+import shutil
+import signal
+import threading
+
+import pytest
+from conftest import wait_until
+from gateway_client import Gateway, compile_chest_model, compute_references, publish_model
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+
+MARKUP = "<img src=x onerror=document.title=1>"
+DROP_SCRIPT = """
+    const transfer = new DataTransfer();
+    transfer.items.add(new File([Uint8Array.from(atob(arguments[0]), (text) => text.charCodeAt(0))], arguments[1]));
+    document.getElementById("drop-zone").dispatchEvent(new DragEvent("drop", {dataTransfer: transfer, bubbles: true}));
+"""
+
+
+@pytest.fixture(scope="module")
+def compiled(run_twinfer, tmp_path_factory):
+    return compile_chest_model(run_twinfer, tmp_path_factory.mktemp("model"), 8, ["normal", "bacterial", MARKUP])
+
+
+@pytest.fixture(scope="module")
+def cluster(run_twinfer, start_cluster, compiled):
+    with start_cluster(gateways=1, pairs=2, round_trip_ms=0, gateway_set="default_model=chest") as running_cluster:
+        publish_model(run_twinfer, running_cluster, compiled[0])
+        yield running_cluster
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = "/usr/bin/chromium"
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    # Chromium's sandbox does not start as root. The resolver rule confines the browser to the test's own servers.
+    for flag in ["headless", "no-sandbox", "no-proxy-server", "disable-dev-shm-usage", "window-size=1280,1100"]:
+        options.add_argument(f"--{flag}")
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    with webdriver.Chrome(options, webdriver.ChromeService("/usr/bin/chromedriver")) as driver:
+        yield driver
+
+
+def read_texts(browser, selector):
+    script = "return Array.from(document.querySelectorAll(arguments[0]), (element) => element.textContent)"
+    return browser.execute_script(script, selector)
+
+
+def open_page(browser, cluster):
+    browser.get(Gateway(cluster).url)
+    wait_until(lambda: read_texts(browser, "#readiness") == ["Ready"])
+
+
+def test_dropped_scan_shows_its_scores_and_text_stays_text(run_twinfer, browser, cluster, compiled, tmp_path):
+    model, (scan, *_) = compiled
+    open_page(browser, cluster)
+    browser.execute_script(DROP_SCRIPT, base64.b64encode(scan.read_bytes()).decode(), MARKUP + ".png")
+    scores = compute_references(run_twinfer, model, [scan])[scan]["scores"]
+    expected_rows = [f"{label}{scores[label]:.3f}" for label in sorted(scores, key=scores.get, reverse=True)]
+    assert wait_until(lambda: read_texts(browser, ".score"), 60) == expected_rows
+    assert read_texts(browser, ".file-name") == [MARKUP + ".png"]
+    wait_until(lambda: read_texts(browser, "#requests .badge")[:1] == ["succeeded"])
+    wait_until(lambda: read_texts(browser, "#throughput-plot rect") and read_texts(browser, "#latency-plot circle"))
+    assert not read_texts(browser, "img[src=x]")
+    assert browser.title == "twinfer gateway"
+    assert browser.get_log("browser") == []
+    resources = browser.execute_script("return performance.getEntriesByType('resource').map((entry) => entry.name)")
+    assert all(name.startswith(Gateway(cluster).url) and "onerror" not in name for name in resources)
+    assert browser.save_screenshot(str(tmp_path / "page.png"))
+
+
+def test_bad_file_fails_alone(browser, cluster, compiled, tmp_path):
+    (tmp_path / "notes.txt").write_text("not an image")
+    shutil.copy(compiled[1][1], tmp_path / "scan")
+    open_page(browser, cluster)
+    browser.find_element(By.ID, "file-input").send_keys(f"{tmp_path}/notes.txt\n{tmp_path}/scan")
+    wait_until(lambda: len(read_texts(browser, ".score")) == 3 and read_texts(browser, ".upload .error"), 60)
+    assert read_texts(browser, ".upload .badge.failed") == ["failed"]
+
+
+def test_page_of_another_origin_cannot_submit(browser, cluster, compiled):
+    gateway = Gateway(cluster)
+    previous_requests = [request["request_id"] for request in gateway.send_request("/v1/status").json["recent_requests"]]
+    script = """
+        const body = Uint8Array.from(atob(arguments[1]), (text) => text.charCodeAt(0));
+        fetch(arguments[0], {method: "POST", mode: "no-cors", body}).catch(() => {}).then(() => arguments[2]());
+    """
+
+    class BlankPage(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.wfile.write(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n<title>other</title>")
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), BlankPage) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        browser.get(f"http://127.0.0.1:{server.server_port}/")
+        contents = base64.b64encode(compiled[1][0].read_bytes()).decode()
+        browser.execute_async_script(script, f"{gateway.url}/v1/models/chest/requests", contents)
+        server.shutdown()
+    requests = gateway.send_request("/v1/status").json["recent_requests"]
+    assert [request["request_id"] for request in requests] == previous_requests
+    wait_until(lambda: cluster.get_metric("gateway0", 'twinfer_gateway_http_responses_total{code="403"}') == 1)
+
+
+def test_page_shows_a_failed_pair_and_an_unreachable_gateway(browser, cluster):
+    open_page(browser, cluster)
+    wait_until(lambda: read_texts(browser, "#pairs .badge") == ["ready", "ready"])
+    os.kill(cluster.get_node("pair1-party0")["pid"], signal.SIGKILL)
+    wait_until(lambda: read_texts(browser, "#pairs .badge") == ["ready", "unavailable"])
+    os.kill(cluster.get_node("gateway0")["pid"], signal.SIGKILL)
+    wait_until(lambda: read_texts(browser, "#readiness") == ["Unreachable"])
+    cluster.restart_node("gateway0")
+    wait_until(lambda: read_texts(browser, "#readiness") == ["Ready"])
