@@ -157,7 +157,10 @@ def test_request_keeps_its_version_across_an_activation_and_a_restart(run_twinfe
         cluster.restart_node("gateway0")
         assert gateway.submit_scan(scan, model="linear", key="first").json["request_id"] == request_id
         new_request_id = gateway.submit_scan(scan, model="linear").json["request_id"]
-        for identifier, model, version in [(request_id, old_model, old_version), (new_request_id, new_model, new_version)]:
+        for identifier, model, version in [
+            (request_id, old_model, old_version),
+            (new_request_id, new_model, new_version),
+        ]:
             result = gateway.wait_for_result(identifier)
             assert result["model_version"] == version
             assert select_result(result) == compute_references(run_twinfer, model, [scan])[scan]

@@ -85,7 +85,9 @@ def test_bad_file_fails_alone(browser, cluster, compiled, tmp_path):
 
 def test_page_of_another_origin_cannot_submit(browser, cluster, compiled):
     gateway = Gateway(cluster)
-    previous_requests = [request["request_id"] for request in gateway.send_request("/v1/status").json["recent_requests"]]
+    previous_requests = [
+        request["request_id"] for request in gateway.send_request("/v1/status").json["recent_requests"]
+    ]
     script = """
         const body = Uint8Array.from(atob(arguments[1]), (text) => text.charCodeAt(0));
         fetch(arguments[0], {method: "POST", mode: "no-cors", body}).catch(() => {}).then(() => arguments[2]());

@@ -1,0 +1,128 @@
+// A power loss keeps only what was synced. This test copies each of the spool's files whenever SQLite syncs it, and
+// recovers from the copies.
+#include <atomic>
+#include <latch>
+#include <thread>
+
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// While it exists, it is SQLite's default file system.
+class SyncRecorder {
+ public:
+  explicit SyncRecorder(std::filesystem::path directory) : directory_(std::move(directory)) {
+    std::filesystem::create_directories(directory_);
+    instance = this;
+    file_system_.zName = "sync_recorder";
+    file_system_.xOpen = open_file;
+    sqlite3_vfs_register(&file_system_, 1);
+  }
+  ~SyncRecorder() {
+    sqlite3_vfs_unregister(&file_system_);
+    sqlite3_vfs_register(real_file_system_, 1);
+  }
+
+  void copy_synced_files(const std::filesystem::path& target) {
+    const std::lock_guard lock(mutex_);
+    std::filesystem::copy(directory_, target);
+  }
+  size_t get_sync_count() const { return sync_count_; }
+
+ private:
+  struct OpenFile {
+    std::filesystem::path path;
+    const sqlite3_io_methods* real_methods;
+    sqlite3_io_methods methods;
+  };
+
+  static int open_file(sqlite3_vfs*, const char* path, sqlite3_file* file, int flags, int* result_flags) {
+    const int code = instance->real_file_system_->xOpen(instance->real_file_system_, path, file, flags, result_flags);
+    const std::lock_guard lock(instance->mutex_);
+    if (code == SQLITE_OK && std::string_view(path).find("recovered") == std::string_view::npos) {
+      OpenFile& entry = instance->files_[file] = {path, file->pMethods, *file->pMethods};
+      entry.methods.xSync = sync_file;
+      file->pMethods = &entry.methods;
+    }
+    return code;
+  }
+
+  static int sync_file(sqlite3_file* file, int flags) {
+    const std::lock_guard lock(instance->mutex_);
+    const OpenFile& entry = instance->files_.at(file);
+    if (!entry.path.string().ends_with("-journal")) {  // Used only while the schema is created.
+      std::filesystem::copy(entry.path, instance->directory_, std::filesystem::copy_options::overwrite_existing);
+    }
+    ++instance->sync_count_;
+    std::this_thread::sleep_for(std::chrono::milliseconds(5));
+    return entry.real_methods->xSync(file, flags);
+  }
+
+  static inline SyncRecorder* instance = nullptr;
+  const std::filesystem::path directory_;
+  sqlite3_vfs* const real_file_system_ = sqlite3_vfs_find(nullptr);
+  sqlite3_vfs file_system_ = *real_file_system_;
+  std::mutex mutex_;
+  std::map<sqlite3_file*, OpenFile> files_;
+  std::atomic<size_t> sync_count_ = 0;
+};
+
+class SpoolPowerLossTest : public testing::SpoolFixture {
+ protected:
+  SpoolPowerLossTest() {
+    spool_.reset();
+    std::filesystem::copy(directory_ / "spool.sqlite", directory_ / "synced");
+    reopen_spool();
+  }
+  ~SpoolPowerLossTest() override { spool_.reset(); }
+
+  std::shared_ptr<Spool> recover_spool() {
+    const std::filesystem::path target = directory_ / fmt::format("recovered{}", recovery_count_++);
+    recorder_.copy_synced_files(target);
+    return *Spool::open_directory(target, {});
+  }
+
+  SyncRecorder recorder_{directory_ / "synced"};
+  size_t recovery_count_ = 0;
+};
+
+TEST_F(SpoolPowerLossTest, EveryConfirmedWriteSurvives) {
+  for (int round = 0; round < 6; ++round) {
+    RequestRecord record = add_request(Priority::kLive, "context");
+    EXPECT_TRUE(std::ranges::equal(*recover_spool()->read_input(record), generate_input(record)));
+
+    record.state = RequestState::kSucceeded;
+    record.end_time = record.acceptance_time;
+    record.logits_fixed_point = compute_reference(record);
+    ASSERT_TRUE(spool_->end_requests({record}).is_ok());
+    if (round % 2 == 0) {
+      ASSERT_TRUE(spool_->purge_deleted_data(record.end_time).is_ok());
+    }
+    EXPECT_EQ(recover_spool()->list_undelivered(0, 1)->at(0).record.logits_fixed_point, record.logits_fixed_point);
+
+    ASSERT_TRUE(spool_->mark_delivered(record.id).is_ok());
+    EXPECT_TRUE(recover_spool()->list_undelivered(0, 1)->empty());
+    EXPECT_EQ(recover_spool()->list_recent(100)->size(), round + 1);
+  }
+}
+
+TEST_F(SpoolPowerLossTest, ConcurrentRequestsShareSyncsAndAllSurvive) {
+  std::vector<RequestRecord> records(64);
+  std::ranges::generate(records, [&] { return create_record(); });
+  const size_t initial_sync_count = recorder_.get_sync_count();
+  std::latch start(ptrdiff_t(records.size()));
+  std::vector<std::jthread> threads(records.size());
+  std::ranges::transform(records, threads.begin(), [&](const RequestRecord& record) {
+    return std::jthread([&] {
+      start.arrive_and_wait();
+      EXPECT_TRUE(spool_->add_request(record, generate_input(record), {}, {}).is_ok());
+    });
+  });
+  threads.clear();
+  EXPECT_LT(recorder_.get_sync_count() - initial_sync_count, records.size());
+  EXPECT_EQ(recover_spool()->list_pending()->size(), records.size());
+}
+
+}  // namespace
+}  // namespace twinfer::gateway
