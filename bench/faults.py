@@ -1,0 +1,64 @@
+#!/usr/bin/env python3
+"""Runs fault scenarios on a local cluster, checks every promise, and compares the measurements with their targets.
+
+Prints one JSON object per scenario. The exit code is 1 if a promise is violated or a target is missed.
+
+Example: bench/faults.py random pause --onnx chest_resnet18.onnx --calibration scans/ --output-directory /tmp/faults
+"""
+
+import argparse
+import json
+import shutil
+import sys
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+sys.path.insert(0, str(REPOSITORY / "tests/faults"))
+
+from evidence import prepare_inputs  # noqa: E402
+from faults_scenarios import SCENARIOS, Settings  # noqa: E402
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("scenarios", nargs="+", choices=list(SCENARIOS))
+    parser.add_argument("--onnx", type=Path, required=True)
+    parser.add_argument("--calibration", type=Path, required=True, help="a directory of PNG scans")
+    parser.add_argument("--output-directory", type=Path, required=True, help="a new directory, for logs and histories")
+    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/release/bin/twinfer")
+    parser.add_argument("--scans-per-weight-mask", type=int, default=4096)
+    parser.add_argument("--capacity", type=float, default=4.5, help="scans/s of one pair at p99 <= 3 s (default: 4.5)")
+    parser.add_argument("--deadline-s", type=float, default=10, help="of each request (default: 10)")
+    parser.add_argument("--demand", type=float, default=20, help="scans/s offered in `supply` (default: 20)")
+    parser.add_argument("--seed", type=int, default=1)
+    return parser.parse_args()
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    arguments.output_directory.mkdir(parents=True)
+    has_passed = True
+    for name in arguments.scenarios:
+        directory = arguments.output_directory.resolve() / name
+        binary = arguments.binary.resolve()
+        inputs = prepare_inputs(binary, arguments.onnx, arguments.calibration, directory / "inputs")
+        settings = Settings(
+            binary,
+            directory,
+            inputs,
+            arguments.scans_per_weight_mask,
+            arguments.capacity,
+            arguments.deadline_s,
+            arguments.demand,
+            arguments.seed,
+        )
+        report = SCENARIOS[name](settings)
+        has_passed &= not report["violations"] and all(report["targets"].values())
+        print(json.dumps({"scenario": name} | report), flush=True)
+        for path in [*directory.glob("nodes/*/backup"), *directory.glob("nodes/*/data/models")]:
+            shutil.rmtree(path)
+    return 0 if has_passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
