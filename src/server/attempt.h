@@ -47,7 +47,8 @@ class Attempt {
 
   const AttemptRequest& get_request() const { return request_; }
   bool is_abandoned() const { return client_->is_abandoned(); }
-  bool is_answered() const { return is_answered_; }
+  // Returns false if the attempt was already marked.
+  bool mark_withdrawn() { return !std::exchange(is_withdrawn_, true); }
 
   // A `retry_delay` of zero says that no retry can succeed. The share stays valid.
   void send_refusal(const Error& error, Duration retry_delay = kDefaultRetryDelay);
@@ -64,6 +65,7 @@ class Attempt {
   std::unique_ptr<AttemptClient> client_;
   std::optional<TimePoint> acceptance_time_;
   bool is_answered_ = false;
+  bool is_withdrawn_ = false;
 };
 
 }  // namespace twinfer::server

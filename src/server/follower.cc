@@ -66,11 +66,9 @@ Status Follower::handle_message(const wire::PeerMessage& message) {
 
 Status Follower::update_state(const Status& readiness) {
   for (const auto& [attempt_id, attempt] : attempts_) {
-    if (attempt->is_answered() || (readiness.is_ok() && !attempt->is_abandoned())) {
+    if ((readiness.is_ok() && !attempt->is_abandoned()) || !attempt->mark_withdrawn()) {
       continue;
     }
-    attempt->send_refusal(readiness.is_ok() ? make_error(ErrorCode::kUnavailable, "the attempt was cancelled")
-                                            : readiness.get_error());
     wire::PeerMessage message;
     message.set_withdrawn_attempt_id(attempt_id.to_bytes());
     session_.link.send_control_message(message);

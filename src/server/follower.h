@@ -40,8 +40,8 @@ class Follower final : public SessionRole {
   Result<AdmittedScan> take_scan(const LedgerRecord& record, const ConsumedBundle& consumed);
 
   SessionContext session_;
-  // An announced attempt stays here, even after its refusal, until the leader proposes or releases it. So a proposal
-  // that crosses a withdrawal still finds its share.
+  // An announced attempt stays here, unanswered, until the leader proposes or releases it. A proposal may cross a
+  // withdrawal, so an earlier refusal could be followed by the computation that it denies.
   std::map<AttemptId, std::unique_ptr<Attempt>> attempts_;
   std::map<ModelVersionId, SessionModel> models_;
   std::map<WeightMaskId, MaskState> masks_;
