@@ -1,0 +1,181 @@
+"""Short fault runs on real processes, and planted violations that the checker must find. bench/faults.py has the long
+runs and the timing targets."""
+
+import copy
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from checker import find_violations
+from evidence import LoadRun, generate_trace, prepare_inputs
+from fault_cluster import run_program, start_fault_cluster, wait_until
+from injection import FAULT_KINDS, Injector
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+SESSION_TIMEOUT_S = 2
+SMALL_POOL = ["--server-set", "pool_bundle_count=2"]
+
+
+@pytest.fixture(scope="module")
+def inputs(twinfer_binary, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("inputs")
+    run_program(sys.executable, REPOSITORY / "tools/generate_scans.py", "--output", directory / "scans", "--count", 32)
+    return prepare_inputs(
+        twinfer_binary, REPOSITORY / "models/chest_small.onnx", directory / "scans", directory / "out"
+    )
+
+
+def get_results(evidence):
+    return [line for line in evidence.history if line["status"] == "succeeded"]
+
+
+@pytest.mark.parametrize(("scans_per_weight_mask", "first_party"), [(4096, 0), (1, 1)])
+def test_every_kind_of_fault_keeps_the_promises(twinfer_binary, inputs, tmp_path, scans_per_weight_mask, first_party):
+    """Two pairs have faults at the same time, and each must serve again after each. The third has none."""
+    flags = ["--dealers", 4, "--scans-per-weight-mask", scans_per_weight_mask]
+    flags += ["--server-set", f"session_timeout_s={SESSION_TIMEOUT_S}"]
+    kinds = sorted(FAULT_KINDS, key=lambda kind: kind != "activation")
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 3, flags) as cluster:
+        injector = Injector(cluster, inputs, SESSION_TIMEOUT_S)
+        load = LoadRun(cluster, inputs, generate_trace(15, 55, seed=1), deadline_s=30)
+
+        def run_faults(pair):
+            for index, kind in enumerate(kinds[pair::2]):
+                injector.run_fault(kind, pair, (first_party + index) % 2)
+
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(run_faults, (0, 1)))
+        evidence = load.collect_evidence()
+    assert find_violations(evidence) == {}
+    assert [line for line in evidence.history if line["status"] != "succeeded"] == []
+    assert any(line["attempt_count"] > 1 for line in evidence.history)
+    assert len({line["model_version"] for line in evidence.history}) == 2
+
+
+def test_without_dealers_requests_are_refused_until_they_return(twinfer_binary, inputs, tmp_path):
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, SMALL_POOL) as cluster:
+        cluster.stop_nodes(cluster.get_dealer_names(), signal.SIGKILL)
+        load = LoadRun(cluster, inputs, generate_trace(5, 12, seed=2), deadline_s=2)
+        load.sleep_until(6)
+        restart_time_s = time.time()
+        cluster.restart_nodes(cluster.get_dealer_names())
+        evidence = load.collect_evidence()
+    assert find_violations(evidence) == {}
+    assert {line["status"] for line in evidence.history} == {"succeeded", "refused"}
+    early_results = [line for line in get_results(evidence) if line["completion_unix_time_s"] < restart_time_s]
+    assert len(early_results) <= 2 < len(get_results(evidence))
+    refusals = [event for event in evidence.wire_events if "no dealer is connected" in event.get("error", "")]
+    assert refusals
+    assert all(refusal["retry_delay_ms"] > 0 for refusal in refusals)
+
+
+def test_a_short_pause_resumes_and_a_long_one_ends_the_session(twinfer_binary, inputs, tmp_path):
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1) as cluster:
+        injector = Injector(cluster, inputs)
+        load = LoadRun(cluster, inputs, generate_trace(10, 14, seed=3), deadline_s=30)
+        counts = []
+        for kind in ("short_pause", "long_pause"):
+            wait_until(lambda: cluster.read_metrics("pair0-party0")["running_scan_count"] >= 4, 30, "scans run")
+            injector.run_fault(kind, 0, 1)
+            metrics = cluster.read_metrics("pair0-party0")
+            counts.append((metrics["sessions_total"], metrics["failed_attempts_total"]))
+        evidence = load.collect_evidence()
+    assert find_violations(evidence) == {}
+    assert counts[0] == (1, 0)
+    assert min(counts[1]) > 1
+    assert len(get_results(evidence)) == len(evidence.trace)
+
+
+def test_checker_finds_a_reuse_that_results_and_ledgers_hide(twinfer_binary, inputs, tmp_path):
+    """The tap gives the servers one bundle's contents twice, under two ids."""
+    flags = ["--dealers", 1, *SMALL_POOL]
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, ["--replace-bundle=8"]) as cluster:
+        evidence = LoadRun(cluster, inputs, generate_trace(10, 2, seed=4), deadline_s=30).collect_evidence()
+    violations = find_violations(evidence)
+    assert list(violations) == ["single_use_on_wire"]
+    # Two halves of each of the two bundles, and both servers' masked values of each of the two scans.
+    assert sum("content in a seed" in message for message in violations["single_use_on_wire"]) == 4
+    assert sum("content in a flow" in message for message in violations["single_use_on_wire"]) == 4
+
+
+@pytest.fixture(scope="module")
+def clean_evidence(twinfer_binary, inputs, tmp_path_factory):
+    with start_fault_cluster(twinfer_binary, tmp_path_factory.mktemp("clean"), inputs.models[0], 1) as cluster:
+        load = LoadRun(cluster, inputs, generate_trace(10, 4, seed=5), deadline_s=30)
+        cluster.publish_model(inputs.models[1])
+        evidence = load.collect_evidence()
+    assert find_violations(evidence) == {}
+    return evidence
+
+
+def find_event(evidence, kind, **fields):
+    return next(
+        event for event in reversed(evidence.wire_events) if event["kind"] == kind and fields.items() <= event.items()
+    )
+
+
+def swap_results(evidence):
+    first, second = evidence.history[-2:]
+    first["logits_fixed_point"], second["logits_fixed_point"] = (
+        second["logits_fixed_point"],
+        first["logits_fixed_point"],
+    )
+
+
+def swap_output_shares(evidence):
+    find_event(evidence, "output")["attempt"] = next(
+        e["attempt"] for e in evidence.wire_events if e["kind"] == "output"
+    )
+
+
+def mix_versions(evidence):
+    order = find_event(evidence, "order", bundle=evidence.history[-1]["bundle_id"])
+    order["version"] = next(each["version"] for each in evidence.activations if each["version"] != order["version"])
+
+
+def serve_replaced_version(evidence):
+    evidence.activations.append({"version": "newer", "start_time_s": 0, "end_time_s": 0})
+
+
+def drop_request(evidence):
+    evidence.history.pop(3)
+
+
+def reuse_bundle_id(evidence):
+    bundles = evidence.ledgers["pair0-party1"].consumed_bundles
+    bundles.append((bundles[0][0], "another attempt"))
+
+
+def lose_record_in_crash(evidence):
+    evidence.crash_ledgers.append({"name": "pair0-party1", "time_s": time.time(), "record_counts": {}})
+
+
+def send_before_acceptance(evidence):
+    find_event(evidence, "acceptance")["time_s"] += 60
+
+
+def admit_without_bundle(evidence):
+    find_event(evidence, "seed", bundle=evidence.history[-1]["bundle_id"])["time_s"] += 60
+
+
+@pytest.mark.parametrize(
+    ("plant_violation", "expected_check"),
+    [
+        (swap_results, "exact"),
+        (swap_output_shares, "answered"),
+        (mix_versions, "one_version"),
+        (serve_replaced_version, "active_version"),
+        (drop_request, "answered"),
+        (reuse_bundle_id, "single_use_in_ledgers"),
+        (lose_record_in_crash, "recorded_before_use"),
+        (send_before_acceptance, "recorded_before_use"),
+        (admit_without_bundle, "fail_closed"),
+    ],
+)
+def test_checker_finds_a_planted_violation(clean_evidence, plant_violation, expected_check):
+    evidence = copy.deepcopy(clean_evidence)
+    plant_violation(evidence)
+    assert expected_check in find_violations(evidence)
