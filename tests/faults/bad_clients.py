@@ -37,7 +37,7 @@ def connect_tls(cluster: FaultCluster, name: str, client_name: str | None) -> It
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.check_hostname = False
     context.verify_mode = ssl.CERT_NONE
-    context.set_alpn_protocols(["twinfer/1"])
+    context.set_alpn_protocols([f"twinfer/{version}" for version in range(1, 10)])
     if client_name is not None:
         prefix = cluster.directory / "credentials" / client_name
         context.load_cert_chain(f"{prefix}.crt", f"{prefix}.key")
