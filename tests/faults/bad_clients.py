@@ -67,11 +67,11 @@ def send_health_probes(cluster: FaultCluster, name: str) -> None:
 
 def send_malformed_requests(cluster: FaultCluster, pair: int, party: int) -> None:
     name, version = get_server_names(pair)[party], next(iter(cluster.model_files))
-    other_leader = get_server_names((pair + 1) % cluster.pair_count)[0]
+    other_pairs_partner = get_server_names((pair + 1) % cluster.pair_count)[1 - party]
     for client_name, data, expected_text in [
         (None, b"", None),
         ("dealer0", b"", b"accepts hospitals"),
-        (other_leader, b"", b"accepts hospitals"),
+        (other_pairs_partner, b"", b"accepts hospitals"),
         (HOSPITAL, struct.pack("<II", 16, 2**32 - 1), None),
         (HOSPITAL, struct.pack("<II", 2**32 - 1, 0), None),
         (HOSPITAL, encode_message(b"\xff" * 64), b"header"),
