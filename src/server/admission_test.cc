@@ -103,6 +103,24 @@ TEST_F(AdmissionTest, FloodingHospitalDoesNotDelayAnother) {
   }
 }
 
+TEST_F(AdmissionTest, OtherHospitalsNeedNoSlotDuringAFlood) {
+  start_pair({.peer_link = {.delay = 50ms}});
+  TestHospital flooding_hospital(*harness_, "flooding");
+  const AttemptId unloaded_id = submit_scan();
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  for (int index = 0; index < 40; ++index) {
+    submit_scan(flooding_hospital, model_, version_id_, 10s);
+  }
+  run_for(100ms);
+  const AttemptId attempt_id = submit_scan();
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  ASSERT_TRUE(flooding_hospital.wait_for_answers());
+  EXPECT_EQ(count_exact_results(), 2);
+  EXPECT_EQ(count_exact_results(flooding_hospital, model_), 40);
+  EXPECT_LT(to_seconds(hospital_->get_history(attempt_id).get_latency()),
+            1.1 * to_seconds(hospital_->get_history(unloaded_id).get_latency()));
+}
+
 TEST_F(AdmissionTest, OverloadKeepsResultsWithinTheDeadline) {
   start_pair();
   const auto get_sent_bytes = [&] { return harness_->get_internet().get_sent_byte_count("leader", "follower"); };

@@ -68,12 +68,12 @@ void AttemptQueue::match_entry(EntryIterator entry) {
   entry->second.is_matched = true;
   ++matched_counts_[request.version_id];
   fair_queue_.push_attempt(request.hospital_name, get_rank(request.priority_class), request.id);
-  on_matched_(request.version_id);
+  on_matched_(request);
 }
 
-std::unique_ptr<Attempt> AttemptQueue::pop_attempt(const std::function<bool(ModelVersionId)>& is_admissible) {
-  const std::optional<AttemptId> attempt_id = fair_queue_.pop_attempt(
-      [&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request().version_id); });
+std::unique_ptr<Attempt> AttemptQueue::pop_attempt(const std::function<bool(const AttemptRequest&)>& is_admissible) {
+  const std::optional<AttemptId> attempt_id =
+      fair_queue_.pop_attempt([&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request()); });
   return attempt_id ? erase_entry(entries_.find(*attempt_id)) : nullptr;
 }
 

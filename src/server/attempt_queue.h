@@ -15,15 +15,15 @@ class AttemptQueue {
  public:
   static constexpr Duration kMatchTimeout = std::chrono::seconds(5);
 
-  AttemptQueue(const SessionContext& session, Callback<void(ModelVersionId)> on_matched)
+  AttemptQueue(const SessionContext& session, Callback<void(const AttemptRequest&)> on_matched)
       : session_(session), on_matched_(std::move(on_matched)) {}
 
   void add_attempt(std::unique_ptr<Attempt> attempt);
   Status handle_announcement(const wire::PeerAnnouncement& announcement);
   Status handle_withdrawal(std::string_view id_bytes);
 
-  // The next matched attempt whose version satisfies `is_admissible`, or null. The caller must propose it.
-  std::unique_ptr<Attempt> pop_attempt(const std::function<bool(ModelVersionId)>& is_admissible);
+  // The next matched attempt that satisfies `is_admissible`, or null. The caller must propose it.
+  std::unique_ptr<Attempt> pop_attempt(const std::function<bool(const AttemptRequest&)>& is_admissible);
 
   // Refuses the attempts that are cancelled, or unmatched for too long.
   void refuse_stale_attempts();
@@ -50,7 +50,7 @@ class AttemptQueue {
   std::unique_ptr<Attempt> erase_entry(EntryIterator entry);
 
   const SessionContext& session_;
-  Callback<void(ModelVersionId)> on_matched_;
+  Callback<void(const AttemptRequest&)> on_matched_;
   std::map<AttemptId, Entry> entries_;
   FairQueue fair_queue_;
   std::map<ModelVersionId, size_t> matched_counts_;

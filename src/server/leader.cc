@@ -9,6 +9,10 @@ using namespace std::chrono_literals;
 constexpr Duration kMinQueueTime = 100ms;
 // A model's deadline on the workers and the link grows with its depth, so a deep model delays no shallow one.
 constexpr Duration kDeadlinePerFlight = 30ms;
+// A hospital floods the pair if its attempts within one latency target exceed both this and the limit on running scans.
+constexpr size_t kMinFloodCount = 6;
+// The rest of the limit stays with the round robin, so a flooding hospital keeps its turns.
+constexpr double kMaxExpeditedShare = 0.75;
 
 }  // namespace
 
@@ -17,7 +21,11 @@ Leader::Leader(SessionContext session, size_t follower_memory_bytes)
       start_time_(session_.server.loop.get_time()),
       memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
       pool_(session_, memory_),
-      queue_(session_, [this](ModelVersionId version_id) { pool_.record_demand(version_id); }) {}
+      arrivals_(session_.server.config.latency_target),
+      queue_(session_, [this](const AttemptRequest& request) {
+        pool_.record_demand(request.version_id);
+        arrivals_.record_arrival(request.hospital_name, session_.server.loop.get_time());
+      }) {}
 
 Status Leader::handle_message(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
@@ -44,6 +52,7 @@ Status Leader::update_state(const Status& readiness) {
   }
   queue_.refuse_stale_attempts();
   // Admission comes before the refill, so it has the first claim on freed memory.
+  TWINFER_RETURN_IF_ERROR(admit_expedited_scans());
   TWINFER_RETURN_IF_ERROR(admit_scans());
   queue_.refuse_matched_attempts([this](const AttemptRequest& request) { return check_deadline(request); });
   TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts()));
@@ -58,10 +67,16 @@ ConcurrencyLimiter& Leader::get_limiter(const VersionPool& pool) {
       .first->second;
 }
 
-bool Leader::is_admissible(ModelVersionId version_id, const Batch& batch) {
+const VersionPool* Leader::find_ready_pool(ModelVersionId version_id) {
   const VersionPool* pool = pool_.find_pool(version_id);
-  if (pool == nullptr || !pool->has_ready_bundle() ||
-      memory_.get_free_bytes() < pool->get_model().tiled->scan_memory_bytes) {
+  const bool is_ready = pool != nullptr && pool->has_ready_bundle() &&
+                        memory_.get_free_bytes() >= pool->get_model().tiled->scan_memory_bytes;
+  return is_ready ? pool : nullptr;
+}
+
+bool Leader::is_admissible(ModelVersionId version_id, const Batch& batch) {
+  const VersionPool* pool = find_ready_pool(version_id);
+  if (pool == nullptr) {
     return false;
   }
   const ConcurrencyLimiter& limiter = get_limiter(*pool);
@@ -71,6 +86,42 @@ bool Leader::is_admissible(ModelVersionId version_id, const Batch& batch) {
   return limiter.get_running_count() + (shares_limiter ? batch.scans.size() : 0) < limiter.get_limit();
 }
 
+bool Leader::can_expedite(const AttemptRequest& request) {
+  const VersionPool* pool = find_ready_pool(request.version_id);
+  if (pool == nullptr) {
+    return false;
+  }
+  const ConcurrencyLimiter& limiter = get_limiter(*pool);
+  const auto flood_count = static_cast<double>(std::max(limiter.get_limit(), kMinFloodCount));
+  const TimePoint now = session_.server.loop.get_time();
+  if (arrivals_.get_largest_count(now) <= flood_count ||
+      arrivals_.get_count(request.hospital_name, now) > flood_count) {
+    return false;
+  }
+  const auto expedited_count = std::ranges::count_if(running_batches_, [&](const auto& entry) {
+    return entry.second.is_expedited && entry.second.limiter == &limiter;
+  });
+  return static_cast<double>(expedited_count + 1) <= kMaxExpeditedShare * static_cast<double>(limiter.get_limit());
+}
+
+Status Leader::admit_expedited_scans() {
+  const ServerContext& server = session_.server;
+  while (server.pipeline_options.interleaving &&
+         session_.batch_runner.get_scan_count() < server.config.max_running_scan_count) {
+    std::unique_ptr<Attempt> attempt =
+        queue_.pop_attempt([this](const AttemptRequest& request) { return can_expedite(request); });
+    if (attempt == nullptr) {
+      break;
+    }
+    TakenBundle bundle = pool_.find_pool(attempt->get_request().version_id)->take_bundle();
+    Batch batch;
+    std::vector<MemoryBudget::Reservation> reservations;
+    add_scan(std::move(attempt), std::move(bundle), batch, reservations);
+    TWINFER_RETURN_IF_ERROR(propose_batch(std::move(batch), std::move(reservations), /*is_expedited=*/true));
+  }
+  return {};
+}
+
 // Consecutive attempts under one weight mask share a batch. No attempt waits for a batch to fill.
 Status Leader::admit_scans() {
   const size_t max_scan_count = std::min(session_.server.config.max_batch_scan_count, kMaxBatchScanCount);
@@ -78,25 +129,30 @@ Status Leader::admit_scans() {
   std::vector<MemoryBudget::Reservation> reservations;
   while (session_.batch_runner.get_scan_count() + batch.scans.size() < session_.server.config.max_running_scan_count) {
     std::unique_ptr<Attempt> attempt =
-        queue_.pop_attempt([&](ModelVersionId version_id) { return is_admissible(version_id, batch); });
+        queue_.pop_attempt([&](const AttemptRequest& request) { return is_admissible(request.version_id, batch); });
     if (attempt == nullptr) {
       break;
     }
-    VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
-    TakenBundle bundle = pool.take_bundle();
+    TakenBundle bundle = pool_.find_pool(attempt->get_request().version_id)->take_bundle();
     if (!batch.scans.empty() &&
         (batch.weight_mask_id != bundle.weight_mask_id || batch.scans.size() == max_scan_count)) {
       TWINFER_RETURN_IF_ERROR(propose_batch(std::exchange(batch, {}), std::exchange(reservations, {})));
     }
-    batch.weight_mask_id = bundle.weight_mask_id;
-    batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
-    reservations.push_back(std::move(bundle.reservation));
-    reservations.push_back(memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes));
+    add_scan(std::move(attempt), std::move(bundle), batch, reservations);
   }
   return batch.scans.empty() ? Status() : propose_batch(std::move(batch), std::move(reservations));
 }
 
-Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations) {
+void Leader::add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
+                      std::vector<MemoryBudget::Reservation>& reservations) {
+  const VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
+  batch.weight_mask_id = bundle.weight_mask_id;
+  batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
+  reservations.push_back(std::move(bundle.reservation));
+  reservations.push_back(memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes));
+}
+
+Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations, bool is_expedited) {
   LedgerRecord record;
   record.kind = RecordKind::kBatch;
   record.version_id = batch.scans.front().attempt->get_request().version_id;
@@ -108,6 +164,7 @@ Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation>
   Duration deadline = session_.server.loop.get_time() - start_time_;
   if (session_.server.pipeline_options.interleaving) {
     deadline += kDeadlinePerFlight * pool_.find_pool(record.version_id)->get_model().served->plan->cost.flight_count;
+    deadline += is_expedited ? Duration::zero() : session_.server.config.latency_target;
   }
   const BatchId batch_id{next_batch_id_++};
   batch.id = batch_id;
@@ -120,7 +177,8 @@ Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation>
   running_batches_.emplace(batch_id, RunningBatch{.weight_mask_id = batch.weight_mask_id,
                                                   .limiter = &limiter,
                                                   .ticket = limiter.start_batch(record.version_id, batch.scans.size()),
-                                                  .reservations = std::move(reservations)});
+                                                  .reservations = std::move(reservations),
+                                                  .is_expedited = is_expedited});
   TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
   session_.record_log.propose_record(std::move(record), std::move(proposal), [this, batch_id] {
     return session_.batch_runner.start_batch(batch_id, [this, batch_id] { finish_batch(batch_id); });

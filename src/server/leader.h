@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "server/arrival_counter.h"
 #include "server/attempt_queue.h"
 #include "server/concurrency_limiter.h"
 #include "server/triple_pool.h"
@@ -25,13 +26,21 @@ class Leader final : public SessionRole {
     ConcurrencyLimiter* limiter = nullptr;
     ConcurrencyLimiter::Ticket ticket;
     std::vector<MemoryBudget::Reservation> reservations;
+    bool is_expedited = false;
   };
 
   ConcurrencyLimiter& get_limiter(const VersionPool& pool);
+  // The version's pool, if it has a ready bundle and there is memory for one more scan.
+  const VersionPool* find_ready_pool(ModelVersionId version_id);
   // Whether there is a ready bundle, memory and a slot for one more scan beside those of the unproposed `batch`.
   bool is_admissible(ModelVersionId version_id, const Batch& batch);
+  // While a hospital floods the pair, the attempts of the others need no slot, and overtake its running scans.
+  bool can_expedite(const AttemptRequest& request);
+  Status admit_expedited_scans();
   Status admit_scans();
-  Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations);
+  void add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
+                std::vector<MemoryBudget::Reservation>& reservations);
+  Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations, bool is_expedited = false);
   void finish_batch(BatchId batch_id);
   Status check_deadline(const AttemptRequest& request);
 
@@ -39,6 +48,7 @@ class Leader final : public SessionRole {
   TimePoint start_time_;
   MemoryBudget memory_;
   TriplePool pool_;
+  ArrivalCounter arrivals_;
   AttemptQueue queue_;
   // By model name, so that a slow model's scans take no slot of a fast one's. The versions of a model share a limit.
   std::map<std::string, ConcurrencyLimiter> limiters_;
