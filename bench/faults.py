@@ -9,6 +9,7 @@ Example: bench/faults.py random pause --onnx chest_resnet18.onnx --calibration s
 import argparse
 import json
 import shutil
+import signal
 import sys
 from pathlib import Path
 
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     arguments.output_directory.mkdir(parents=True)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster on the way out.
     has_passed = True
     for name in arguments.scenarios:
         directory = arguments.output_directory.resolve() / name

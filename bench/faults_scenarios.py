@@ -224,6 +224,7 @@ def run_schedules(settings: Settings, pair_count: int, load_share: float, schedu
     retried = [line for line in evidence.history if line.get("attempt_count", 0) > 1]
     return summarize_evidence(evidence) | {
         "fault_count": len(injector.records),
+        "longest_readiness_s": round(max(record["readiness_s"] for record in injector.records), 1),
         "longest_recovery_s": recovery_s,
         "failed_over": summarize_requests(retried) | {"over_5_s": sum(line["latency_s"] > 5 for line in retried)},
         "targets": {"recovery_within_10_s": max(recovery_s.values()) <= 10},

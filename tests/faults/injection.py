@@ -132,7 +132,6 @@ class Injector:
     def wait_for_service(self, pair: int) -> None:
         """Waits until the pair has finished a scan that it accepted after this call."""
         cluster, leader = self.cluster, get_server_names(pair)[0]
-        wait_until(lambda: cluster.can_serve(pair), SERVICE_TIMEOUT_S, f"pair {pair} is ready")
         metrics = cluster.read_metrics(leader)
         earlier_count = metrics["accepted_attempts_total"] - metrics["failed_attempts_total"]
 
@@ -145,6 +144,8 @@ class Injector:
         record: Json = {"kind": kind, "pair": pair, "party": party, "start_time_s": time.time()}
         getattr(self, "inject_" + kind)(pair, party)
         record["end_time_s"] = time.time()
+        wait_until(lambda: self.cluster.can_serve(pair), SERVICE_TIMEOUT_S, f"pair {pair} is ready")
+        record["readiness_s"] = time.time() - record["end_time_s"]
         self.wait_for_service(pair)
         record["recovery_s"] = time.time() - record["end_time_s"]
         self.records.append(record)

@@ -15,7 +15,7 @@ namespace {
 using transport::Connection;
 
 constexpr size_t kMaxQueuedBytes = 128 << 10;
-constexpr transport::MessageLimits kMessageLimits = {.max_header_bytes = 1 << 20, .max_payload_bytes = 64 << 20};
+const transport::MessageLimits kMessageLimits = {.max_header_bytes = 1 << 20, .max_payload_bytes = 64 << 20};
 constexpr Duration kFlushInterval = std::chrono::milliseconds(100);
 
 struct TapOptions {
