@@ -24,6 +24,13 @@ ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target,
       limit_(std::min(kInitialLimit, max_limit_)),
       update_time_(loop.get_time()) {}
 
+// On a pair that is overloaded from its first scan, `minimum` includes the load, so it must not lift the target.
+Duration ConcurrencyLimiter::Latency::get_lowest_target(Duration latency_target) const {
+  return from_seconds(
+      std::max(std::min(kSlowdownFactor * to_seconds(minimum), kEvaluationShare * to_seconds(latency_target)),
+               kSlowdownFactor * to_seconds(unloaded_minimum.value_or(Duration::zero()))));
+}
+
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
   const auto latency = latencies_.find(version_id);
   return latency == latencies_.end() ? Duration::zero() : latency->second.mean + latency->second.get_margin();
@@ -46,11 +53,15 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   latency.deviation += deviation_error / (deviation_error > Duration::zero() ? 8 : 32);
   latency.mean += (elapsed - latency.mean) / 8;
 
-  // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
   const double elapsed_s = to_seconds(elapsed);
-  const double target_s = std::max(kEvaluationShare * to_seconds(latency_target_) - to_seconds(latency.get_margin()),
-                                   kSlowdownFactor * to_seconds(latency.minimum));
   const double mean_running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s;
+  if (mean_running_count < kMinLimit + 1) {
+    latency.unloaded_minimum = std::min(latency.unloaded_minimum.value_or(elapsed), elapsed);
+  }
+
+  // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
+  const double target_s = std::max(kEvaluationShare * to_seconds(latency_target_) - to_seconds(latency.get_margin()),
+                                   to_seconds(latency.get_lowest_target(latency_target_)));
   const double fitting_count = mean_running_count * target_s / elapsed_s;
   // A fast batch on a pair that is not full says nothing about the limit.
   const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "base/ids.h"
@@ -32,9 +33,11 @@ class ConcurrencyLimiter {
   struct Latency {
     Duration minimum;
     Duration mean;
-    Duration deviation;  // The mean absolute one.
+    Duration deviation;                        // The mean absolute one.
+    std::optional<Duration> unloaded_minimum;  // Of the batches that ran nearly alone.
 
     Duration get_margin() const { return 3 * deviation; }
+    Duration get_lowest_target(Duration latency_target) const;
   };
 
   void advance_time();
