@@ -32,6 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--deadline-s", type=float, default=10, help="of each request (default: 10)")
     parser.add_argument("--demand", type=float, default=20, help="scans/s offered in `supply` (default: 20)")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--no-taps", action="store_true", help="skip the wire checks and their CPU cost in `random`")
     return parser.parse_args()
 
 
@@ -53,6 +54,7 @@ def main() -> int:
             arguments.deadline_s,
             arguments.demand,
             arguments.seed,
+            not arguments.no_taps,
         )
         report = SCENARIOS[name](settings)
         has_passed &= not report["violations"] and all(report["targets"].values())

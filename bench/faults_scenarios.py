@@ -31,6 +31,7 @@ class Settings:
     deadline_s: float
     demand_scans_per_s: float
     seed: int
+    has_taps: bool  # In the scenarios with a schedule of faults.
 
     def start_cluster(
         self, pair_count: int, *flags: object, has_taps: bool
@@ -204,7 +205,10 @@ def run_schedules(settings: Settings, pair_count: int, load_share: float, schedu
     """Runs the schedules at the same time. Each starts a fault about every 16 s."""
     duration_s = 24 + 16 * len(schedules[0])
     trace = generate_trace(load_share * pair_count * settings.capacity_scans_per_s, duration_s, settings.seed)
-    with settings.start_cluster(pair_count, "--dealers", 4, has_taps=True) as cluster, ThreadPoolExecutor() as executor:
+    with (
+        settings.start_cluster(pair_count, "--dealers", 4, has_taps=settings.has_taps) as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
         injector = Injector(cluster, settings.inputs)
         load = settings.start_load(cluster, trace)
 
