@@ -145,7 +145,7 @@ class Checker:
         """No server, such as one with an old disk, brings back a version that an activation has replaced."""
         for result in self.results:
             time_s = result["submission_unix_time_s"]
-            allowed_versions = set()
+            allowed_versions: set[str] = set()
             for activation in self.evidence.activations:
                 if activation["end_time_s"] + ACTIVATION_TIMEOUT_S < time_s:
                     allowed_versions.clear()
@@ -184,7 +184,7 @@ class Checker:
         flow_counts = Counter(flow.get("bundle") for flow in flows)
         for result in self.results if self.evidence.wire_events else []:
             if flow_counts[result["bundle_id"]] != 2:
-                yield f"the taps saw {flow_counts[result['bundle_id']]} flows of bundle {result['bundle_id']}, expected 2"
+                yield f"bundle {result['bundle_id']} has {flow_counts[result['bundle_id']]} flows, expected 2"
 
 
 def find_violations(evidence: Evidence) -> dict[str, list[str]]:

@@ -160,7 +160,7 @@ class LoadRun:
         cluster.run_command("down")
         time.sleep(0.5)  # The taps flush every 0.1 s.
 
-        expected_logits = {}
+        expected_logits: dict[tuple[str, int], list[int]] = {}
         for version, model in cluster.model_files.items():
             indices = [
                 line["scan_index"]
