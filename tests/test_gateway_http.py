@@ -86,6 +86,14 @@ def run_curl(*arguments):
     return int(output[-3:]), json.loads(output[:-3])
 
 
+def exchange_bytes(gateway, message):
+    """Returns the status codes of all responses on one connection."""
+    with socket.create_connection(("127.0.0.1", int(gateway.address.split(":")[1])), timeout=10) as connection:
+        connection.sendall(message)
+        connection.shutdown(socket.SHUT_WR)
+        return re.findall(rb"HTTP/1.1 (\d+)", connection.makefile("rb").read())
+
+
 def assert_triton_result(result, expected):
     assert result.as_numpy("logits").tolist() == np.float32([expected["logits"]]).tolist()
     assert result.as_numpy("scores").tolist() == np.float32([list(expected["scores"].values())]).tolist()
@@ -183,7 +191,7 @@ def test_idempotency_key_gives_one_request(gateway, references):
         ({"inputs": []}, "0 tensors, expected 1"),
         (b"", "valid JSON"),
         (b'{"inputs": [', "valid JSON"),
-        (b'{"inputs": [' + b"[" * 200_000 + b"]" * 200_000 + b"]}", "expected 'image'"),
+        (b'{"inputs": [' + b"[" * 200_000 + b"]" * 200_000 + b"]}", "valid JSON"),
         (b" " * 2_000_000, "limit 1114112"),
     ],
     ids=lambda value: value if isinstance(value, str) else "",
@@ -279,9 +287,26 @@ def test_other_web_origins_are_refused(gateway, scan, headers):
 def test_body_of_a_refused_request_is_not_served_as_a_request(gateway):
     inner = b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n"
     outer = b"GET / HTTP/1.1\r\nHost: localhost\r\nOrigin: null\r\nContent-Length: %d\r\n\r\n" % len(inner)
-    with socket.create_connection(("127.0.0.1", int(gateway.address.split(":")[1])), timeout=10) as connection:
-        connection.sendall(outer + inner)
-        assert re.findall(rb"HTTP/1.1 (\d+)", connection.makefile("rb").read()) == [b"403"]
+    assert exchange_bytes(gateway, outer + inner) == [b"403"]
+
+
+@pytest.mark.parametrize(
+    "message",
+    [
+        b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\n" + b"Padding: 0123456789\r\n" * 5000 + b"\r\n",
+        b"POST /v1/models/chest/infer HTTP/1.1\r\nHost: localhost\r\nContent-Length: 100\r\n\r\nshort",
+        b"POST /v1/models/chest/infer HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n",
+        b"\x16\x03\x01 not HTTP\r\n\r\n",
+    ],
+    ids=["large headers", "truncated body", "bad chunk", "not HTTP"],
+)
+def test_malformed_http_gets_400(gateway, message):
+    assert exchange_bytes(gateway, message) == [b"400"]
+
+
+def test_range_header_is_ignored(gateway):
+    response = gateway.send_request("/openapi.json", headers={"Range": "bytes=" + "0-9," * 2000 + "0-"})
+    assert (response.status, response.json["openapi"]) == (200, "3.0.3")
 
 
 def test_every_openapi_operation_answers_in_its_schema(gateway, version, scan):

@@ -1,14 +1,16 @@
 #include "gateway/http/inference_codec.h"
 
 #include <absl/strings/numbers.h>
+#include <simdjson.h>
 
 namespace twinfer::gateway {
 namespace {
 
-// Unlike Json, it finds a key in logarithmic time.
-using ParsedJson = nlohmann::json;
+// A value, or an error for an absent one. Indexing or converting an error gives an error.
+using Value = simdjson::simdjson_result<simdjson::dom::element>;
 
 constexpr std::array<const char*, 2> kOutputNames = {"logits", "scores"};
+constexpr size_t kMaxReportedRank = 8;
 // Bound the parser's memory by the model's input size.
 constexpr size_t kMaxJsonBytesPerElement = 64;
 constexpr size_t kMaxJsonOverheadBytes = size_t{64} << 10;
@@ -18,58 +20,64 @@ Error make_request_error(fmt::format_string<Arguments...> format, Arguments&&...
   return make_error(ErrorCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
 }
 
-// Null if `object` is not an object or lacks `key`.
-const ParsedJson& get_member(const ParsedJson& object, const char* key) {
-  static const ParsedJson null_value;
-  return object.contains(key) ? object[key] : null_value;
+bool is_present(const Value& value) { return value.error() == simdjson::SUCCESS && !value.is_null(); }
+
+template <typename T>
+T get_or_default(const Value& value, T default_value) {
+  T result{};
+  return value.get(result) == simdjson::SUCCESS ? result : default_value;
 }
 
-std::string get_text(const ParsedJson& object, const char* key) {
-  const ParsedJson& value = get_member(object, key);
-  return value.is_string() ? value.get<std::string>() : "";
-}
+std::string_view get_text(const Value& value) { return get_or_default<std::string_view>(value, ""); }
+size_t count_items(const Value& value) { return value.is_array() ? value.get_array().value_unsafe().size() : 0; }
 
-Status check_input_description(const model::Manifest& manifest, const ParsedJson& input) {
-  if (get_text(input, "name") != manifest.input.name) {
-    return make_request_error("the input is named '{:.64}', expected '{}'", get_text(input, "name"),
-                              manifest.input.name);
+Status check_input_description(const model::Manifest& manifest, const Value& input) {
+  if (const std::string_view name = get_text(input["name"]); name != manifest.input.name) {
+    return make_request_error("the input is named '{:.64}', expected '{}'", name, manifest.input.name);
   }
-  if (get_text(input, "datatype") != "FP32") {
-    return make_request_error("the input's datatype is '{:.16}', expected 'FP32'", get_text(input, "datatype"));
+  if (const std::string_view datatype = get_text(input["datatype"]); datatype != "FP32") {
+    return make_request_error("the input's datatype is '{:.16}', expected 'FP32'", datatype);
   }
   const std::vector<int64_t> expected_shape = model::get_onnx_input_shape(manifest);
-  const ParsedJson& shape = get_member(input, "shape");
-  if (!shape.is_array() || shape.size() > 16 || !std::ranges::all_of(shape, &ParsedJson::is_number_integer)) {
+  std::vector<int64_t> shape(std::min(count_items(input["shape"]), kMaxReportedRank));
+  bool is_valid = !shape.empty();
+  for (size_t index = 0; is_valid && index < shape.size(); ++index) {
+    is_valid = input["shape"].at(index).get(shape[index]) == simdjson::SUCCESS;
+  }
+  if (!is_valid) {
     return make_request_error("the input's shape is not a list of integers, expected [{}]",
                               fmt::join(expected_shape, ", "));
   }
-  if (const auto dimensions = shape.get<std::vector<int64_t>>(); dimensions != expected_shape) {
-    return make_request_error("the input has the shape [{}], but the model expects [{}]", fmt::join(dimensions, ", "),
+  if (shape != expected_shape) {
+    return make_request_error("the input has the shape [{}], but the model expects [{}]", fmt::join(shape, ", "),
                               fmt::join(expected_shape, ", "));
   }
   return {};
 }
 
 // Returns whether `data` consists of numbers in nested lists of the lengths in `shape`.
-bool append_values(const ParsedJson& data, std::span<const int64_t> shape, std::vector<float>& values) {
-  if (shape.empty()) {
-    values.push_back(data.is_number() ? data.get<float>() : 0);
-    return data.is_number();
+bool append_values(simdjson::dom::element data, std::span<const int64_t> shape, std::vector<float>& values) {
+  if (double number = 0; shape.empty()) {
+    const bool is_number = data.get(number) == simdjson::SUCCESS;
+    values.push_back(static_cast<float>(number));
+    return is_number;
   }
-  return data.is_array() && std::cmp_equal(data.size(), shape.front()) &&
-         std::ranges::all_of(data,
-                             [&](const ParsedJson& item) { return append_values(item, shape.subspan(1), values); });
+  simdjson::dom::array items;
+  return data.get(items) == simdjson::SUCCESS && std::cmp_equal(items.size(), shape.front()) &&
+         std::all_of(items.begin(), items.end(),
+                     [&](simdjson::dom::element item) { return append_values(item, shape.subspan(1), values); });
 }
 
-Result<std::vector<float>> read_tensor(const model::Manifest& manifest, const ParsedJson& input,
+Result<std::vector<float>> read_tensor(const model::Manifest& manifest, const Value& input,
                                        std::string_view binary_data) {
   const size_t element_count = model::get_input_shape(manifest).get_element_count();
-  const ParsedJson& data = get_member(input, "data");
-  const ParsedJson& declared_size = get_member(get_member(input, "parameters"), "binary_data_size");
+  const Value data = input["data"];
+  const Value declared_size = input["parameters"]["binary_data_size"];
   std::vector<float> values;
-  if (!declared_size.is_null() || !binary_data.empty()) {
+  if (is_present(declared_size) || !binary_data.empty()) {
     const size_t expected_size = element_count * sizeof(float);
-    if (!data.is_null() || declared_size != expected_size || binary_data.size() != expected_size) {
+    if (is_present(data) || get_or_default<uint64_t>(declared_size, 0) != expected_size ||
+        binary_data.size() != expected_size) {
       return make_request_error(
           "{} bytes follow the JSON; expected binary_data_size = {}, that many bytes, and no 'data'",
           binary_data.size(), expected_size);
@@ -79,37 +87,35 @@ Result<std::vector<float>> read_tensor(const model::Manifest& manifest, const Pa
     return values;
   }
   const std::vector<int64_t> shape = model::get_onnx_input_shape(manifest);
-  const bool is_nested = data.is_array() && !data.empty() && data.front().is_array();
+  const std::vector<int64_t> data_shape = data.at(0).is_array() ? shape : std::vector{int64_t(element_count)};
   values.reserve(element_count);
-  if (!append_values(data, is_nested ? shape : std::vector{int64_t(element_count)}, values)) {
+  if (!is_present(data) || !append_values(data.value_unsafe(), data_shape, values)) {
     return make_request_error("the input's 'data' is a list of {} items, expected {} numbers, flat or nested as [{}]",
-                              data.is_array() ? data.size() : 0, element_count, fmt::join(shape, ", "));
+                              count_items(data), element_count, fmt::join(shape, ", "));
   }
   return values;
 }
 
-Result<std::vector<RequestedOutput>> read_outputs(const ParsedJson& request) {
-  const bool is_binary_by_default = get_member(get_member(request, "parameters"), "binary_data_output") == true;
-  const ParsedJson& entries = get_member(request, "outputs");
-  if (entries.empty()) {
-    return std::vector<RequestedOutput>{{kOutputNames[0], is_binary_by_default},
-                                        {kOutputNames[1], is_binary_by_default}};
-  }
-  if (!entries.is_array() || entries.size() > kOutputNames.size()) {
+Result<std::vector<RequestedOutput>> read_outputs(const Value& request) {
+  const bool is_binary_by_default = get_or_default(request["parameters"]["binary_data_output"], false);
+  const Value entries = request["outputs"];
+  if ((is_present(entries) && !entries.is_array()) || count_items(entries) > kOutputNames.size()) {
     return make_request_error("'outputs' is not a list of at most {} objects", kOutputNames.size());
   }
   std::vector<RequestedOutput> outputs;
-  for (const ParsedJson& entry : entries) {
-    const std::string name = get_text(entry, "name");
-    const ParsedJson& parameters = get_member(entry, "parameters");
+  for (size_t index = 0; index < count_items(entries); ++index) {
+    const std::string name(get_text(entries.at(index)["name"]));
+    const Value parameters = entries.at(index)["parameters"];
     if (std::ranges::count(kOutputNames, name) == 0) {
       return make_request_error("the output '{:.64}' is unknown, expected 'logits' or 'scores'", name);
     }
-    if (parameters.contains("classification") || parameters.contains("shared_memory_region")) {
+    if (is_present(parameters["classification"]) || is_present(parameters["shared_memory_region"])) {
       return make_request_error("the classification and shared memory extensions are not supported");
     }
-    const ParsedJson& binary_flag = get_member(parameters, "binary_data");
-    outputs.push_back({name, binary_flag.is_boolean() ? binary_flag.get<bool>() : is_binary_by_default});
+    outputs.push_back({name, get_or_default(parameters["binary_data"], is_binary_by_default)});
+  }
+  if (outputs.empty()) {
+    outputs = {{kOutputNames[0], is_binary_by_default}, {kOutputNames[1], is_binary_by_default}};
   }
   return outputs;
 }
@@ -133,23 +139,25 @@ Result<InferenceRequest> parse_inference_request(const model::Manifest& manifest
     return make_request_error("the JSON has {} bytes, limit {} for the model's input shape [{}]", json_size,
                               max_json_size, fmt::join(model::get_onnx_input_shape(manifest), ", "));
   }
-  const ParsedJson json = ParsedJson::parse(body.substr(0, json_size), nullptr, false);
+  simdjson::dom::parser parser;
+  const Value json = parser.parse(body.data(), json_size);
   if (!json.is_object()) {
-    return make_request_error("the body does not start with a valid JSON object; binary tensors need the header {}",
-                              kJsonLengthHeader);
+    return make_request_error(
+        "the body does not start with a valid JSON object (NaN is not JSON; binary tensors need the header {})",
+        kJsonLengthHeader);
   }
-  const ParsedJson& inputs = get_member(json, "inputs");
-  if (!inputs.is_array() || inputs.size() != 1) {
-    return make_request_error("'inputs' lists {} tensors, expected 1", inputs.is_array() ? inputs.size() : 0);
+  if (count_items(json["inputs"]) != 1) {
+    return make_request_error("'inputs' lists {} tensors, expected 1", count_items(json["inputs"]));
   }
   InferenceRequest request;
-  if (const ParsedJson& id = get_member(json, "id"); id.is_string()) {
-    request.id = id.get<std::string>();
-  } else if (!id.is_null()) {
-    return make_request_error("'id' is of type {}, expected a string", id.type_name());
+  if (json["id"].is_string()) {
+    request.id = get_text(json["id"]);
+  } else if (is_present(json["id"])) {
+    return make_request_error("'id' has another type, expected a string");
   }
-  TWINFER_RETURN_IF_ERROR(check_input_description(manifest, inputs.front()));
-  TWINFER_ASSIGN_OR_RETURN(request.tensor, read_tensor(manifest, inputs.front(), body.substr(json_size)));
+  const Value input = json["inputs"].at(0);
+  TWINFER_RETURN_IF_ERROR(check_input_description(manifest, input));
+  TWINFER_ASSIGN_OR_RETURN(request.tensor, read_tensor(manifest, input, body.substr(json_size)));
   TWINFER_ASSIGN_OR_RETURN(request.outputs, read_outputs(json));
   return request;
 }

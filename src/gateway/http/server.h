@@ -1,10 +1,9 @@
-// The HTTP listener: TLS, authentication, the origin policy, size limits and routing.
+// The HTTP server: access checks, size limits and routing.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
 #include <functional>
-#include <future>
 #include <map>
 #include <nlohmann/json.hpp>
 #include <regex>
@@ -15,13 +14,14 @@
 #include "identity/credentials.h"
 
 namespace httplib {
-class Server;
 struct Request;
 struct Response;
 class ContentReader;
 }  // namespace httplib
 
 namespace twinfer::gateway {
+
+class HttpListener;
 
 struct HttpOptions {
   config::Address address = {"127.0.0.1", 8000};
@@ -41,16 +41,19 @@ class RequestBody {
   RequestBody& operator=(const RequestBody&) = delete;
   ~RequestBody() { release_contents(); }
 
-  std::string_view get_contents() const { return contents_; }
+  std::string_view get_contents() const { return selected_part_.value_or(contents_); }
   void reserve_capacity(size_t byte_count) { contents_.reserve(byte_count); }
   // Returns the bytes that all bodies now hold.
   size_t append_data(std::string_view data);
+  // Restricts get_contents() to `part`, which lies within it.
+  void select_part(std::string_view part) { selected_part_ = part; }
   // Wipes and frees the contents. A handler calls this before a long wait.
   void release_contents();
 
  private:
   std::atomic<size_t>& buffered_bytes_;
   std::string contents_;
+  std::optional<std::string_view> selected_part_;
 };
 
 struct HttpRequest {
@@ -102,7 +105,6 @@ class HttpServer {
     Handler handler;
   };
 
-  Status create_listener();
   std::optional<HttpResponse> check_headers(const httplib::Request& message) const;
   // Sets the path groups, or else `refusal`.
   const Route* find_route(HttpRequest& request, std::optional<HttpResponse>& refusal) const;
@@ -115,8 +117,7 @@ class HttpServer {
   std::vector<Route> routes_;
   std::atomic<size_t> buffered_bytes_ = 0;
   std::atomic<size_t> blocking_request_count_ = 0;
-  std::unique_ptr<httplib::Server> listener_;
-  std::future<void> listener_thread_;
+  std::unique_ptr<HttpListener> listener_;
 };
 
 }  // namespace twinfer::gateway
