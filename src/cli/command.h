@@ -26,6 +26,8 @@ void add_compile_command(CLI::App& parent);
 void add_audit_command(CLI::App& parent);
 void add_certificate_command(CLI::App& parent);
 void add_config_command(CLI::App& parent);
+void add_plan_command(CLI::App& parent);
+void add_version_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_server_command(CLI::App& parent);

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "cli/performance_model.h"
 #include "cli/scan_output.h"
 #include "model/model_file.h"
 #include "protocol/plan.h"
@@ -12,17 +13,9 @@ using Json = nlohmann::ordered_json;
 
 struct InspectOptions {
   std::filesystem::path model_path;
-  double round_trip_ms = 30;
-  double bandwidth_mbit_s = 1000;
-  double compute_gmac_s = 100;
+  Hardware hardware;
   bool prints_json = false;
 };
-
-// One scan on an idle pair with an open weight mask, assuming no overlap between flights, transfer and products.
-double predict_latency_s(const protocol::Cost& cost, const InspectOptions& options) {
-  return cost.flight_count * options.round_trip_ms / 2e3 + cost.peer_bytes * 8 / (options.bandwidth_mbit_s * 1e6) +
-         cost.multiplication_count / (options.compute_gmac_s * 1e9);
-}
 
 Json describe_cost(const protocol::Cost& cost, const InspectOptions& options) {
   return {{"flight_count", cost.flight_count},
@@ -30,19 +23,15 @@ Json describe_cost(const protocol::Cost& cost, const InspectOptions& options) {
           {"dealer_bytes_per_scan", cost.dealer_bytes},
           {"weight_mask_bytes", cost.weight_mask_bytes},
           {"multiplication_count", cost.multiplication_count},
-          {"predicted_latency_s", predict_latency_s(cost, options)}};
-}
-
-// Admission takes one round trip, and the scan and the result travel one way each.
-double predict_total_latency_s(const protocol::Plan& plan, const InspectOptions& options) {
-  return predict_latency_s(plan.cost, options) + 2 * options.round_trip_ms / 1e3;
+          {"predicted_latency_s", predict_evaluation_s(cost, options.hardware)}};
 }
 
 void print_json(const model::Manifest& manifest, const protocol::Plan& plan, const InspectOptions& options) {
   Json result = {
       {"name", manifest.name}, {"input_shape", model::get_onnx_input_shape(manifest)}, {"labels", manifest.labels}};
   result.update(describe_cost(plan.cost, options));
-  result["predicted_latency_s"] = predict_total_latency_s(plan, options);
+  result["predicted_latency_s"] = predict_idle_latency_s(plan.cost, options.hardware);
+  result["predicted_pair_capacity_scans_per_s"] = predict_pair_capacity(plan.cost, options.hardware);
   for (size_t index = 0; index < plan.node_costs.size(); ++index) {
     const model::Node& node = manifest.program.nodes[index];
     Json layer = {{"name", node.name}, {"operation", model::get_operation_name(node.operation)}};
@@ -66,13 +55,14 @@ void print_table(const model::Manifest& manifest, const protocol::Plan& plan, co
     fmt::print("{:<14} {:>13} {:>4} {:>7} {:>9.3f} {:>9.3f} {:>10.1f}  {}\n", model::get_operation_name(node.operation),
                fmt::format("{}x{}x{}", node.shape.height, node.shape.width, node.shape.channel_count),
                requantize ? std::to_string(requantize->input_bits) : "", cost.flight_count, cost.peer_bytes / 1e6,
-               cost.dealer_bytes / 1e6, predict_latency_s(cost, options) * 1e3, node.name);
+               cost.dealer_bytes / 1e6, predict_evaluation_s(cost, options.hardware) * 1e3, node.name);
   }
   fmt::print("\nper scan:        {} flights, {:.2f} MB each way, {:.2f} MB from the dealer\n", plan.cost.flight_count,
              plan.cost.peer_bytes / 1e6, plan.cost.dealer_bytes / 1e6);
   fmt::print("per weight mask: {:.2f} MB each way\n", plan.cost.weight_mask_bytes / 1e6);
   fmt::print("predicted:       {:.2f} s per scan on an idle pair at {} ms and {} Mbit/s\n",
-             predict_total_latency_s(plan, options), options.round_trip_ms, options.bandwidth_mbit_s);
+             predict_idle_latency_s(plan.cost, options.hardware), options.hardware.round_trip_ms,
+             options.hardware.bandwidth_mbit_s);
 }
 
 Status run_inspect(const InspectOptions& options) {
@@ -89,16 +79,7 @@ void add_inspect_command(CLI::App& parent) {
   CLI::App& command =
       *parent.add_subcommand("inspect", "Show a compiled model's layers, traffic and predicted latency");
   command.add_option("model", options->model_path, "The compiled model (.twm)")->required();
-  command.add_option("--round-trip-ms", options->round_trip_ms, "Between the servers of a pair")
-      ->check(CLI::Range(0.0, 1e4))
-      ->capture_default_str();
-  command.add_option("--bandwidth-mbit-s", options->bandwidth_mbit_s, "Between the servers of a pair, each way")
-      ->check(CLI::Range(0.1, 1e6))
-      ->capture_default_str();
-  command
-      .add_option("--compute-gmac-s", options->compute_gmac_s, "Billions of multiplications per second on one server")
-      ->check(CLI::Range(0.1, 1e6))
-      ->capture_default_str();
+  add_hardware_options(command, options->hardware);
   command.add_flag("--json", options->prints_json, "Print JSON, including the manifest");
   command.footer("Example:\n  twinfer model inspect chest.twm --round-trip-ms 30 --bandwidth-mbit-s 200");
   set_action(command, [options] { return run_inspect(*options); });

@@ -26,6 +26,8 @@ int main(int argument_count, char** arguments) {
   add_audit_command(application);
   add_certificate_command(application);
   add_config_command(application);
+  add_plan_command(application);
+  add_version_command(application);
   add_status_command(application);
   add_cluster_command(application);
   add_inspect_command(model);

@@ -3,6 +3,24 @@
 #include "server/wire_format.h"
 
 namespace twinfer::server {
+namespace {
+
+RefusalCause get_implied_cause(ErrorCode code) {
+  switch (code) {
+    case ErrorCode::kResourceExhausted:
+      return RefusalCause::kOverload;
+    case ErrorCode::kDeadlineExceeded:
+      return RefusalCause::kUnmatchedShare;
+    case ErrorCode::kNotFound:
+      return RefusalCause::kUnknownVersion;
+    case ErrorCode::kInvalidArgument:
+      return RefusalCause::kInvalid;
+    default:
+      return RefusalCause::kUnavailable;
+  }
+}
+
+}  // namespace
 
 Attempt::~Attempt() {
   if (is_answered_) {
@@ -22,7 +40,8 @@ void Attempt::send_refusal(const Error& error, Duration retry_delay) {
   wire::AttemptUpdate update;
   *update.mutable_refused()->mutable_error() = encode_error(error);
   update.mutable_refused()->set_retry_delay_ms(static_cast<uint32_t>(retry_delay / std::chrono::milliseconds(1)));
-  send_update(std::move(update), server_.metrics.refused_attempts);
+  send_update(std::move(update),
+              server_.metrics.get_refusal_counter(refusal_cause_.value_or(get_implied_cause(error.code))));
 }
 
 RingArray Attempt::send_acceptance() {
@@ -38,6 +57,7 @@ RingArray Attempt::send_acceptance() {
 void Attempt::send_output(BundleId bundle_id, const RingArray& output_share) {
   TWINFER_CHECK(acceptance_time_.has_value());
   server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
+  server_.metrics.attempt_seconds.Observe(to_seconds(server_.loop.get_time() - request_.arrival_time));
   wire::AttemptUpdate update;
   update.mutable_output()->set_version_id(request_.version_id.to_bytes());
   update.mutable_output()->set_bundle_id(bundle_id.to_bytes());

@@ -50,6 +50,8 @@ class Attempt {
   // Returns false if the attempt was already marked.
   bool mark_withdrawn() { return !std::exchange(is_withdrawn_, true); }
 
+  // For the metrics of the next refusal, if its error code does not imply the cause.
+  void set_refusal_cause(RefusalCause cause) { refusal_cause_ = cause; }
   // A `retry_delay` of zero says that no retry can succeed. The share stays valid.
   void send_refusal(const Error& error, Duration retry_delay = kDefaultRetryDelay);
   // Returns the input share.
@@ -64,6 +66,7 @@ class Attempt {
   RingArray input_share_;
   std::unique_ptr<AttemptClient> client_;
   std::optional<TimePoint> acceptance_time_;
+  std::optional<RefusalCause> refusal_cause_;
   bool is_answered_ = false;
   bool is_withdrawn_ = false;
 };

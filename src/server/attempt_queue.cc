@@ -91,9 +91,8 @@ void AttemptQueue::refuse_stale_attempts() {
   });
 }
 
-void AttemptQueue::refuse_matched_attempts(const std::function<Status(const AttemptRequest&)>& check_attempt) {
-  refuse_entries(
-      [&](const Entry& entry) { return entry.is_matched ? check_attempt(entry.attempt->get_request()) : Status(); });
+void AttemptQueue::refuse_matched_attempts(const std::function<Status(Attempt&)>& check_attempt) {
+  refuse_entries([&](const Entry& entry) { return entry.is_matched ? check_attempt(*entry.attempt) : Status(); });
 }
 
 void AttemptQueue::refuse_all_attempts(const Error& error) {

@@ -28,7 +28,7 @@ class AttemptQueue {
   // Refuses the attempts that are cancelled, or unmatched for too long.
   void refuse_stale_attempts();
   // Refuses the matched attempts for which `check_attempt` fails.
-  void refuse_matched_attempts(const std::function<Status(const AttemptRequest&)>& check_attempt);
+  void refuse_matched_attempts(const std::function<Status(Attempt&)>& check_attempt);
   void refuse_all_attempts(const Error& error);
 
   // Matched attempts by version, without zeros.

@@ -20,8 +20,14 @@ struct AuditReport {
   bool operator==(const AuditReport&) const = default;
 };
 
-// Reads each ledger without blocking its server. Fails if one is missing or unreadable. Large ledgers spill to a
-// temporary file.
-Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& data_directories);
+constexpr uint64_t kLedgerExportFormatVersion = 1;
+
+// A source is a server's data directory, or a file from export_ledgers(). Reads each ledger without blocking its
+// server. Fails if one is missing or unreadable. Large ledgers spill to a temporary file.
+Result<AuditReport> audit_ledgers(const std::vector<std::filesystem::path>& sources);
+
+// Merges `sources` into one new SQLite file, which holds only random ids and positions, and returns their audit.
+Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sources,
+                                   const std::filesystem::path& path);
 
 }  // namespace twinfer::server

@@ -231,6 +231,7 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   } else if (share.discarded_payload_bytes > 0) {
     attempt->send_refusal(make_error(ErrorCode::kResourceExhausted, "the server is receiving too many shares at once"));
   } else if (!quota.is_ok()) {
+    attempt->set_refusal_cause(RefusalCause::kQueueLimit);
     attempt->send_refusal(quota.get_error());
   } else {
     callbacks_.on_attempt(std::move(attempt));

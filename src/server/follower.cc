@@ -148,6 +148,7 @@ Status Follower::drop_bundle(std::string_view id_bytes) {
 
 Status Follower::release_attempt(const wire::PeerRelease& release) {
   TWINFER_ASSIGN_OR_RETURN(const auto attempt, find_entry(attempts_, release.attempt_id(), "attempt"));
+  attempt->second->set_refusal_cause(RefusalCause::kLeader);
   attempt->second->send_refusal(decode_error(release.error()), std::chrono::milliseconds(release.retry_delay_ms()));
   attempts_.erase(attempt);
   return {};

@@ -54,7 +54,7 @@ Status Leader::update_state(const Status& readiness) {
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_expedited_scans());
   TWINFER_RETURN_IF_ERROR(admit_scans());
-  queue_.refuse_matched_attempts([this](const AttemptRequest& request) { return check_deadline(request); });
+  queue_.refuse_matched_attempts([this](Attempt& attempt) { return check_deadline(attempt); });
   TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts()));
   session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader)));
   return {};
@@ -193,7 +193,8 @@ void Leader::finish_batch(BatchId batch_id) {
   session_.request_update();
 }
 
-Status Leader::check_deadline(const AttemptRequest& request) {
+Status Leader::check_deadline(Attempt& attempt) {
+  const AttemptRequest& request = attempt.get_request();
   const VersionPool* pool = pool_.find_pool(request.version_id);
   const Duration latency =
       pool == nullptr ? Duration::zero() : get_limiter(*pool).get_expected_latency(request.version_id);
@@ -202,6 +203,7 @@ Status Leader::check_deadline(const AttemptRequest& request) {
     return {};
   }
   if (pool == nullptr || !pool->has_ready_bundle()) {
+    attempt.set_refusal_cause(RefusalCause::kTripleSupply);
     return pool_.explain_shortage(request.version_id);
   }
   return make_error(ErrorCode::kResourceExhausted,

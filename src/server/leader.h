@@ -42,7 +42,7 @@ class Leader final : public SessionRole {
                 std::vector<MemoryBudget::Reservation>& reservations);
   Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations, bool is_expedited = false);
   void finish_batch(BatchId batch_id);
-  Status check_deadline(const AttemptRequest& request);
+  Status check_deadline(Attempt& attempt);
 
   SessionContext session_;
   TimePoint start_time_;

@@ -1,9 +1,13 @@
 #include "server/metrics.h"
 
+#include <array>
 #include <string>
 
 namespace twinfer::server {
 namespace {
+
+constexpr std::array kRefusalCauseNames = {"unavailable",     "triple_supply",   "overload", "queue_limit",
+                                           "unmatched_share", "unknown_version", "invalid",  "leader"};
 
 prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name, const std::string& help) {
   return prometheus::BuildGauge().Name("twinfer_" + name).Help(help).Register(registry).Add({});
@@ -34,13 +38,25 @@ Metrics::Metrics(prometheus::Registry& registry)
       accepted_attempts(add_counter(registry, "accepted_attempts", "Attempts recorded in both ledgers")),
       succeeded_attempts(add_counter(registry, "succeeded_attempts", "Attempts that produced an output share")),
       failed_attempts(add_counter(registry, "failed_attempts", "Accepted attempts that failed")),
-      refused_attempts(add_counter(registry, "refused_attempts", "Attempts refused before any computation")),
+      refused_attempts(prometheus::BuildCounter()
+                           .Name("twinfer_refused_attempts_total")
+                           .Help("Attempts refused before any computation")
+                           .Register(registry)),
       received_bundles(add_counter(registry, "received_bundles", "Bundle halves received from dealers")),
       failed_bundles(add_counter(registry, "failed_bundles", "Bundle orders that failed or timed out")),
       peer_sent_bytes(add_counter(registry, "peer_sent_bytes", "Bytes of protocol frames sent to the partner")),
       peer_received_bytes(add_counter(registry, "peer_received_bytes", "Bytes of protocol frames received")),
       queue_seconds(add_histogram(registry, "queue_seconds", "From an attempt's arrival to its acceptance")),
       evaluation_seconds(add_histogram(registry, "evaluation_seconds", "From acceptance to the output share")),
-      ledger_commit_seconds(add_histogram(registry, "ledger_commit_seconds", "From a record's append to its sync")) {}
+      attempt_seconds(add_histogram(registry, "attempt_seconds", "From an attempt's arrival to the output share")),
+      ledger_commit_seconds(add_histogram(registry, "ledger_commit_seconds", "From a record's append to its sync")) {
+  for (const char* name : kRefusalCauseNames) {  // A rate needs the series before its first increment.
+    refused_attempts.Add({{"cause", name}});
+  }
+}
+
+prometheus::Counter& Metrics::get_refusal_counter(RefusalCause cause) {
+  return refused_attempts.Add({{"cause", kRefusalCauseNames.at(static_cast<size_t>(cause))}});
+}
 
 }  // namespace twinfer::server

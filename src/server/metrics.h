@@ -1,4 +1,4 @@
-// The server's Prometheus metrics. See docs/sessions.md.
+// The server's Prometheus metrics. See docs/monitoring.md.
 #pragma once
 
 #include <prometheus/counter.h>
@@ -8,8 +8,22 @@
 
 namespace twinfer::server {
 
+// The label `cause` of refused attempts. See docs/monitoring.md.
+enum class RefusalCause {
+  kUnavailable,
+  kTripleSupply,
+  kOverload,
+  kQueueLimit,
+  kUnmatchedShare,
+  kUnknownVersion,
+  kInvalid,
+  kLeader
+};
+
 struct Metrics {
   explicit Metrics(prometheus::Registry& registry);
+
+  prometheus::Counter& get_refusal_counter(RefusalCause cause);
 
   prometheus::Gauge& ready;
   prometheus::Gauge& pool_bundle_count;
@@ -24,7 +38,7 @@ struct Metrics {
   prometheus::Counter& accepted_attempts;
   prometheus::Counter& succeeded_attempts;
   prometheus::Counter& failed_attempts;
-  prometheus::Counter& refused_attempts;
+  prometheus::Family<prometheus::Counter>& refused_attempts;
   prometheus::Counter& received_bundles;
   prometheus::Counter& failed_bundles;
   prometheus::Counter& peer_sent_bytes;
@@ -32,6 +46,7 @@ struct Metrics {
 
   prometheus::Histogram& queue_seconds;
   prometheus::Histogram& evaluation_seconds;
+  prometheus::Histogram& attempt_seconds;
   prometheus::Histogram& ledger_commit_seconds;
 };
 

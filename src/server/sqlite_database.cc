@@ -80,6 +80,16 @@ Status SqliteDatabase::run_transaction(const std::function<Status()>& body) {
   return status;
 }
 
+Status SqliteDatabase::copy_to_file(const std::string& schema_name, const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(const SqliteDatabase copy, open_file(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
+  sqlite3_backup* backup = sqlite3_backup_init(copy.connection_.get(), "main", connection_.get(), schema_name.c_str());
+  const bool is_complete = backup != nullptr && sqlite3_backup_step(backup, -1) == SQLITE_DONE;
+  if (sqlite3_backup_finish(backup) != SQLITE_OK || !is_complete) {
+    return copy.get_last_error();
+  }
+  return {};
+}
+
 Status SqliteDatabase::check_file_exists() {
   int has_moved = 0;
   sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_HAS_MOVED, &has_moved);

@@ -9,7 +9,6 @@ namespace twinfer::server {
 namespace {
 
 constexpr uint64_t kMagic = 0x54574c47;  // "TWLG", stored as SQLite's application_id.
-constexpr uint64_t kFormatVersion = 1;   // Stored as SQLite's user_version.
 
 // The unique indices enforce single use. `kind` is a RecordKind.
 constexpr const char* kSchema = R"(
@@ -32,7 +31,7 @@ struct RefusedReuse {
 };
 
 Status write_format_version(SqliteDatabase& database) {
-  return database.run_script(fmt::format("PRAGMA user_version = {}", kFormatVersion));
+  return database.run_script(fmt::format("PRAGMA user_version = {}", kLedgerFormatVersion));
 }
 
 class SqliteLedger final : public Ledger {
@@ -210,8 +209,9 @@ Status check_ledger_format(SqliteDatabase& database, std::string_view schema_nam
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t version,
                            database.query_integer(fmt::format("PRAGMA {}.user_version", schema_name)));
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version, kFormatVersion);
+  if (version != kLedgerFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version,
+                      kLedgerFormatVersion);
   }
   return {};
 }

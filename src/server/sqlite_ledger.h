@@ -10,6 +10,8 @@ namespace twinfer::server {
 
 class SqliteDatabase;
 
+constexpr uint64_t kLedgerFormatVersion = 1;  // Stored as SQLite's user_version.
+
 std::filesystem::path get_ledger_path(const std::filesystem::path& data_directory);
 
 // Creates the directory and the ledger if they are absent. Leaves a file of another format or version unchanged and

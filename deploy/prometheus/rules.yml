@@ -1,0 +1,88 @@
+# docs/monitoring.md says what to do about each alert.
+groups:
+  # One group, so that the alerts see the rates of the same evaluation.
+  - name: twinfer
+    rules:
+      - record: instance:twinfer_demand:rate1m
+        expr: >
+          rate(twinfer_accepted_attempts_total[1m])
+          + sum without (cause) (rate(twinfer_refused_attempts_total[1m]))
+      - record: instance:twinfer_supply:rate1m
+        expr: rate(twinfer_received_bundles_total[1m])
+      # Present only while the pool falls. The slope also covers bundles that were received and then dropped.
+      - record: instance:twinfer_pool_time_to_empty:seconds
+        expr: twinfer_pool_bundle_count / (-deriv(twinfer_pool_bundle_count[1m]) > 0)
+      - record: instance:twinfer_attempt_seconds:p99_5m
+        expr: histogram_quantile(0.99, rate(twinfer_attempt_seconds_bucket[5m]))
+      - record: instance:twinfer_cpu_utilisation:rate1m
+        expr: rate(process_cpu_seconds_total[1m]) / twinfer_available_cores
+
+      - alert: TwinferNodeDown
+        expr: up{job="twinfer"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: TwinferNodeNotReady
+        expr: twinfer_ready == 0 unless twinfer_draining == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not ready; /readyz names the cause"}
+      - alert: TwinferCapacityLost
+        expr: >
+          avg by (job) (twinfer_ready{job="twinfer"} unless twinfer_draining == 1 or up{job="twinfer"} == 0) < 0.5
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Fewer than half of the nodes are ready"}
+      - alert: TwinferPoolEmptySoon
+        expr: instance:twinfer_pool_time_to_empty:seconds < 120 and twinfer_ready == 1
+        for: 30s
+        labels: {severity: warning}
+        annotations: {summary: "The triple pool of {{ $labels.instance }} will be empty in {{ $value | humanizeDuration }}"}
+      - alert: TwinferTripleSupplyShort
+        expr: rate(twinfer_refused_attempts_total{cause="triple_supply"}[1m]) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses scans for lack of triples"}
+      - alert: TwinferRefusalsHigh
+        expr: >
+          sum without (cause) (rate(twinfer_refused_attempts_total{cause=~"overload|queue_limit|leader"}[1m]))
+          / instance:twinfer_demand:rate1m > 0.05
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses {{ $value | humanizePercentage }} of its attempts"}
+      - alert: TwinferLatencyHigh
+        expr: instance:twinfer_attempt_seconds:p99_5m > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 latency of {{ $labels.instance }} exceeds 3 s"}
+      - alert: TwinferSessionsRestarting
+        expr: increase(twinfer_sessions_total[10m]) > 5
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps losing its partner"}
+      - alert: TwinferLedgerSlow
+        expr: histogram_quantile(0.99, rate(twinfer_ledger_commit_seconds_bucket[5m])) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Ledger syncs of {{ $labels.instance }} exceed 250 ms"}
+      - alert: TwinferCpuSaturated
+        expr: instance:twinfer_cpu_utilisation:rate1m > 0.85
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} uses over 85% of its cores"}
+      - alert: TwinferReloadRefused
+        expr: twinfer_last_reload_refused == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refused its configuration, and would not restart"}
+      - alert: TwinferClusterFilesDiffer
+        expr: count by (job) (count by (job, cluster_file_digest) (twinfer_node_info)) > 1
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The nodes use different cluster files"}
+      - alert: TwinferCertificateExpiresSoon
+        expr: twinfer_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days"}
+      - alert: TwinferAuthorityExpiresSoon
+        expr: min by (organisation) (twinfer_authority_expiry_timestamp_seconds) - time() < 90 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The CA of {{ $labels.organisation }} expires within 90 days"}

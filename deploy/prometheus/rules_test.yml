@@ -1,0 +1,154 @@
+# Run with: promtool test rules rules_test.yml
+rule_files: [rules.yml]
+evaluation_interval: 10s
+tests:
+  - name: a falling pool alerts before it is empty, and a fluctuating or idle empty one does not
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_pool_bundle_count{instance="a"}', values: '24-1x24'}
+      - {series: 'twinfer_pool_bundle_count{instance="b"}', values: '16 14 16 12 15 16 13 16 16 14 11 16 15 16 12 16 14 16 15 13 16'}
+      - {series: 'twinfer_pool_bundle_count{instance="c"}', values: '0x24'}
+      - {series: 'twinfer_ready{instance="a"}', values: '1x24'}
+      - {series: 'twinfer_ready{instance="b"}', values: '1x24'}
+      - {series: 'twinfer_ready{instance="c"}', values: '1x24'}
+    alert_rule_test:
+      - {alertname: TwinferPoolEmptySoon, eval_time: 2m}
+      - alertname: TwinferPoolEmptySoon
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The triple pool of a will be empty in 1m 0s"}
+
+  - name: refusals alert by cause
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_refused_attempts_total{instance="a", cause="triple_supply"}', values: '0+10x40'}
+      - {series: 'twinfer_accepted_attempts_total{instance="a"}', values: '0+30x40'}
+      - {series: 'twinfer_refused_attempts_total{instance="b", cause="overload"}', values: '0+10x40'}
+      - {series: 'twinfer_refused_attempts_total{instance="b", cause="triple_supply"}', values: '0x40'}
+      - {series: 'twinfer_accepted_attempts_total{instance="b"}', values: '0+30x40'}
+    alert_rule_test:
+      - alertname: TwinferTripleSupplyShort
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, cause: triple_supply, severity: critical}
+            exp_annotations: {summary: "a refuses scans for lack of triples"}
+      - {alertname: TwinferRefusalsHigh, eval_time: 4m}
+      - alertname: TwinferRefusalsHigh
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: "b refuses 25% of its attempts"}
+
+  - name: a draining node is not an outage
+    interval: 10s
+    input_series:
+      - {series: 'up{job="twinfer", instance="a"}', values: '1x12 0x12'}
+      - {series: 'up{job="twinfer", instance="b"}', values: '1x24'}
+      - {series: 'twinfer_ready{job="twinfer", instance="a"}', values: '1x12 stale'}
+      - {series: 'twinfer_ready{job="twinfer", instance="b"}', values: '0x24'}
+      - {series: 'twinfer_draining{job="twinfer", instance="b"}', values: '1x24'}
+    alert_rule_test:
+      - {alertname: TwinferNodeNotReady, eval_time: 2m}
+      - {alertname: TwinferCapacityLost, eval_time: 2m}
+      - {alertname: TwinferNodeDown, eval_time: 2m}
+      - alertname: TwinferNodeDown
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: twinfer, instance: a, severity: warning}
+            exp_annotations: {summary: "a does not answer"}
+      - alertname: TwinferCapacityLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {job: twinfer, severity: critical}
+            exp_annotations: {summary: "Fewer than half of the nodes are ready"}
+
+  - name: an unready node
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_ready{instance="a"}', values: '1 0x12'}
+      - {series: 'twinfer_draining{instance="a"}', values: '0x12'}
+    alert_rule_test:
+      - {alertname: TwinferNodeNotReady, eval_time: 1m}
+      - alertname: TwinferNodeNotReady
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a is not ready; /readyz names the cause"}
+
+  - name: slow attempts and syncs
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_attempt_seconds_bucket{instance="a", le="3"}', values: '0+90x60'}
+      - {series: 'twinfer_attempt_seconds_bucket{instance="a", le="5"}', values: '0+100x60'}
+      - {series: 'twinfer_attempt_seconds_bucket{instance="a", le="+Inf"}', values: '0+100x60'}
+      - {series: 'twinfer_ledger_commit_seconds_bucket{instance="a", le="0.25"}', values: '0+90x60'}
+      - {series: 'twinfer_ledger_commit_seconds_bucket{instance="a", le="0.5"}', values: '0+100x60'}
+      - {series: 'twinfer_ledger_commit_seconds_bucket{instance="a", le="+Inf"}', values: '0+100x60'}
+    alert_rule_test:
+      - {alertname: TwinferLatencyHigh, eval_time: 4m}
+      - alertname: TwinferLatencyHigh
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The p99 latency of a exceeds 3 s"}
+      - alertname: TwinferLedgerSlow
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Ledger syncs of a exceed 250 ms"}
+
+  - name: sessions and CPU
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_sessions_total{instance="a"}', values: '1+1x70'}
+      - {series: 'twinfer_sessions_total{instance="b"}', values: '1x30 2x40'}
+      - {series: 'process_cpu_seconds_total{instance="a"}', values: '0+38x70'}
+      - {series: 'process_cpu_seconds_total{instance="b"}', values: '0+20x70'}
+      - {series: 'twinfer_available_cores{instance="a"}', values: '4x70'}
+      - {series: 'twinfer_available_cores{instance="b"}', values: '4x70'}
+    alert_rule_test:
+      - alertname: TwinferSessionsRestarting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a keeps losing its partner"}
+      - alertname: TwinferCpuSaturated
+        eval_time: 690s
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a uses over 85% of its cores"}
+
+  - name: configuration and certificates
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_last_reload_refused{instance="a"}', values: '0x6 1x6'}
+      - {series: 'twinfer_node_info{job="twinfer", instance="a", cluster_file_digest="1"}', values: '1x100'}
+      - {series: 'twinfer_node_info{job="twinfer", instance="b", cluster_file_digest="2"}', values: '1x100'}
+      - {series: 'twinfer_certificate_expiry_timestamp_seconds{instance="a"}', values: '2592090x20'}
+      - {series: 'twinfer_authority_expiry_timestamp_seconds{instance="a", organisation="vendor"}', values: '7776090x20'}
+    alert_rule_test:
+      - {alertname: TwinferReloadRefused, eval_time: 1m}
+      - alertname: TwinferReloadRefused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a refused its configuration, and would not restart"}
+      - {alertname: TwinferClusterFilesDiffer, eval_time: 10m}
+      - alertname: TwinferClusterFilesDiffer
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: twinfer, severity: warning}
+            exp_annotations: {summary: "The nodes use different cluster files"}
+      - {alertname: TwinferCertificateExpiresSoon, eval_time: 1m}
+      - alertname: TwinferCertificateExpiresSoon
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The certificate of a expires within 30 days"}
+      - {alertname: TwinferAuthorityExpiresSoon, eval_time: 1m}
+      - alertname: TwinferAuthorityExpiresSoon
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {organisation: vendor, severity: warning}
+            exp_annotations: {summary: "The CA of vendor expires within 90 days"}

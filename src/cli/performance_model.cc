@@ -1,0 +1,99 @@
+#include "cli/performance_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "config/node_config.h"
+
+namespace twinfer::cli {
+namespace {
+
+// Core-seconds, fitted to the measurements in journal/capacity-model.md.
+constexpr double kServerSecondsPerMultiplication = 30e-12;
+constexpr double kServerSecondsPerByte = 1.2e-9;
+constexpr double kServerSecondsPerFlight = 0.3e-3;
+constexpr double kDealerSecondsPerMultiplication = 15e-12;
+constexpr double kDealerSecondsPerByte = 1.5e-9;
+// The part of a server's work on a scan that is on the scan's critical path, and the cores over which it spreads.
+constexpr double kCriticalWorkShare = 0.5;
+constexpr size_t kMaxCoresPerScan = 4;
+// The mean use of max_running_scan_count at which bursts rarely wait for it.
+constexpr double kSlotUtilisation = 0.8;
+
+double get_transfer_s(double byte_count, double bandwidth_mbit_s) { return byte_count * 8 / (bandwidth_mbit_s * 1e6); }
+
+}  // namespace
+
+void add_hardware_options(CLI::App& command, Hardware& hardware) {
+  const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* help) {
+    command.add_option(name, value, help)->check(CLI::Range(minimum, maximum).description(""))->capture_default_str();
+  };
+  add_number("--round-trip-ms", hardware.round_trip_ms, 0, 1e4, "Between the servers of a pair");
+  add_number("--bandwidth-mbit-s", hardware.bandwidth_mbit_s, 0.1, 1e6, "Payload rate within a pair, each way");
+  add_number("--dealer-bandwidth-mbit-s", hardware.dealer_bandwidth_mbit_s, 0.1, 1e6,
+             "Payload rate that one dealer can send, and that one server can receive from dealers");
+  add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
+  add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
+  add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 5");
+  add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
+}
+
+double get_peer_bytes_per_scan(const protocol::Cost& cost, const Hardware& hardware) {
+  return cost.peer_bytes + static_cast<double>(cost.weight_mask_bytes) / hardware.scans_per_weight_mask;
+}
+
+// A server sends and receives the peer bytes, and receives the corrections of every other bundle.
+double predict_server_cpu_s(const protocol::Cost& cost, const Hardware& hardware) {
+  const double byte_count = 2 * get_peer_bytes_per_scan(cost, hardware) + cost.dealer_bytes / 2.0;
+  return (kServerSecondsPerMultiplication * cost.multiplication_count + kServerSecondsPerByte * byte_count +
+          kServerSecondsPerFlight * cost.flight_count) /
+         hardware.core_speed;
+}
+
+double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware) {
+  const double byte_count =
+      cost.dealer_bytes + static_cast<double>(cost.weight_mask_bytes) / hardware.scans_per_weight_mask;
+  return (kDealerSecondsPerMultiplication * cost.multiplication_count + kDealerSecondsPerByte * byte_count) /
+         hardware.core_speed;
+}
+
+// Weight masks are opened ahead of the scans that use them, so an idle pair does not wait for one.
+double predict_evaluation_s(const protocol::Cost& cost, const Hardware& hardware) {
+  protocol::Cost online_cost = cost;
+  online_cost.weight_mask_bytes = 0;
+  return cost.flight_count * hardware.round_trip_ms / 2e3 + get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s) +
+         kCriticalWorkShare * predict_server_cpu_s(online_cost, hardware) /
+             std::min(hardware.server_core_count, kMaxCoresPerScan);
+}
+
+// Admission takes one round trip, and the scan and the result travel one way each.
+double predict_idle_latency_s(const protocol::Cost& cost, const Hardware& hardware) {
+  return predict_evaluation_s(cost, hardware) + 2 * hardware.round_trip_ms / 1e3;
+}
+
+double predict_pair_capacity(const protocol::Cost& cost, const Hardware& hardware) {
+  return 1 / std::max({get_transfer_s(get_peer_bytes_per_scan(cost, hardware), hardware.bandwidth_mbit_s),
+                       get_transfer_s(cost.dealer_bytes / 2.0, hardware.dealer_bandwidth_mbit_s),
+                       predict_server_cpu_s(cost, hardware) / hardware.server_core_count});
+}
+
+double predict_dealer_capacity(const protocol::Cost& cost, const Hardware& hardware) {
+  return 1 / std::max(get_transfer_s(cost.dealer_bytes, hardware.dealer_bandwidth_mbit_s),
+                      predict_dealer_cpu_s(cost, hardware) / hardware.dealer_core_count);
+}
+
+// The pair is an M/D/1 queue with service time s. By Kingman's bound, P(wait > t) <= exp(-decay * t), where
+// rate * (exp(decay * s) - 1) = decay.
+double predict_pair_rate(const protocol::Cost& cost, const Hardware& hardware, double latency_target_s) {
+  const double max_wait_s = latency_target_s - predict_idle_latency_s(cost, hardware);
+  if (max_wait_s <= 0) {
+    return 0;
+  }
+  const double decay_per_s = std::log(100) / max_wait_s;
+  const double rate_scans_per_s = decay_per_s / std::expm1(decay_per_s / predict_pair_capacity(cost, hardware));
+  // Each running scan holds a slot for at least the idle latency.
+  const double max_running_scan_count = config::ServerConfig().max_running_scan_count;
+  return std::min(rate_scans_per_s, kSlotUtilisation * max_running_scan_count / predict_idle_latency_s(cost, hardware));
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,29 @@
+#include "cli/command.h"
+#include "cli/scan_output.h"
+#include "config/table_reader.h"
+#include "model/container.h"
+#include "server/audit.h"
+#include "server/sqlite_ledger.h"
+#include "transport/network.h"
+
+namespace twinfer::cli {
+
+void add_version_command(CLI::App& parent) {
+  CLI::App& command = *parent.add_subcommand("version", "Show the protocol and storage versions of this release");
+  command.footer("Example:\n  twinfer version --json");
+  const auto prints_json = std::make_shared<bool>();
+  command.add_flag("--json", *prints_json, "Print one JSON object");
+  set_action(command, [prints_json] {
+    print_fields({{"software_version", TWINFER_VERSION},
+                  {"min_protocol_version", transport::ProtocolVersions().minimum},
+                  {"max_protocol_version", transport::ProtocolVersions().maximum},
+                  {"configuration_format_version", config::kFormatVersion},
+                  {"model_format_version", model::Format().version},
+                  {"ledger_format_version", server::kLedgerFormatVersion},
+                  {"ledger_export_format_version", server::kLedgerExportFormatVersion}},
+                 *prints_json);
+    return Status();
+  });
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,104 @@
+"""The metrics, rules and dashboard, with a real Prometheus."""
+
+import json
+import math
+import os
+import re
+import signal
+import socket
+import subprocess
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import pytest
+from conftest import REPOSITORY, wait_until
+from small_models import compile_linear_model, write_scans
+
+PROMETHEUS_FILES = REPOSITORY / "deploy/prometheus"
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster):
+    with start_cluster(round_trip_ms=4) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def query(cluster, tmp_path_factory):
+    """query(expression) returns the values from a Prometheus with the shipped files and shorter intervals."""
+    directory = tmp_path_factory.mktemp("prometheus")
+    (directory / "prometheus.yml").write_text((PROMETHEUS_FILES / "prometheus.yml").read_text().replace("5s", "500ms"))
+    (directory / "rules.yml").symlink_to(PROMETHEUS_FILES / "rules.yml")
+    targets = [urllib.parse.urlparse(node["metrics_url"]).netloc for node in cluster.get_status()["nodes"]]
+    (directory / "targets.json").write_text(json.dumps([{"targets": targets}]))
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+
+        def run_query(expression):
+            url = f"http://{address}/api/v1/query?" + urllib.parse.urlencode({"query": expression})
+            try:
+                with OPENER.open(url, timeout=10) as response:
+                    return [float(series["value"][1]) for series in json.load(response)["data"]["result"]]
+            except urllib.error.URLError as error:
+                assert getattr(error, "code", 503) == 503, f"invalid query: {expression}"
+                return []  # Prometheus is starting.
+
+        flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", f"--web.listen-address={address}"]
+        with subprocess.Popen(["prometheus", *flags], cwd=directory) as process:
+            try:
+                wait_until(lambda: run_query("count(instance:twinfer_cpu_utilisation:rate1m)") == [4], timeout_s=60)
+                yield run_query
+            finally:
+                process.kill()
+
+
+def fetch_metrics(node):
+    with OPENER.open(node["metrics_url"], timeout=10) as response:
+        return response.read().decode()
+
+
+def test_the_rules_pass_their_unit_tests_and_each_alert_is_tested_and_documented():
+    subprocess.run(["promtool", "test", "rules", "rules_test.yml"], cwd=PROMETHEUS_FILES, check=True)
+    for alert in re.findall(r"alert: (\w+)", (PROMETHEUS_FILES / "rules.yml").read_text()):
+        assert f"- alertname: {alert}\n" in (PROMETHEUS_FILES / "rules_test.yml").read_text()
+        assert alert in (REPOSITORY / "docs/monitoring.md").read_text()
+
+
+def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
+    pages = "".join(fetch_metrics(node) for node in cluster.get_status()["nodes"])
+    sample_names = set(re.findall(r"(?m)^\w+", pages))
+    assert (
+        set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))
+        <= sample_names
+    )
+    manual = (REPOSITORY / "docs/monitoring.md").read_text()
+    assert not [name for name in re.findall(r"# TYPE (?:twinfer_)?(\w+)", pages) if f"`{name}" not in manual]
+
+
+def test_prometheus_counts_the_scans_and_answers_every_dashboard_query(cluster, query, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 30)
+    run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate")
+    arguments = ["infer", scans, "--cluster", cluster.file, "--model", "linear"]
+    run_twinfer(*arguments)
+    wait_until(lambda: query("twinfer_attempt_seconds_count") == [30, 30])
+    assert query("twinfer_succeeded_attempts_total") == [30, 30]
+    assert all(
+        364 < seconds / 86400 < 365 for seconds in query("twinfer_certificate_expiry_timestamp_seconds - time()")
+    )
+
+    dashboard = json.loads((REPOSITORY / "deploy/grafana/dashboard.json").read_text())
+    for target in [target for panel in dashboard["panels"] for target in panel["targets"]]:
+        expression = target["expr"].replace("$instance", ".+").replace("$__rate_interval", "5m")
+        wait_until(lambda expression=expression: any(map(math.isfinite, query(expression))))
+    wait_until(lambda: min(query("instance:twinfer_supply:rate1m") + query("instance:twinfer_demand:rate1m")) > 0)
+
+    for dealer in ("dealer0", "dealer1"):
+        os.kill(cluster.get_node(dealer)["pid"], signal.SIGKILL)
+    assert "the triple pool is empty" in run_twinfer(*arguments, "--deadline-s", 1, "--json", check=False).stdout
+    wait_until(lambda: query('ALERTS{alertname="TwinferTripleSupplyShort"}'))
+    wait_until(lambda: query("min(instance:twinfer_pool_time_to_empty:seconds)") == [0], timeout_s=90)
+    wait_until(lambda: len(query('ALERTS{alertname="TwinferNodeDown"}')) == 2)

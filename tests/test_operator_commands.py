@@ -1,0 +1,151 @@
+"""The commands `certificate`, `config check`, `status`, `ledger export` and `plan`."""
+
+import json
+import os
+import signal
+import sqlite3
+import subprocess
+import sys
+import tomllib
+
+import pytest
+from conftest import REPOSITORY
+from small_models import compile_linear_model, write_scans
+
+SUBJECT = ["--role", "server", "--name", "pair0-party0"]
+AUTHORITY = ["--ca-certificate", "authorities/operator0.crt", "--ca-private-key", "authorities/operator0.key"]
+NODE = "nodes/pair0-party0/node"
+
+
+@pytest.fixture
+def fleet(twinfer_binary, tmp_path, monkeypatch):
+    """The current directory, with the files of a fleet that is not running."""
+    flags = [
+        "--twinfer",
+        twinfer_binary,
+        "--output",
+        tmp_path,
+        "--hospitals",
+        "1",
+        "--party0-dealer-hosts",
+        "127.0.0.1",
+    ]
+    flags += ["--party0-hosts", "127.0.0.1", "--party1-hosts", "127.0.0.1"]
+    subprocess.run([sys.executable, REPOSITORY / "tools/create_fleet.py", *flags], check=True)
+    monkeypatch.chdir(tmp_path)
+    return tmp_path
+
+
+def run_openssl(arguments):
+    subprocess.run(["openssl", *arguments.split()], check=True, capture_output=True)
+
+
+def replace_text(path, original, replacement):
+    assert original in path.read_text()
+    path.write_text(path.read_text().replace(original, replacement, 1))
+
+
+def test_an_existing_rsa_hierarchy_issues_certificates_and_its_intermediate_can_be_revoked(fleet, run_twinfer):
+    run_openssl("req -x509 -newkey rsa:2048 -noenc -subj /CN=root -keyout root.key -out root.crt")
+    run_openssl(
+        "req -x509 -newkey rsa:2048 -noenc -subj /CN=issuer -CA root.crt -CAkey root.key -set_serial 0x0A1B "
+        "-keyout issuer.key -out issuer.crt"
+    )
+    root_certificate = (fleet / "root.crt").read_text()
+    replace_text(fleet / "cluster.toml", (fleet / "authorities/operator0.crt").read_text(), root_certificate)
+    check = ["config", "check", "server", f"{NODE}.toml"]
+    assert "no CA in the cluster file issued it" in run_twinfer(*check, check=False).stderr
+
+    authority = ["--ca-certificate", "issuer.crt", "--ca-private-key", "issuer.key"]
+    run_twinfer("certificate", "issue", f"{NODE}.csr", *SUBJECT, *authority, "--output", f"{NODE}.crt")
+    run_twinfer(*check)
+    subject, issuer = map(json.loads, run_twinfer("certificate", "show", f"{NODE}.crt", "--json").stdout.splitlines())
+    assert subject["expiry_time"] == issuer["expiry_time"]
+
+    replace_text(fleet / "cluster.toml", 'roles = ["server"]', 'roles = ["server"]\nrevoked_serial_numbers = ["a:1b"]')
+    assert "revokes certificate 0A1B" in run_twinfer(*check, check=False).stderr
+
+
+def test_openssl_can_sign_a_request(fleet, run_twinfer):
+    authority = "-CA authorities/operator0.crt -CAkey authorities/operator0.key"
+    run_openssl(f"x509 -req -in {NODE}.csr {authority} -out {NODE}.crt")
+    assert "server pair0-party0 of operator0" in run_twinfer("config", "check", "server", f"{NODE}.toml").stdout
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (["issue", "clients/vendor.csr", *SUBJECT, *AUTHORITY, "--output", "new"], 'requests the role "vendor"'),
+        (["issue", f"{NODE}.crt", *SUBJECT, *AUTHORITY, "--output", "new"], "expected a PEM certificate request"),
+        (["issue", f"{NODE}.csr", *SUBJECT, *AUTHORITY, "--output", AUTHORITY[1]], "exists"),
+        (["issue", f"{NODE}.csr", *SUBJECT, *AUTHORITY, "--output", AUTHORITY[3]], "exists"),
+        (["request", *SUBJECT, "--private-key", f"{NODE}.key", "--output", f"{NODE}.key"], "exists"),
+        (["create-authority", "--organisation", "a", "--certificate", "new", "--private-key", AUTHORITY[3]], "exists"),
+        (["create-authority", "--organisation", "a b", "--certificate", "new", "--private-key", "key"], "a name must"),
+    ],
+)
+def test_a_mistaken_certificate_command_changes_no_file(fleet, run_twinfer, arguments, expected):
+    def read_files():
+        return {path: path.read_bytes() for path in fleet.rglob("*") if path.is_file()}
+
+    original_files = read_files()
+    assert expected in run_twinfer("certificate", *arguments, check=False).stderr
+    assert read_files() == original_files
+
+
+def test_config_check_names_the_file_line_and_key(fleet, run_twinfer):
+    replace_text(fleet / "cluster.toml", "id = 0", 'id = 0\ndraining = "yes"')
+    line_number = (fleet / "cluster.toml").read_text().splitlines().index('draining = "yes"') + 1
+    result = run_twinfer("config", "check", "server", f"{NODE}.toml", check=False)
+    assert result.returncode == 1
+    assert f"cluster.toml:{line_number}: key 'pairs[0].draining': expected true or false" in result.stderr
+
+
+def test_status_reports_a_paused_node_and_needs_a_monitor(start_cluster, run_twinfer):
+    with start_cluster() as cluster:
+        hospital = tomllib.loads(cluster.file.read_text())["hospital_credentials"][0]
+        flags = [f"--{key.replace('_', '-')}={cluster.directory / path}" for key, path in hospital.items()]
+        assert "expected a monitor" in run_twinfer("status", "--cluster", cluster.file, *flags, check=False).stderr
+        os.kill(cluster.get_node("dealer1")["pid"], signal.SIGSTOP)
+        result = run_twinfer("status", "--cluster", cluster.file, "--json", check=False)
+        assert "1 of 4 nodes are not ready" in result.stderr
+        assert [node["reachable"] for node in json.loads(result.stdout)["nodes"]] == [True, True, True, False]
+
+
+def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 3)
+    exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
+    with start_cluster(round_trip_ms=0) as cluster:
+        run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate")
+        run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear")
+    for party, path in enumerate(exports):
+        run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)
+    assert json.loads(run_twinfer("audit", *exports, "--json").stdout)["consumed_bundle_count"] == 3
+    assert "new file" in run_twinfer("ledger", "export", exports[0], "--output", exports[1], check=False).stderr
+    assert "not a database" in run_twinfer("audit", model, check=False).stderr
+
+    with sqlite3.connect(exports[1]) as database:
+        database.execute(
+            "UPDATE bundle_uses SET attempt_id = randomblob(16) WHERE id = (SELECT min(id) FROM bundle_uses)"
+        )
+    run_twinfer("audit", exports[1])
+    assert "1 reused bundles" in run_twinfer("audit", *exports, check=False).stderr
+
+
+def test_plan_follows_the_link_the_rate_and_the_declared_cost(run_twinfer, write_model):
+    model = write_model("residual", 1)
+
+    def run_plan(*flags):
+        return json.loads(run_twinfer("plan", model, "--json", "--bandwidth-mbit-s", 1, *flags).stdout)
+
+    cost = json.loads(run_twinfer("model", "inspect", model, "--json", "--bandwidth-mbit-s", 1).stdout)
+    plan = run_plan("--peak-rate", 100, "--scans-per-day", 1e6, "--price-per-gb", 2)
+    assert plan["idle_latency_s"] == cost["predicted_latency_s"]
+    assert plan["pair_capacity_scans_per_s"] == pytest.approx(1e6 / 8 / cost["peer_bytes_per_scan"], rel=0.01)
+    assert plan["pair_rate_scans_per_s"] < plan["pair_capacity_scans_per_s"]
+    assert (
+        plan["min_pair_count"] - 1 < 100 / plan["pair_rate_scans_per_s"] <= plan["min_pair_count"] < plan["pair_count"]
+    )
+    assert plan["transfer_cost_per_day"] == pytest.approx(2 * 2 * cost["peer_bytes_per_scan"] / 1e3, rel=0.01)
+    assert run_plan("--peak-rate", 100, "--scans-per-weight-mask", 1)["peer_gb_per_day"] > plan["peer_gb_per_day"] / 5
+    assert "no fleet meets" in run_twinfer("plan", model, "--peak-rate", 1, "--round-trip-ms", 2000, check=False).stderr
