@@ -80,7 +80,6 @@ def create_lookup_table(entries, first_input, bit_depth):
 
 def test_sample_files_are_accepted_or_refused_as_listed(shared_data, run_reference, render_file):
     entries = json.loads((shared_data / "dicom/index.json").read_text())
-    entries = entries["files"] if isinstance(entries, dict) else entries
     results = run_reference(*(shared_data / "dicom" / entry["file"] for entry in entries))
     assert len(results) == len(entries) > 0
     for entry in entries:

@@ -57,8 +57,8 @@ Status print_status(const Arguments& arguments) {
     }
     if (process.role == "gateway") {
       const std::string http_url = fmt::format("http://127.0.0.1:{}", process.http_port);
-      entry["http_url"] = http_url;
-      state += ", " + http_url;
+      entry.update({{"http_url", http_url}, {"dicom_port", process.dicom_port}, {"ae_title", process.ae_title}});
+      state += fmt::format(", {}, DICOM {} on port {}", http_url, process.ae_title, process.dicom_port);
     }
     output[process.role == "shaper" ? "shapers" : "nodes"].push_back(entry);
     table += fmt::format("{:<28} {:>8} {:>5}  {}\n", process.name, is_running ? std::to_string(process.pid) : "-", pool,

@@ -3,7 +3,7 @@ find_package(simdjson REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 twinfer_add_module(gateway
                    LIBRARIES twinfer_client twinfer_server nlohmann_json::nlohmann_json PkgConfig::httplib
-                             prometheus-cpp::core absl::strings
+                             prometheus-cpp::core absl::strings dcmnet dcmsr dcmtls
                    TEST_LIBRARIES twinfer_client_testing)
 target_link_libraries(twinfer_gateway PRIVATE simdjson::simdjson)
 target_compile_definitions(twinfer_gateway PRIVATE TWINFER_VERSION="${PROJECT_VERSION}")

@@ -78,6 +78,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   gateway.service.decoder_process_count = std::min(get_available_core_count(), kMaxDefaultDecoderCount);
   table.read_integer("decoder_process_count", gateway.service.decoder_process_count, 1, 256);
 
+  gateway.dicom = read_dicom_config(table.read_table("dicom"), gateway.default_model);
   read_http_keys(table.read_table("http"), gateway);
   gateway.http.address = gateway.node.listen_address;
   if (!is_loopback_host(gateway.http.address.host) && !gateway.http.tls_credentials) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/node_config.h"
+#include "gateway/dicom/config.h"
 #include "gateway/http/server.h"
 #include "gateway/spooling_service.h"
 
@@ -14,6 +15,7 @@ struct GatewayConfig {
   SpoolOptions spool;
   ServiceOptions service;
   HttpOptions http;
+  DicomConfig dicom;
   // The time for which a synchronous HTTP request waits for its result. tritonclient gives up after 60 s.
   Duration synchronous_timeout = std::chrono::seconds(50);
   // The time for which SIGTERM waits for running requests.

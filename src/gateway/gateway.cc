@@ -37,6 +37,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
+      dicom_service_(config_.dicom, service_, decoders_, metrics),
       http_server_(config.http, [this](int status) { telemetry_.record_http_response(status); }) {}
 
 Gateway::~Gateway() {
@@ -52,6 +53,7 @@ Status Gateway::start_interfaces() {
   add_upload_routes(http_server_, context);
   add_inference_protocol_routes(http_server_, context);
   add_status_routes(http_server_, context);
+  TWINFER_RETURN_IF_ERROR(dicom_service_.start_interfaces(http_server_));
   return http_server_.start_listening();
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "gateway/config.h"
+#include "gateway/dicom/dicom_service.h"
 
 namespace twinfer::gateway {
 
@@ -38,6 +39,7 @@ class Gateway {
   imaging::DecoderPool decoders_;
   SpoolingService service_;
   // The interfaces' threads use the members above, so the interfaces are destroyed first.
+  DicomService dicom_service_;
   HttpServer http_server_;
 
   Result<SpoolUsage> spool_usage_ = SpoolUsage();

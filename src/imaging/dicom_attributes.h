@@ -17,7 +17,7 @@ struct DicomAttributes {
   std::string modality;
   std::string body_part;
   std::string view_position;
-  // The encoding of the values below: kUtf8CharacterSet, or the file's own if it cannot be converted.
+  // The encoding of the values below, which are the file's own bytes.
   std::string character_set;
   std::string patient_name;
   std::string patient_id;
@@ -33,8 +33,6 @@ struct DicomAttributes {
 
   bool operator==(const DicomAttributes&) const = default;
 };
-
-inline constexpr std::string_view kUtf8CharacterSet = "ISO_IR 192";
 
 // Recognises a DICOM file by its first bytes, with or without preamble and file meta information.
 bool is_dicom(std::string_view file_contents);

@@ -219,8 +219,17 @@ class LayoutWriter {
   Status add_gateway(size_t index) {
     LocalProcess node{fmt::format("gateway{}", index), "gateway"};
     node.http_port = get_listen_port(node.name);
+    // The default AE titles of DCMTK's tools and of Orthanc.
+    const toml::table dicom{{"listen_address", format_address(ports_.reserve_port())},
+                            {"ae_title", "TWINFER"},
+                            {"calling_ae_titles", toml::array{"ECHOSCU", "STORESCU", "DCMSEND", "ORTHANC"}}};
+    toml::table file{{"default_model", "chest"}, {"dicom", dicom}};
+    apply_settings(options_.gateway_settings, file);
+    const auto dicom_address = config::Address::parse_text(file["dicom"]["listen_address"].value_or(""));
+    node.dicom_port = dicom_address.is_ok() ? dicom_address->port : 0;  // The gateway reports an invalid address.
+    node.ae_title = file["dicom"]["ae_title"].value_or("");
     return write_node_file(std::move(node), fmt::format("hospital{}", index % kHospitalCount), Role::kHospital,
-                           toml::table(), options_.gateway_settings);
+                           std::move(file), options_.gateway_settings);
   }
 
   // Returns the server's or dealer's entry in the cluster file.

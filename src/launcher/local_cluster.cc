@@ -15,7 +15,7 @@
 namespace twinfer::launcher {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LocalProcess, name, role, pair, party, data_directory, metrics_port, arguments,
-                                   cores, pid, http_port, start_stamp)
+                                   cores, pid, http_port, dicom_port, ae_title, start_stamp)
 
 namespace {
 

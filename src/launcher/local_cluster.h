@@ -21,6 +21,8 @@ struct LocalProcess {
   std::vector<int> cores;
   int pid = 0;
   uint16_t http_port = 0;   // Gateways only.
+  uint16_t dicom_port = 0;  // Gateways only.
+  std::string ae_title;     // Gateways only.
   std::string start_stamp;  // The boot id and start time, which distinguish the process from a later one with its pid.
 };
 

@@ -39,15 +39,9 @@ const std::vector<AttributeField>& get_attribute_fields() {
 
 Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents) {
   TWINFER_ASSIGN_OR_RETURN(const auto file, parse_dicom_file(file_contents, DCM_PixelData));
-  DcmDataset original;
-  for (const AttributeField& field : get_attribute_fields()) {
-    file->getDataset()->findAndInsertCopyOfElement(field.tag, &original);
-  }
-  DcmDataset converted(original);
-  DcmDataset& source = converted.convertToUTF8().good() ? converted : original;
   DicomAttributes attributes;
   for (const AttributeField& field : get_attribute_fields()) {
-    attributes.*field.member = get_string(source, field.tag);
+    attributes.*field.member = get_string(*file->getDataset(), field.tag);
     if ((attributes.*field.member).size() > kMaxValueByteCount) {
       return make_attribute_error(field.tag, fmt::format("is longer than {} bytes", kMaxValueByteCount));
     }

@@ -19,6 +19,8 @@ void disable_dcmtk_logging();
 Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_contents,
                                                         const DcmTagKey& stop_tag = DCM_UndefinedTagKey);
 
+bool is_readable_transfer_syntax(const char* uid);
+
 // All values of the attribute without padding, or an empty string.
 std::string get_string(DcmItem& item, const DcmTagKey& tag);
 

@@ -105,29 +105,57 @@ Result<std::string> join_fragments(DcmPixelData& element, E_TransferSyntax synta
   return stream;
 }
 
-Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syntax, const PixelDescription& pixels) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string stream, join_fragments(element, syntax.getXfer()));
+enum class Codec { kUnsupported, kRle, kJpeg, kJpegLs, kJpeg2000 };
+
+Codec get_codec(const DcmXfer& syntax) {
   switch (syntax.getXfer()) {
     case EXS_RLELossless:
-      return decode_rle(stream, pixels.height, pixels.width, pixels.bits_allocated);
+      return Codec::kRle;
+    case EXS_JPEGProcess1:
+    case EXS_JPEGProcess2_4:
+    case EXS_JPEGProcess6_8:
+    case EXS_JPEGProcess10_12:
+    case EXS_JPEGProcess14:
+    case EXS_JPEGProcess14SV1:
+      return Codec::kJpeg;
     case EXS_JPEGLSLossless:
     case EXS_JPEGLSLossy:
-      return decode_jpeg_ls(stream);
+      return Codec::kJpegLs;
     case EXS_JPEG2000LosslessOnly:
     case EXS_JPEG2000:
     case EXS_JPEG2000MulticomponentLosslessOnly:
     case EXS_JPEG2000Multicomponent:
-      return decode_jpeg_2000(stream);
+      return Codec::kJpeg2000;
     default:
-      if (syntax.getJPEGProcess8Bit() == 0) {
-        return make_error(ErrorCode::kInvalidArgument, "DICOM transfer syntax {} is not supported", syntax.getXferID());
-      }
+      return Codec::kUnsupported;
+  }
+}
+
+Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syntax, const PixelDescription& pixels) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string stream, join_fragments(element, syntax.getXfer()));
+  switch (get_codec(syntax)) {
+    case Codec::kRle:
+      return decode_rle(stream, pixels.height, pixels.width, pixels.bits_allocated);
+    case Codec::kJpeg: {
       TWINFER_ASSIGN_OR_RETURN(JpegImage jpeg, read_jpeg(stream));
       return std::move(jpeg.image);
+    }
+    case Codec::kJpegLs:
+      return decode_jpeg_ls(stream);
+    case Codec::kJpeg2000:
+      return decode_jpeg_2000(stream);
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "DICOM transfer syntax {} is not supported", syntax.getXferID());
   }
 }
 
 }  // namespace
+
+bool is_readable_transfer_syntax(const char* uid) {
+  const DcmXfer syntax(uid);
+  return *uid != '\0' && syntax.getXfer() != EXS_Unknown &&
+         (syntax.isEncapsulated() ? get_codec(syntax) != Codec::kUnsupported : !syntax.isReferenced());
+}
 
 Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) {
   // The size is checked before the pixel data is read, which may inflate it.

@@ -1,0 +1,215 @@
+#include "gateway/dicom/association.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <dcmtk/dcmdata/dcostrma.h>
+#include <dcmtk/dcmdata/dcuid.h>
+#include <spdlog/spdlog.h>
+
+#include "gateway/http/server.h"
+#include "imaging/dicom/dataset.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr int kIdleTimeoutS = 60;
+constexpr size_t kMaxErrorCommentLength = 64;
+// Address space only. A typical radiograph then needs no reallocation.
+constexpr size_t kInitialBufferByteCount = size_t{32} << 20;
+
+// The start of a DICOM file, with the only element of the meta information that the decoder needs.
+std::string format_file_header(std::string transfer_syntax_uid) {
+  using namespace std::string_literals;
+  transfer_syntax_uid.resize((transfer_syntax_uid.size() + 1) / 2 * 2);
+  const std::string element = "\x02\0\x10\0UI"s + char(transfer_syntax_uid.size()) + '\0' + transfer_syntax_uid;
+  return std::string(128, '\0') + "DICM\x02\0\0\0UL\x04\0"s + char(element.size()) + "\0\0\0"s + element;
+}
+
+// Collects a data set without parsing it, since a parser belongs in a decoder process. Past a limit it discards the
+// data, so that the refusal can be sent in the same association.
+class InstanceBuffer final : public DcmConsumer {
+ public:
+  explicit InstanceBuffer(AssociationContext& context)
+      : max_buffered_bytes_(context.config.max_buffered_bytes), body_(context.buffered_bytes) {
+    body_.reserve_capacity(kInitialBufferByteCount);
+  }
+
+  Result<std::string_view> get_contents() const {
+    TWINFER_RETURN_IF_ERROR(status_);
+    return body_.get_contents();
+  }
+
+  offile_off_t write(const void* data, offile_off_t byte_count) override {
+    if (status_.is_ok()) {
+      status_ = append_data({static_cast<const char*>(data), static_cast<size_t>(byte_count)});
+      if (!status_.is_ok()) {
+        body_.release_contents();
+      }
+    }
+    return byte_count;
+  }
+  OFBool good() const override { return OFTrue; }
+  OFCondition status() const override { return EC_Normal; }
+  OFBool isFlushed() const override { return OFTrue; }
+  offile_off_t avail() const override { return INT32_MAX; }
+  void flush() override {}
+
+ private:
+  Status append_data(std::string_view data) {
+    if (const size_t limit = std::min(imaging::kMaxFileByteCount, max_buffered_bytes_);
+        body_.get_contents().size() + data.size() > limit) {
+      return make_error(ErrorCode::kInvalidArgument, "the instance is above the limit of {} bytes", limit);
+    }
+    if (body_.append_data(data) > max_buffered_bytes_) {
+      return make_error(ErrorCode::kResourceExhausted, "concurrent instances exceed dicom.max_buffered_mib");
+    }
+    return {};
+  }
+
+  const size_t max_buffered_bytes_;
+  RequestBody body_;
+  Status status_;
+};
+
+struct InstanceStream final : DcmOutputStream {
+  explicit InstanceStream(InstanceBuffer& buffer) : DcmOutputStream(&buffer) {}
+};
+
+class Association {
+ public:
+  explicit Association(AssociationContext& context) : context_(context) {}
+  ~Association() {
+    if (association_ != nullptr) {
+      ASC_dropSCPAssociation(association_, /*timeout=*/1);
+      ASC_destroyAssociation(&association_);
+    }
+    if (network_ != nullptr) {
+      ASC_dropNetwork(&network_);
+    }
+  }
+
+  // Returns the outcome.
+  const char* serve_peer(SocketLayer& layer, int socket, bool is_over_limit) {
+    if (const OFCondition condition = layer.receive_association(socket, network_, association_); condition.bad()) {
+      spdlog::info("a DICOM connection made no valid association request: {}", condition.text());
+      return "failed";
+    }
+    if (!admit_peer(is_over_limit)) {
+      return "rejected";
+    }
+    negotiate_contexts();
+    OFCondition condition = ASC_acknowledgeAssociation(association_);
+    while (condition.good()) {
+      condition = serve_command();
+    }
+    if (condition == DUL_PEERREQUESTEDRELEASE) {
+      ASC_acknowledgeRelease(association_);
+      return "released";
+    }
+    spdlog::info("a DICOM association ended without release: {}", condition.text());
+    return "aborted";
+  }
+
+ private:
+  bool admit_peer(bool is_over_limit) {
+    const DUL_ASSOCIATESERVICEPARAMETERS& request = association_->params->DULparams;
+    const std::string calling_title(absl::StripAsciiWhitespace(request.callingAPTitle));
+    const std::string called_title(absl::StripAsciiWhitespace(request.calledAPTitle));
+    priority_ = context_.config.backfill_ae_titles.contains(calling_title) ? Priority::kBackfill : Priority::kLive;
+    T_ASC_RejectParameters rejection = {ASC_RESULT_REJECTEDPERMANENT, ASC_SOURCE_SERVICEUSER};
+    std::string cause;
+    if (!context_.config.calling_ae_titles.contains(calling_title)) {
+      rejection.reason = ASC_REASON_SU_CALLINGAETITLENOTRECOGNIZED;
+      cause = "it is not in dicom.calling_ae_titles";
+    } else if (called_title != context_.config.ae_title) {
+      rejection.reason = ASC_REASON_SU_CALLEDAETITLENOTRECOGNIZED;
+      cause = fmt::format("it called '{}', not '{}'", absl::CEscape(called_title), context_.config.ae_title);
+    } else if (is_over_limit) {
+      rejection = {ASC_RESULT_REJECTEDTRANSIENT, ASC_SOURCE_SERVICEPROVIDER_PRESENTATION_RELATED,
+                   ASC_REASON_SP_PRES_LOCALLIMITEXCEEDED};
+      cause = "dicom.max_association_count is reached";
+    } else {
+      return true;
+    }
+    spdlog::warn("rejected a DICOM association from '{}': {}", absl::CEscape(calling_title), cause);
+    ASC_rejectAssociation(association_, &rejection);
+    return false;
+  }
+
+  // Every storage class is accepted, so that the filter can answer for it. The sender's first readable transfer syntax
+  // is chosen, since it is usually that of its file.
+  void negotiate_contexts() {
+    T_ASC_Parameters* parameters = association_->params;
+    for (int index = 0; index < ASC_countPresentationContexts(parameters); ++index) {
+      T_ASC_PresentationContext proposal{};
+      ASC_getPresentationContext(parameters, index, &proposal);
+      const std::span syntaxes(proposal.proposedTransferSyntaxes, proposal.transferSyntaxCount);
+      const auto syntax = std::ranges::find_if(syntaxes, imaging::is_readable_transfer_syntax);
+      if (std::string_view(proposal.abstractSyntax) != UID_VerificationSOPClass &&
+          !dcmIsaStorageSOPClassUID(proposal.abstractSyntax)) {
+        ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_ABSTRACTSYNTAXNOTSUPPORTED);
+      } else if (syntax == syntaxes.end()) {
+        ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_TRANSFERSYNTAXESNOTSUPPORTED);
+      } else {
+        ASC_acceptPresentationContext(parameters, proposal.presentationContextID, *syntax);
+      }
+    }
+  }
+
+  OFCondition serve_command() {
+    T_DIMSE_Message message{};
+    T_ASC_PresentationContextID context_id = 0;
+    const OFCondition condition =
+        DIMSE_receiveCommand(association_, DIMSE_NONBLOCKING, kIdleTimeoutS, &context_id, &message, nullptr);
+    if (condition.bad()) {
+      return condition;
+    }
+    if (message.CommandField == DIMSE_C_ECHO_RQ) {
+      return DIMSE_sendEchoResponse(association_, context_id, &message.msg.CEchoRQ, STATUS_Success, nullptr);
+    }
+    if (message.CommandField == DIMSE_C_STORE_RQ) {
+      return serve_store_request(context_id, message.msg.CStoreRQ);
+    }
+    return DIMSE_BADCOMMANDTYPE;
+  }
+
+  OFCondition serve_store_request(T_ASC_PresentationContextID context_id, const T_DIMSE_C_StoreRQ& request) {
+    T_ASC_PresentationContext presentation{};
+    if (ASC_findAcceptedPresentationContext(association_->params, context_id, &presentation).bad()) {
+      return DIMSE_NOVALIDPRESENTATIONCONTEXTID;
+    }
+    InstanceBuffer buffer(context_);
+    InstanceStream stream(buffer);
+    const std::string header = format_file_header(presentation.acceptedTransferSyntax);
+    buffer.write(header.data(), header.size());
+    T_ASC_PresentationContextID data_context_id = 0;
+    const OFCondition condition = DIMSE_receiveDataSetInFile(association_, DIMSE_NONBLOCKING, kIdleTimeoutS,
+                                                             &data_context_id, &stream, nullptr, nullptr);
+    if (condition.bad() || data_context_id != context_id) {
+      return condition.bad() ? condition : DIMSE_NOVALIDPRESENTATIONCONTEXTID;
+    }
+    const Result<std::string_view> contents = buffer.get_contents();
+    const StoreOutcome outcome = contents.is_ok() ? context_.intake.store_instance(*contents, priority_)
+                                                  : context_.intake.refuse_instance(contents.get_error());
+    T_DIMSE_C_StoreRSP response{};
+    response.DimseStatus = static_cast<uint16_t>(outcome.status);
+    DcmDataset detail;
+    detail.putAndInsertString(DCM_ErrorComment, outcome.comment.substr(0, kMaxErrorCommentLength).c_str());
+    return DIMSE_sendStoreResponse(association_, context_id, &request, &response,
+                                   outcome.comment.empty() ? nullptr : &detail);
+  }
+
+  AssociationContext& context_;
+  T_ASC_Network* network_ = nullptr;
+  T_ASC_Association* association_ = nullptr;
+  Priority priority_ = Priority::kLive;
+};
+
+}  // namespace
+
+void serve_association(AssociationContext& context, SocketLayer& layer, int socket, bool is_over_limit) {
+  context.associations.count_outcome(Association(context).serve_peer(layer, socket, is_over_limit));
+  layer.release_socket();
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,102 @@
+#include "gateway/dicom/config.h"
+
+#include <absl/strings/ascii.h>
+
+#include "config/table_reader.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMaxAeTitleLength = 16;
+
+std::string check_ae_title(config::TableReader& table, std::string_view key, std::string title) {
+  absl::StripAsciiWhitespace(&title);
+  const auto is_allowed = [](char character) { return absl::ascii_isprint(character) && character != '\\'; };
+  if (title.empty() || title.size() > kMaxAeTitleLength || !std::ranges::all_of(title, is_allowed)) {
+    table.report_error(key, "expected an AE title of 1 to 16 printable ASCII characters other than a backslash");
+  }
+  return title;
+}
+
+std::set<std::string> read_ae_titles(config::TableReader& table, std::string_view key) {
+  std::set<std::string> titles;
+  for (const std::string& title : table.read_strings(key)) {
+    titles.insert(check_ae_title(table, key, title));
+  }
+  return titles;
+}
+
+void read_filter_values(config::TableReader& table, std::string_view key, std::set<std::string>& values) {
+  if (table.has_key(key)) {
+    values.clear();
+    for (const std::string& value : table.read_strings(key)) {
+      values.insert(absl::AsciiStrToUpper(value));
+    }
+  }
+}
+
+DicomTlsFiles read_tls_files(config::TableReader& table, std::string_view ca_key) {
+  DicomTlsFiles files;
+  if (table.has_key("certificate") || table.has_key("private_key")) {
+    files.credentials = table.read_credential_files();
+  }
+  if (table.has_key(ca_key)) {
+    files.peer_ca_certificate = table.read_path(ca_key);
+  }
+  return files;
+}
+
+ReportDestination read_report_destination(config::TableReader table) {
+  ReportDestination destination = {table.read_address("address"),
+                                   check_ae_title(table, "ae_title", table.read_string("ae_title")),
+                                   read_tls_files(table, "ca_certificate")};
+  if (destination.tls.is_enabled() && destination.tls.peer_ca_certificate.empty()) {
+    table.report_error("certificate", "TLS needs dicom.reports.ca_certificate, to verify the PACS");
+  }
+  if (destination.address.host.find(':') != std::string::npos) {
+    table.report_error("address", "expected an IPv4 address or a host name");
+  }
+  return destination;
+}
+
+void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
+  dicom.listen_address = table.read_address("listen_address");
+  dicom.calling_ae_titles = read_ae_titles(table, "calling_ae_titles");
+  if (table.has_key("backfill_ae_titles")) {
+    dicom.backfill_ae_titles = read_ae_titles(table, "backfill_ae_titles");
+    dicom.calling_ae_titles.insert(dicom.backfill_ae_titles.begin(), dicom.backfill_ae_titles.end());
+  }
+  if (dicom.calling_ae_titles.empty()) {
+    table.report_error("calling_ae_titles", "expected the AE title of at least one sender");
+  }
+  table.read_integer("max_association_count", dicom.max_association_count, 1, 512);
+  table.read_mebibytes("max_buffered_mib", dicom.max_buffered_bytes);
+  dicom.tls = read_tls_files(table, "client_ca_certificate");
+  if (dicom.tls.is_enabled() && !dicom.tls.credentials) {
+    table.report_error("client_ca_certificate", "TLS needs dicom.certificate and dicom.private_key");
+  }
+  if (dicom.model_name.empty()) {
+    table.report_error("listen_address", "DICOM needs dicom.model or default_model");
+  }
+}
+
+}  // namespace
+
+DicomConfig read_dicom_config(config::TableReader table, const std::string& default_model) {
+  DicomConfig dicom = {.model_name = table.has_key("model") ? table.read_name("model") : default_model};
+  if (table.has_key("ae_title")) {
+    dicom.ae_title = check_ae_title(table, "ae_title", table.read_string("ae_title"));
+  }
+  if (table.has_key("listen_address") || table.has_key("calling_ae_titles")) {
+    read_listener_keys(table, dicom);
+  }
+  read_filter_values(table, "modalities", dicom.filter.modalities);
+  read_filter_values(table, "body_parts", dicom.filter.body_parts);
+  read_filter_values(table, "views", dicom.filter.views);
+  if (table.has_key("reports")) {
+    dicom.report_destination = read_report_destination(table.read_table("reports"));
+  }
+  return dicom;
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,52 @@
+// The [dicom] table of the gateway's node file. See docs/dicom.md.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "config/endpoint.h"
+#include "identity/credentials.h"
+
+namespace twinfer::config {
+class TableReader;
+}
+
+namespace twinfer::gateway {
+
+struct DicomTlsFiles {
+  std::optional<identity::CredentialFiles> credentials;
+  std::filesystem::path peer_ca_certificate;  // If set, the peer must present a certificate from this CA.
+
+  bool is_enabled() const { return credentials || !peer_ca_certificate.empty(); }
+};
+
+// Values in upper case. "*" stands for every value, and "" for an absent attribute.
+struct DicomFilter {
+  std::set<std::string> modalities = {"CR", "DX"};
+  std::set<std::string> body_parts = {"CHEST", "LUNG", "THORAX"};
+  std::set<std::string> views = {"AP", "PA", ""};
+};
+
+struct ReportDestination {
+  config::Address address;
+  std::string ae_title;
+  DicomTlsFiles tls;
+};
+
+struct DicomConfig {
+  std::string model_name;  // Empty: no DICOM instance is accepted.
+  std::string ae_title = "TWINFER";
+  std::optional<config::Address> listen_address;
+  std::set<std::string> calling_ae_titles;
+  std::set<std::string> backfill_ae_titles;
+  size_t max_association_count = 32;
+  size_t max_buffered_bytes = size_t{1} << 30;  // Of all instances that are being received.
+  DicomTlsFiles tls;
+  DicomFilter filter;
+  std::optional<ReportDestination> report_destination;
+};
+
+// Reports errors to `table`.
+DicomConfig read_dicom_config(config::TableReader table, const std::string& default_model);
+
+}  // namespace twinfer::gateway

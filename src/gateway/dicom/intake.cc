@@ -1,0 +1,106 @@
+#include "gateway/dicom/intake.h"
+
+#include <absl/strings/ascii.h>
+#include <spdlog/spdlog.h>
+
+#include "imaging/dicom/dataset.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using imaging::DicomAttributes;
+
+constexpr size_t kMaxUidLength = 64;
+
+// The first attribute that `filter` excludes, or null.
+const char* find_excluded_attribute(const DicomFilter& filter, const DicomAttributes& attributes) {
+  const auto is_excluded = [](const std::set<std::string>& allowed_values, const std::string& value) {
+    return !allowed_values.contains("*") && !allowed_values.contains(absl::AsciiStrToUpper(value));
+  };
+  if (is_excluded(filter.modalities, attributes.modality)) {
+    return "Modality";
+  }
+  if (is_excluded(filter.body_parts, attributes.body_part)) {
+    return "BodyPartExamined";
+  }
+  return is_excluded(filter.views, attributes.view_position) ? "ViewPosition" : nullptr;
+}
+
+// A report needs these to find its study. Anonymizers write UIDs with letters, which a PACS accepts.
+Status check_uids(const DicomAttributes& attributes) {
+  const auto is_allowed = [](char character) { return absl::ascii_isgraph(character) && character != '\\'; };
+  for (const auto& [tag, uid] : {std::pair(DCM_SOPClassUID, attributes.sop_class_uid),
+                                 {DCM_SOPInstanceUID, attributes.sop_instance_uid},
+                                 {DCM_SeriesInstanceUID, attributes.series_instance_uid},
+                                 {DCM_StudyInstanceUID, attributes.study_instance_uid}}) {
+    if (uid.empty() || uid.size() > kMaxUidLength || !std::ranges::all_of(uid, is_allowed)) {
+      return imaging::make_attribute_error(tag, uid.empty() ? "is missing" : "is invalid");
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+std::string get_instance_key(const DicomAttributes& attributes) {
+  return fmt::format("{}\\{}\\{}\\{}", attributes.study_instance_uid, attributes.series_instance_uid,
+                     attributes.sop_instance_uid, attributes.patient_id);
+}
+
+DicomIntake::DicomIntake(const DicomConfig& config, RequestService& service, imaging::DecoderPool& decoders,
+                         prometheus::Registry& metrics)
+    : config_(config),
+      service_(service),
+      decoders_(decoders),
+      instances_(metrics, "twinfer_gateway_dicom_instances_total", "Instances received by C-STORE or STOW-RS") {}
+
+StoreOutcome DicomIntake::store_instance(std::string_view file_contents, Priority priority,
+                                         std::string_view study_instance_uid) {
+  const Result<DicomAttributes> attributes = decoders_.read_dicom_attributes(file_contents);
+  if (!attributes.is_ok()) {
+    return refuse_instance(attributes.get_error());
+  }
+  StoreOutcome outcome;
+  if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
+    instances_.count_outcome("wrong_study");
+    outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
+  } else if (const char* attribute = find_excluded_attribute(config_.filter, *attributes)) {
+    instances_.count_outcome("filtered");
+    outcome = {StoreStatus::kFiltered, fmt::format("not scored: the filter excludes this {}", attribute)};
+    spdlog::info("DICOM instance {}", outcome.comment);
+  } else {
+    outcome = submit_instance(*attributes, file_contents, priority);
+  }
+  outcome.sop_class_uid = attributes->sop_class_uid;
+  outcome.sop_instance_uid = attributes->sop_instance_uid;
+  return outcome;
+}
+
+StoreOutcome DicomIntake::submit_instance(const DicomAttributes& attributes, std::string_view file_contents,
+                                          Priority priority) {
+  if (const Status status = check_uids(attributes); !status.is_ok()) {
+    return refuse_instance(status.get_error());
+  }
+  const Submission submission = {
+      .model_name = config_.model_name,
+      .priority = priority,
+      .interface = Interface::kDicom,
+      .idempotency_key = get_instance_key(attributes),
+      .requires_same_contents = false,
+      .delivery_context = config_.report_destination ? imaging::serialize_dicom_attributes(attributes) : ""};
+  const Result<Acceptance> acceptance = service_.submit_image(submission, file_contents);
+  if (!acceptance.is_ok()) {
+    return refuse_instance(acceptance.get_error());
+  }
+  instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");
+  return {.request_id = acceptance->record.id};
+}
+
+StoreOutcome DicomIntake::refuse_instance(const Error& error) {
+  const bool is_unreadable = error.code == ErrorCode::kInvalidArgument;
+  instances_.count_outcome(is_unreadable ? "unreadable" : "out_of_resources");
+  spdlog::warn("refused a DICOM instance: {}", error.message);
+  return {is_unreadable ? StoreStatus::kUnreadable : StoreStatus::kOutOfResources, error.message};
+}
+
+}  // namespace twinfer::gateway

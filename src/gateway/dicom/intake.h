@@ -1,0 +1,55 @@
+// What C-STORE and STOW-RS share: the filter, and the durable submission of one instance.
+#pragma once
+
+#include "gateway/dicom/config.h"
+#include "gateway/dicom/outcome_counter.h"
+#include "gateway/request_service.h"
+#include "imaging/decoder_pool.h"
+
+namespace twinfer::gateway {
+
+// The status codes of PS3.4 B.2.3, which STOW-RS uses too.
+enum class StoreStatus : uint16_t {
+  kAccepted = 0x0000,
+  kFiltered = 0xb006,  // A warning, so the sender does not retry.
+  kOutOfResources = 0xa700,
+  kWrongStudy = 0xa900,
+  kUnreadable = 0xc000,
+};
+
+struct StoreOutcome {
+  StoreStatus status = StoreStatus::kAccepted;
+  std::string comment;  // The cause of any other status. Holds no patient identifier.
+  std::string sop_class_uid;
+  std::string sop_instance_uid;
+  std::optional<RequestId> request_id;
+};
+
+// Equal for the copies of an instance, in any transfer syntax. Some devices reuse a SOP instance UID, so it alone would
+// not be enough.
+std::string get_instance_key(const imaging::DicomAttributes& attributes);
+
+// Thread-safe.
+class DicomIntake {
+ public:
+  DicomIntake(const DicomConfig& config, RequestService& service, imaging::DecoderPool& decoders,
+              prometheus::Registry& metrics);
+
+  // Blocks until the request is durable or refused. If `study_instance_uid` is not empty, the file must be in that
+  // study.
+  StoreOutcome store_instance(std::string_view file_contents, Priority priority,
+                              std::string_view study_instance_uid = {});
+  // Counts and logs a refusal.
+  StoreOutcome refuse_instance(const Error& error);
+
+ private:
+  StoreOutcome submit_instance(const imaging::DicomAttributes& attributes, std::string_view file_contents,
+                               Priority priority);
+
+  const DicomConfig& config_;
+  RequestService& service_;
+  imaging::DecoderPool& decoders_;
+  OutcomeCounter instances_;
+};
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,180 @@
+#include "gateway/dicom/report.h"
+
+#include <dcmtk/dcmdata/dcuid.h>
+#include <dcmtk/dcmsr/codes/dcm.h>
+#include <dcmtk/dcmsr/dsrdoctr.h>
+#include <dcmtk/dcmsr/dsrsoprf.h>
+#include <fmt/chrono.h>
+
+#include "gateway/dicom/intake.h"
+#include "imaging/dicom/attribute_fields.h"
+#include "model/digest.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using imaging::DicomAttributes;
+
+constexpr const char* kPrivateCodingScheme = "99TWINFER";
+
+// The form 2.25.<UUID>, with a version 8 UUID from a digest.
+std::string derive_uid(std::string_view purpose, const RequestRecord& record, const DicomAttributes& source) {
+  const std::string outcome = record.state == RequestState::kSucceeded
+                                  ? fmt::format("{}", fmt::join(record.logits_fixed_point, ","))
+                                  : record.id.to_hex();
+  model::Digest digest = model::compute_digest({model::view_as_bytes(
+      fmt::format("{}\\{}\\{}\\{}", purpose, record.version->id.to_hex(), outcome, get_instance_key(source)))});
+  digest[6] = (digest[6] & 0x0f) | 0x80;
+  digest[8] = (digest[8] & 0x3f) | 0x80;
+  __uint128_t uuid = 0;
+  for (size_t index = 0; index < sizeof(uuid); ++index) {
+    uuid = uuid << 8 | digest[index];
+  }
+  return fmt::format("2.25.{}", uuid);
+}
+
+bool is_non_ascii(uint8_t byte) { return byte >= 0x80; }
+
+// Leaves `dataset` unchanged if its character set is unknown, or a value is not valid in it.
+bool convert_to_utf8(DcmDataset& dataset) {
+  DcmDataset converted(dataset);
+  if (converted.convertToUTF8().bad()) {
+    return false;
+  }
+  dataset = converted;
+  return true;
+}
+
+// Appends content items, and keeps the first error.
+class ContentWriter {
+ public:
+  explicit ContentWriter(bool is_utf8) : is_utf8_(is_utf8) {
+    tree_.addContentItem(DSRTypes::RT_isRoot, DSRTypes::VT_Container);
+    check_condition(tree_.getCurrentContentItem().setConceptName({"18748-4", "LN", "Diagnostic Imaging Report"}));
+  }
+
+  void add_text(const DSRCodedEntryValue& name, std::string text) {
+    if (!is_utf8_) {
+      std::ranges::replace_if(
+          text, is_non_ascii, '?');
+    }
+    check_condition(add_item(DSRTypes::VT_Text, name).setStringValue(text, /*check=*/OFFalse));
+    tree_.goUp();
+  }
+
+  void add_code(const DSRCodedEntryValue& name, const DSRCodedEntryValue& value) {
+    check_condition(add_item(DSRTypes::VT_Code, name).setCodeValue(value));
+    tree_.goUp();
+  }
+
+  void add_image(const DicomAttributes& source) {
+    check_condition(add_item(DSRTypes::VT_Image, CODE_DCM_SourceOfMeasurement)
+                        .setImageReference({source.sop_class_uid, source.sop_instance_uid, OFFalse}, OFFalse));
+    tree_.goUp();
+  }
+
+  void add_score(const std::string& label, double score) {
+    add_item(DSRTypes::VT_Container, CODE_DCM_MeasurementGroup);
+    add_text(CODE_DCM_Finding, label);
+    // A decimal string has at most 16 characters, so the exact value is added as a double.
+    DSRNumericMeasurementValue value(fmt::format("{:.6g}", score), DSRCodedEntryValue("1", "UCUM", "no units"));
+    check_condition(value.setFloatingPointRepresentation(score));
+    check_condition(add_item(DSRTypes::VT_Num, {"score", kPrivateCodingScheme, "Score"}).setNumericValue(value));
+    tree_.goUp();
+    tree_.goUp();
+  }
+
+  OFCondition write_content(DcmItem& dataset) { return condition_.good() ? tree_.write(dataset) : condition_; }
+
+ private:
+  void check_condition(const OFCondition& condition) { condition_ = condition_.good() ? condition : condition_; }
+
+  // Moves to the new child of the current item.
+  DSRContentItem& add_item(DSRTypes::E_ValueType type, const DSRCodedEntryValue& name) {
+    check_condition(tree_.addChildContentItem(DSRTypes::RT_contains, type, name));
+    return tree_.getCurrentContentItem();
+  }
+
+  const bool is_utf8_;
+  DSRDocumentTree tree_{DSRTypes::DT_EnhancedSR};
+  OFCondition condition_;
+};
+
+OFCondition write_content(const RequestRecord& record, const DicomAttributes& source, DcmDataset& dataset) {
+  const model::Manifest& manifest = record.version->manifest;
+  const bool has_succeeded = record.state == RequestState::kSucceeded;
+  // The patient's name keeps the source's bytes, which every PACS can match, unless a label needs UTF-8.
+  const auto has_non_ascii = [](const std::string& label) { return std::ranges::any_of(label, is_non_ascii); };
+  ContentWriter writer(std::ranges::any_of(manifest.labels, has_non_ascii) && convert_to_utf8(dataset));
+  writer.add_code(CODE_DCM_SummaryOfAnalyses, has_succeeded ? CODE_DCM_Succeeded : CODE_DCM_Failed);
+  writer.add_text(CODE_DCM_AlgorithmName, manifest.name);
+  writer.add_text(CODE_DCM_AlgorithmVersion, record.version->id.to_hex());
+  writer.add_text({"request", kPrivateCodingScheme, "Request ID"}, record.id.to_hex());
+  writer.add_image(source);
+  if (has_succeeded) {
+    const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
+    for (size_t index = 0; index < manifest.labels.size(); ++index) {
+      writer.add_score(manifest.labels[index], prediction.scores[index]);
+    }
+  } else {
+    writer.add_text(CODE_DCM_Comment, "The image was not scored: " + record.error.message);
+  }
+  return writer.write_content(dataset);
+}
+
+void put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values) {
+  for (const auto& [tag, value] : values) {
+    TWINFER_CHECK(item.putAndInsertOFStringArray(tag, value).good());
+  }
+}
+
+void write_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
+  for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
+    // An empty character set is invalid. The other attributes may or must be present when empty.
+    if (field.is_shared_by_study && (field.tag != DCM_SpecificCharacterSet || !source.character_set.empty())) {
+      put_strings(dataset, {{field.tag, source.*field.member}});
+    }
+  }
+  const std::tm end_time = fmt::localtime(std::chrono::system_clock::to_time_t(record.end_time));
+  const bool has_succeeded = record.state == RequestState::kSucceeded;
+  put_strings(dataset, {{DCM_SOPClassUID, UID_EnhancedSRStorage},
+                        {DCM_SOPInstanceUID, derive_uid("instance", record, source)},
+                        {DCM_SeriesInstanceUID, derive_uid("series", record, source)},
+                        {DCM_Modality, "SR"},
+                        {DCM_SeriesNumber, "9001"},
+                        {DCM_InstanceNumber, "1"},
+                        {DCM_SeriesDescription, has_succeeded ? "Model scores" : "Model failure: no scores"},
+                        {DCM_Manufacturer, "twinfer"},
+                        {DCM_SoftwareVersions, TWINFER_VERSION},
+                        {DCM_ContentDate, fmt::format("{:%Y%m%d}", end_time)},
+                        {DCM_ContentTime, fmt::format("{:%H%M%S}", end_time)},
+                        {DCM_CompletionFlag, "COMPLETE"},
+                        {DCM_VerificationFlag, "UNVERIFIED"}});
+  dataset.insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);
+  dataset.insertEmptyElement(DCM_PerformedProcedureCodeSequence);
+  DcmItem* equipment = nullptr;
+  TWINFER_CHECK(dataset.findOrCreateSequenceItem(DCM_ContributingEquipmentSequence, equipment).good());
+  put_strings(*equipment, {{DCM_Manufacturer, "twinfer"},
+                           {DCM_ManufacturerModelName, record.version->manifest.name},
+                           {DCM_SoftwareVersions, record.version->id.to_hex()}});
+  DSRCodedEntryValue(CODE_DCM_ProcessingEquipment).writeSequence(*equipment, DCM_PurposeOfReferenceCodeSequence);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, const DicomAttributes& source) {
+  auto dataset = std::make_unique<DcmDataset>();
+  write_header(record, source, *dataset);
+  DSRSOPInstanceReferenceList evidence(DCM_CurrentRequestedProcedureEvidenceSequence);
+  for (const OFCondition& condition :
+       {evidence.addItem(source.study_instance_uid, source.series_instance_uid, source.sop_class_uid,
+                         source.sop_instance_uid, /*check=*/OFFalse),
+        evidence.write(*dataset), write_content(record, source, *dataset)}) {
+    if (condition.bad()) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot build the report: {}", condition.text());
+    }
+  }
+  return dataset;
+}
+
+}  // namespace twinfer::gateway

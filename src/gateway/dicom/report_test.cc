@@ -1,0 +1,83 @@
+#include "gateway/dicom/report.h"
+
+#include <dcmtk/dcmsr/dsrdoc.h>
+#include <gmock/gmock.h>
+
+#include "imaging/dicom/dataset.h"
+#include "model/testing/test_models.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using imaging::get_string;
+using ::testing::HasSubstr;
+
+class ReportTest : public ::testing::Test {
+ protected:
+  ReportTest() {
+    imaging::disable_dcmtk_logging();
+    version_->manifest = model::testing::build_tiny_model(1).manifest;
+    record_.logits_fixed_point.resize(version_->manifest.labels.size());
+  }
+
+  std::string get_report_value(const DcmTagKey& tag) { return get_string(**build_report(record_, source_), tag); }
+
+  std::string print_report() {
+    DSRDocument document;
+    EXPECT_TRUE(document.read(**build_report(record_, source_)).good());
+    std::ostringstream text;
+    document.print(text);
+    return text.str();
+  }
+
+  std::shared_ptr<model::ModelVersion> version_ = std::make_shared<model::ModelVersion>();
+  RequestRecord record_ = {.version = version_, .state = RequestState::kSucceeded};
+  imaging::DicomAttributes source_ = {.sop_class_uid = "1.2.840.10008.5.1.4.1.1.1",
+                                      .sop_instance_uid = "1.2.3",
+                                      .series_instance_uid = "1.2.4",
+                                      .study_instance_uid = "1.2.5",
+                                      .character_set = "ISO_IR 100",
+                                      .patient_name = "Zo\xeb"};
+};
+
+TEST_F(ReportTest, UidChangesWithTheResultButNotWithTheRequest) {
+  std::set<std::string> uids = {get_report_value(DCM_SOPInstanceUID)};
+  const auto is_uid_new = [&] { return uids.insert(get_report_value(DCM_SOPInstanceUID)).second; };
+  ++record_.id.bytes[0];
+  EXPECT_FALSE(is_uid_new());
+  ++record_.logits_fixed_point[0];
+  EXPECT_TRUE(is_uid_new());
+  ++version_->id.bytes[0];
+  EXPECT_TRUE(is_uid_new());
+  source_.sop_instance_uid += "1";
+  EXPECT_TRUE(is_uid_new());
+  record_.state = RequestState::kFailed;
+  EXPECT_TRUE(is_uid_new());
+  EXPECT_FALSE(is_uid_new());
+}
+
+TEST_F(ReportTest, KeepsTheCharacterSetUnlessALabelNeedsUtf8) {
+  EXPECT_EQ(get_report_value(DCM_PatientName), "Zo\xeb");
+  version_->manifest.labels[0] = "bactérienne";
+  EXPECT_EQ(get_report_value(DCM_PatientName), "Zoë");
+  EXPECT_EQ(get_report_value(DCM_SpecificCharacterSet), "ISO_IR 192");
+  EXPECT_THAT(print_report(), HasSubstr("bactérienne"));
+  source_.character_set = "UNKNOWN";
+  EXPECT_EQ(get_report_value(DCM_PatientName), "Zo\xeb");
+  EXPECT_THAT(print_report(), HasSubstr("bact??rienne"));
+}
+
+// Such a report could otherwise never be delivered.
+TEST_F(ReportTest, IsBuiltForNonconformingSources) {
+  source_ = {.sop_class_uid = "1.2.840.10008.5.1.4.1.1.999",
+             .sop_instance_uid = "1.02.abc",
+             .series_instance_uid = "x",
+             .study_instance_uid = "y",
+             .patient_birth_date = "unknown",
+             .study_date = "2024.02.29"};
+  EXPECT_EQ(get_report_value(DCM_StudyInstanceUID), "y");
+  EXPECT_EQ(get_report_value(DCM_StudyDate), "2024.02.29");
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

@@ -1,0 +1,107 @@
+#include "gateway/dicom/socket_layer.h"
+
+#include <dcmtk/dcmnet/dcmtrans.h>
+#include <dcmtk/dcmtls/tlslayer.h>
+#include <fcntl.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr int kAssociationTimeoutS = 10;
+
+void enable_tcp_option(int socket, int option) {
+  const int is_enabled = 1;
+  setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof(is_enabled));
+}
+
+Status check_file(const OFCondition& condition, const std::filesystem::path& path) {
+  if (condition.bad()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot use {} for DICOM TLS: {}", path.string(), condition.text());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::shared_ptr<DcmTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
+                                                            const std::string& peer_host) {
+  if (!files.is_enabled()) {
+    return std::shared_ptr<DcmTransportLayer>();
+  }
+  const auto layer = std::make_shared<DcmTLSTransportLayer>(role, nullptr, /*initializeOpenSSL=*/OFFalse);
+  TWINFER_CHECK(layer->setTLSProfile(TSP_Profile_BCP195_ND).good() && layer->activateCipherSuites().good());
+  if (files.credentials) {
+    const auto& [certificate, key] = *files.credentials;
+    layer->setPrivateKeyPasswd("");
+    TWINFER_RETURN_IF_ERROR(check_file(layer->setCertificateFile(certificate.c_str(), DCF_Filetype_PEM), certificate));
+    TWINFER_RETURN_IF_ERROR(check_file(layer->setPrivateKeyFile(key.c_str(), DCF_Filetype_PEM), key));
+    if (!layer->checkPrivateKeyMatchesCertificate()) {
+      return make_error(ErrorCode::kInvalidArgument, "{} is not the key of {}", key.string(), certificate.string());
+    }
+  }
+  const std::filesystem::path& authority = files.peer_ca_certificate;
+  layer->setCertificateVerification(authority.empty() ? DCV_ignoreCertificate : DCV_requireCertificate);
+  if (!authority.empty()) {
+    TWINFER_RETURN_IF_ERROR(
+        check_file(layer->addTrustedCertificateFile(authority.c_str(), DCF_Filetype_PEM), authority));
+  }
+  if (X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(layer->getNativeHandle());
+      role == NET_REQUESTOR && X509_VERIFY_PARAM_set1_ip_asc(parameters, peer_host.c_str()) != 1) {
+    TWINFER_CHECK(X509_VERIFY_PARAM_set1_host(parameters, peer_host.c_str(), 0) == 1);
+  }
+  return std::shared_ptr<DcmTransportLayer>(layer);
+}
+
+DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket, OFBool /*use_secure_layer*/) {
+  handover_lock_ = {};
+  release_socket();
+  enable_tcp_option(socket, TCP_NODELAY);
+  const std::scoped_lock lock(mutex_);
+  duplicate_socket_ = fcntl(socket, F_DUPFD_CLOEXEC, 0);
+  if (is_cancelled_) {
+    shutdown(socket, SHUT_RD);
+  }
+  return tls_layer_ ? tls_layer_->createConnection(socket, OFTrue) : new DcmTCPConnection(socket);
+}
+
+OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {
+  // DCMTK takes the socket from a global variable. createConnection() ends the lock, before anything blocks.
+  static std::mutex handover_mutex;
+  handover_lock_ = std::unique_lock(handover_mutex);
+  dcmDisableGethostbyaddr.set(OFTrue);
+  dcmExternalSocketHandle.set(socket);
+  OFCondition condition = ASC_initializeNetwork(NET_ACCEPTOR, 0, kAssociationTimeoutS, &network);
+  if (condition.good()) {
+    ASC_setTransportLayer(network, this, /*takeoverOwnership=*/0);
+    condition = ASC_receiveAssociation(network, &association, ASC_MAXIMUMPDUSIZE, nullptr, nullptr,
+                                       tls_layer_ != nullptr, DUL_NOBLOCK, kAssociationTimeoutS);
+  }
+  if (handover_lock_.owns_lock()) {
+    handover_lock_ = {};
+    close(socket);
+  }
+  return condition;
+}
+
+void SocketLayer::release_socket() {
+  const std::scoped_lock lock(mutex_);
+  if (duplicate_socket_ >= 0) {
+    close(std::exchange(duplicate_socket_, -1));
+  }
+}
+
+void SocketLayer::cancel_reads() {
+  is_cancelled_ = true;
+  shut_down_socket();
+}
+
+void SocketLayer::shut_down_socket() {
+  const std::scoped_lock lock(mutex_);
+  if (duplicate_socket_ >= 0) {
+    shutdown(duplicate_socket_, SHUT_RD);
+  }
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,45 @@
+// The transport below DCMTK's associations: TCP without delays, optional TLS, and cancellation.
+#pragma once
+
+#include <dcmtk/dcmnet/assoc.h>
+#include <dcmtk/dcmnet/dcmlayer.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+#include "gateway/dicom/config.h"
+
+namespace twinfer::gateway {
+
+// Null if `files` does not enable TLS. A requestor also checks that the peer's certificate names `peer_host`.
+Result<std::shared_ptr<DcmTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
+                                                            const std::string& peer_host = {});
+
+// Serves one association at a time.
+class SocketLayer final : public DcmTransportLayer {
+ public:
+  explicit SocketLayer(std::shared_ptr<DcmTransportLayer> tls_layer) : tls_layer_(std::move(tls_layer)) {}
+  ~SocketLayer() override { release_socket(); }
+
+  DcmTransportConnection* createConnection(DcmNativeSocketType socket, OFBool /*use_secure_layer*/) override;
+
+  // Takes `socket` from the caller's own listener, since DCMTK's binds all addresses. Blocks for the TLS handshake and
+  // the request. The caller frees `network` and `association`, after a failure too.
+  OFCondition receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association);
+  // Call after the association has ended.
+  void release_socket();
+  // Makes the reads of the current association fail. Thread-safe.
+  void shut_down_socket();
+  // The same for later associations too.
+  void cancel_reads();
+
+ private:
+  const std::shared_ptr<DcmTransportLayer> tls_layer_;
+  std::unique_lock<std::mutex> handover_lock_;
+  std::mutex mutex_;
+  int duplicate_socket_ = -1;  // DCMTK closes its descriptor at any time.
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+}  // namespace twinfer::gateway

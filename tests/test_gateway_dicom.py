@@ -1,0 +1,351 @@
+"""The gateway's DICOM interface on a running cluster, with DCMTK's tools and Orthanc as its peers."""
+
+import concurrent.futures
+import itertools
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+import urllib.request
+
+import numpy as np
+import pytest
+from conftest import wait_until
+from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
+from dicom_peers import Orthanc, find_free_port, parse_report, run_dcmtk, run_server
+from gateway_client import Gateway, compile_chest_model, compute_references, publish_model, select_result
+from PIL import Image
+
+LOCAL_LINKS = {"gateways": 1, "round_trip_ms": 0, "bandwidth_mbit_s": 0}
+FILTER_OFF = [f'dicom.{key}=["*"]' for key in ["modalities", "body_parts", "views"]]
+DICOM_TYPE = {"Content-Type": "application/dicom"}
+# Every generated scan has these.
+PATIENT_NAME, PATIENT_ID = "Müller-Testpatient^Zoë", "TESTID4711"
+
+
+class DicomGateway(Gateway):
+    def __init__(self, run_twinfer, cluster, model):
+        super().__init__(cluster)
+        self.cluster = cluster
+        self.version = publish_model(run_twinfer, cluster, model)
+        node = cluster.get_node("gateway0")
+        self.port, self.ae_title = node["dicom_port"], node["ae_title"]
+
+    def run_tool(self, tool, *arguments):
+        return run_dcmtk(tool, "-d", "-aec", self.ae_title, "127.0.0.1", self.port, *arguments)
+
+    def store_files(self, *arguments, tool="storescu"):
+        """Returns the status of each response."""
+        output = self.run_tool(tool, "--no-halt", *arguments)[1]
+        return [int(status, 16) for status in re.findall(r"DIMSE Status +: 0x(\w+)", output)]
+
+    def read_metrics(self):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        return opener.open(self.cluster.get_node("gateway0")["metrics_url"]).read().decode()
+
+    def get_count(self, metric, outcome):
+        match = re.search(rf'_dicom_{metric}_total{{outcome="{outcome}"}} (\d+)', self.read_metrics())
+        return int(match[1]) if match else 0
+
+    def kill_and_restart(self):
+        os.kill(self.cluster.get_node("gateway0")["pid"], signal.SIGKILL)
+        wait_until(lambda: self.cluster.get_node("gateway0")["pid"] is None)
+        self.cluster.restart_node("gateway0")
+
+
+@pytest.fixture(scope="module")
+def compiled(run_twinfer, tmp_path_factory):
+    return compile_chest_model(run_twinfer, tmp_path_factory.mktemp("model"), 16)
+
+
+@pytest.fixture(scope="module")
+def create_scan(compiled, tmp_path_factory):
+    """create_scan(**attributes) returns a dataset in a new study, with its own pixels, and its file."""
+    directory, indices = tmp_path_factory.mktemp("scans"), itertools.count()
+
+    def write_scan(**attributes):
+        index = next(indices)
+        pixels = np.roll(np.asarray(Image.open(compiled[1][index % 16]).convert("L")), index, axis=1)
+        identity = {"SpecificCharacterSet": "ISO_IR 100", "PatientName": PATIENT_NAME, "PatientID": PATIENT_ID}
+        dataset = create_image_dataset(pixels.astype(np.uint16) * 16, 12, **identity | attributes)
+        return dataset, write_dataset(dataset, directory / f"{index}.dcm")
+
+    return write_scan
+
+
+@pytest.fixture(scope="module")
+def get_reference(run_twinfer, compiled):
+    return lambda path: compute_references(run_twinfer, compiled[0], [path])[path]
+
+
+@pytest.fixture(scope="module")
+def pacs(tmp_path_factory):
+    return Orthanc(tmp_path_factory.mktemp("orthanc"))
+
+
+def describe_destination(port, ae_title="ORTHANC"):
+    return [f"dicom.reports.address=127.0.0.1:{port}", f"dicom.reports.ae_title={ae_title}"]
+
+
+@pytest.fixture(scope="module")
+def gateway(run_twinfer, start_cluster, compiled, pacs):
+    settings = [*describe_destination(pacs.dicom_port), "log_level=debug", "dicom.max_association_count=8"]
+    with start_cluster(**LOCAL_LINKS, gateway_set=settings) as cluster:
+        yield DicomGateway(run_twinfer, cluster, compiled[0])
+
+
+@pytest.fixture
+def running_pacs(pacs, gateway):
+    with pacs.run_process(gateway.port):
+        yield pacs
+
+
+def encode_multipart(*files):
+    parts = [b"--next part\r\nContent-Type: application/dicom\r\n\r\n" + contents + b"\r\n" for contents in files]
+    headers = {"Content-Type": 'Multipart/Related; type="application/dicom"; boundary="next part"'}
+    return b"".join(parts) + b"--next part--\r\n", headers
+
+
+def get_request_id(response):
+    return response.json["00081199"]["Value"][0]["00081190"]["Value"][0].rpartition("/")[2]
+
+
+def test_only_listed_ae_titles_may_associate(gateway):
+    assert gateway.run_tool("echoscu")[0] == 0
+    assert "Calling AE Title Not Recognized" in gateway.run_tool("echoscu", "-aet", "UNLISTED")[1]
+    assert "Called AE Title Not Recognized" in gateway.run_tool("echoscu", "-aec", "OTHER")[1]
+
+
+def test_storescu_scan_gets_a_report_in_its_study(gateway, running_pacs, create_scan, get_reference, tmp_path):
+    dataset, path = create_scan(AccessionNumber="A123", StudyDate="20240229")
+    assert gateway.store_files(path) == [0]
+    (tmp_path / "report.dcm").write_bytes(running_pacs.wait_for_report(dataset))
+    report, items = parse_report((tmp_path / "report.dcm").read_bytes())
+    assert items["scores"] == get_reference(path)["scores"]
+    assert items["Summary of Analyses"] == "Succeeded"
+    assert items["Source of Measurement"] == dataset.SOPInstanceUID
+    for keyword in ["PatientName", "PatientID", "AccessionNumber", "StudyDate", "StudyInstanceUID"]:
+        assert report[keyword].value == dataset[keyword].value
+    exit_code, text = run_dcmtk("dsrdump", "+Pl", tmp_path / "report.dcm")
+    print(text)
+    assert exit_code == 0
+    assert gateway.version in text
+    assert not re.search("^[WEF]: ", text, re.MULTILINE)
+
+
+def test_orthanc_sends_a_scan_and_receives_its_report(gateway, running_pacs, create_scan, get_reference):
+    dataset, path = create_scan()
+    identifier = json.loads(running_pacs.send_request("/instances", path.read_bytes()))["ID"]
+    running_pacs.send_request("/modalities/twinfer/echo", "{}")
+    running_pacs.send_request("/modalities/twinfer/store", identifier)
+    assert parse_report(running_pacs.wait_for_report(dataset))[1]["scores"] == get_reference(path)["scores"]
+    # A PACS that forwards every new instance sends the report back. It is neither scored nor an error.
+    study = json.loads(running_pacs.send_request(f"/instances/{identifier}/study"))
+    filtered_count = gateway.get_count("instances", "filtered")
+    assert len(study["Series"]) == 2
+    running_pacs.send_request("/modalities/twinfer/store", study["ID"])
+    assert gateway.get_count("instances", "filtered") == filtered_count + 1
+
+
+def test_resent_instance_gives_one_result(gateway, running_pacs, create_scan, tmp_path):
+    dataset, path = create_scan()
+    accepted_count = gateway.get_count("instances", "accepted")
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        assert list(executor.map(gateway.store_files, [path] * 4)) == [[0]] * 4
+    _, items = parse_report(running_pacs.wait_for_report(dataset))
+    assert gateway.get_count("instances", "accepted") == accepted_count + 1
+    gateway.kill_and_restart()
+    assert gateway.store_files("--propose-jls-lossless", convert_with_dcmtk(dataset, tmp_path, "dcmcjpls")) == [0]
+    response = gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE)
+    assert get_request_id(response) == items["Request ID"]
+    assert gateway.get_count("instances", "accepted") == 0
+    # A device that reuses the instance UID in another study must not get the first patient's result.
+    other_dataset, other_path = create_scan(SOPInstanceUID=dataset.SOPInstanceUID)
+    assert gateway.store_files(other_path) == [0]
+    assert parse_report(running_pacs.wait_for_report(other_dataset))[1]["scores"] != items["scores"]
+    assert len(running_pacs.find_reports(dataset.StudyInstanceUID)) == 1
+
+
+def test_filter_and_bad_files_affect_one_instance_each(gateway, running_pacs, create_scan):
+    cases = [
+        ({"BodyPartExamined": "KNEE"}, 0xB006),
+        ({"BodyPartExamined": ""}, 0xB006),
+        ({"ViewPosition": "LL"}, 0xB006),
+        ({"Modality": "CT"}, 0xB006),
+        ({"Rows": 9000}, 0xC000),
+        ({"NumberOfFrames": 2}, 0xC000),
+        ({"SeriesInstanceUID": ""}, 0xC000),
+        ({"Modality": "DX", "ViewPosition": ""}, 0),
+    ]
+    datasets, paths = zip(*(create_scan(**attributes) for attributes, _ in cases), strict=True)
+    assert gateway.store_files(*paths) == [status for _, status in cases]
+    running_pacs.wait_for_report(datasets[-1])
+    assert not any(running_pacs.find_reports(dataset.StudyInstanceUID) for dataset in datasets[:-1])
+
+
+def test_stow(gateway, running_pacs, create_scan, get_reference):
+    (first, first_path), (second, second_path) = create_scan(), create_scan()
+    knee = create_scan(BodyPartExamined="KNEE")[1].read_bytes()
+    body, headers = encode_multipart(first_path.read_bytes(), second_path.read_bytes())
+    response = gateway.send_request("/dicomweb/studies", body, headers)
+    assert (response.status, response.headers["Content-Type"]) == (200, "application/dicom+json")
+    assert select_result(gateway.wait_for_result(get_request_id(response))) == get_reference(first_path)
+    assert parse_report(running_pacs.wait_for_report(second))[1]["scores"] == get_reference(second_path)["scores"]
+
+    response = gateway.send_request(f"/dicomweb/studies/{first.StudyInstanceUID}", b"preamble\r\n" + body, headers)
+    (failure,) = response.json["00081198"]["Value"]
+    assert (response.status, failure["00081155"]["Value"]) == (202, [second.SOPInstanceUID])
+    assert gateway.send_request("/dicomweb/studies", *encode_multipart(knee)).status == 202
+    assert gateway.send_request("/dicomweb/studies", *encode_multipart(b"text", b"")).status == 409
+    for invalid_body in [body[:-20], b"", encode_multipart()[0]]:
+        assert gateway.send_request("/dicomweb/studies", invalid_body, headers).status == 400
+    assert gateway.send_request("/dicomweb/studies", body, {"Content-Type": "image/png"}).status == 415
+
+
+def test_silent_connections_block_no_sender_and_are_limited(gateway):
+    connections = [socket.create_connection(("127.0.0.1", gateway.port)) for _ in range(4)]
+    assert gateway.run_tool("echoscu", "--acse-timeout", 5)[0] == 0
+    connections += [socket.create_connection(("127.0.0.1", gateway.port)) for _ in range(4)]
+    assert "Local Limit Exceeded" in gateway.run_tool("echoscu")[1]
+    for connection in connections:
+        connection.close()
+    wait_until(lambda: gateway.run_tool("echoscu")[0] == 0)
+
+
+def test_reports_outlast_a_pacs_outage_and_kills(gateway, pacs, create_scan, get_reference):
+    scans = [create_scan() for _ in range(6)]
+    for _, path in scans:
+        assert gateway.store_files(path) == [0]
+        if path in (scans[1][1], scans[4][1]):
+            gateway.kill_and_restart()
+    wait_until(lambda: gateway.get_count("report_attempts", "no_association") > 0, timeout_s=180)
+    with pacs.run_process(gateway.port):
+        for dataset, path in scans:
+            assert parse_report(pacs.wait_for_report(dataset))[1]["scores"] == get_reference(path)["scores"]
+
+
+def test_report_is_sent_again_after_an_abort(gateway, pacs, create_scan, tmp_path):
+    dataset, path = create_scan()
+    with run_server(["storescp", "--abort-after", "--ignore", pacs.dicom_port], pacs.dicom_port, tmp_path / "log"):
+        assert gateway.store_files(path) == [0]
+        wait_until(lambda: gateway.get_count("report_attempts", "failed") >= 2, timeout_s=180)
+    with pacs.run_process(gateway.port):
+        pacs.wait_for_report(dataset)
+
+
+def test_report_that_the_pacs_refuses_holds_up_no_other(gateway, pacs, create_scan):
+    (refused, refused_path), (other, other_path) = create_scan(AccessionNumber="REFUSED"), create_scan()
+    script = pacs.directory / "filter.lua"
+    script.write_text(
+        'function ReceivedCStoreInstanceFilter(dicom) print("offered " .. dicom.AccessionNumber .. dicom.SOPInstanceUID)\n'
+        'return dicom.AccessionNumber == "REFUSED" and 0xa700 or 0 end'
+    )
+
+    def list_offered_uids():
+        return re.findall(r"offered REFUSED([\d.]+)", (pacs.directory / "orthanc.log").read_text())
+
+    with pacs.run_process(gateway.port, LuaScripts=[str(script)]):
+        assert gateway.store_files(refused_path) == [0]
+        wait_until(lambda: len(list_offered_uids()) >= 2, timeout_s=180)
+        assert gateway.store_files(other_path) == [0]
+        pacs.wait_for_report(other)
+        gateway.kill_and_restart()
+        assert not pacs.find_reports(refused.StudyInstanceUID)
+    with pacs.run_process(gateway.port):
+        report, _ = parse_report(pacs.wait_for_report(refused))
+    assert set(list_offered_uids()) == {report.SOPInstanceUID}
+
+
+def test_no_identifier_reaches_a_log_a_metric_or_a_server(gateway, running_pacs, create_scan):
+    (dataset, path), (_, bad_path), (_, knee_path) = create_scan(), create_scan(Rows=9), create_scan(Modality="MR")
+    assert gateway.store_files(path, bad_path, knee_path) == [0, 0xC000, 0xB006]
+    assert gateway.send_request(f"/dicomweb/studies/{dataset.StudyInstanceUID}", b"\x08\0x", DICOM_TYPE).status == 409
+    running_pacs.wait_for_report(dataset)
+    # pydicom's UIDs all have this root.
+    identifiers = [b"Testpatient", PATIENT_ID.encode(), b"1.2.826.0.1.3680043.8.498"]
+
+    def read_outputs():
+        files = [path for path in gateway.cluster.directory.glob("nodes/**/*") if path.is_file()]
+        return b"".join([*(path.read_bytes() for path in files), gateway.read_metrics().encode()])
+
+    # The spool holds them until the report is delivered.
+    wait_until(lambda: not any(identifier in read_outputs() for identifier in identifiers))
+    assert not any(identifier in gateway.send_request("/v1/status").body for identifier in identifiers)
+
+
+def test_failure_is_reported_to_the_pacs(run_twinfer, start_cluster, compiled, create_scan, tmp_path):
+    pacs = Orthanc(tmp_path)
+    with start_cluster(
+        **LOCAL_LINKS, gateway_set=[*describe_destination(pacs.dicom_port), "live_timeout_s=2"]
+    ) as cluster:
+        gateway = DicomGateway(run_twinfer, cluster, compiled[0])
+        assert gateway.send_request("/v2/models/chest").status == 200
+        os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
+        dataset, path = create_scan()
+        with pacs.run_process(gateway.port):
+            assert gateway.store_files(path) == [0]
+            (tmp_path / "report.dcm").write_bytes(pacs.wait_for_report(dataset))
+    _, items = parse_report((tmp_path / "report.dcm").read_bytes())
+    assert (items["Summary of Analyses"], items["scores"]) == ("Failed", {})
+    assert items["Algorithm Version"] == gateway.version
+    assert "not scored" in run_dcmtk("dsrdump", "+Pl", tmp_path / "report.dcm")[1]
+
+
+def test_sample_files_with_the_filter_off(run_twinfer, start_cluster, compiled, shared_data, get_reference):
+    entries = json.loads((shared_data / "dicom/index.json").read_text())
+    with start_cluster(**LOCAL_LINKS, gateway_set=FILTER_OFF) as cluster:
+        gateway = DicomGateway(run_twinfer, cluster, compiled[0])
+        for entry in entries:
+            path = shared_data / "dicom" / entry["file"]
+            statuses = gateway.store_files("--decompress-never", "--no-uid-checks", path, tool="dcmsend")
+            response = gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE)
+            if entry["expected"] == "refuse":
+                assert statuses == ([] if "truncated" in entry["refusal_reason"] else [0xC000]), entry["file"]
+                assert response.status == 409, entry["file"]
+            else:
+                assert (statuses, response.status) == ([0], 200), entry["file"]
+                result = select_result(gateway.wait_for_result(get_request_id(response)))
+                assert result == get_reference(path), entry["file"]
+
+
+def create_certificate(directory, name, address="127.0.0.1"):
+    """Returns the key and the self-signed certificate."""
+    key, certificate = directory / f"{name}.key", directory / f"{name}.pem"
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", certificate]
+    subprocess.run([*command, "-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{address}"], check=True)
+    return key, certificate
+
+
+def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_scan, get_reference, tmp_path):
+    own, peer, unknown = (create_certificate(tmp_path, name) for name in ["gateway", "pacs", "unknown"])
+    other_host = create_certificate(tmp_path, "other_host", "127.0.0.2")
+    (tmp_path / "trusted.pem").write_text(peer[1].read_text() + other_host[1].read_text())
+    (tmp_path / "reports").mkdir()
+    port = find_free_port()
+    settings = [
+        *describe_destination(port, "STORESCP"),
+        *(f"{table}.private_key={own[0]}" for table in ["dicom", "dicom.reports"]),
+        *(f"{table}.certificate={own[1]}" for table in ["dicom", "dicom.reports"]),
+        f"dicom.client_ca_certificate={peer[1]}",
+        f"dicom.reports.ca_certificate={tmp_path / 'trusted.pem'}",
+    ]
+
+    def run_receiver(credentials):
+        command = ["storescp", "+tls", *credentials, "+cf", own[1], "-od", tmp_path / "reports", port]
+        return run_server(command, port, tmp_path / "log")
+
+    with start_cluster(**LOCAL_LINKS, gateway_set=settings) as cluster:
+        gateway = DicomGateway(run_twinfer, cluster, compiled[0])
+        for options in [[], ["+tla", "+cf", own[1]], ["+tls", *unknown, "+cf", own[1]]]:
+            assert gateway.run_tool("echoscu", *options)[0] != 0
+        _, path = create_scan()
+        with run_receiver(other_host):
+            assert gateway.store_files("+tls", *peer, "+cf", own[1], path) == [0]
+            wait_until(lambda: gateway.get_count("report_attempts", "no_association") > 0, timeout_s=180)
+        assert not list((tmp_path / "reports").iterdir())
+        with run_receiver(peer):
+            wait_until(lambda: gateway.get_count("report_attempts", "delivered") == 1, timeout_s=60)
+    (report_path,) = (tmp_path / "reports").iterdir()
+    assert parse_report(report_path.read_bytes())[1]["scores"] == get_reference(path)["scores"]
