@@ -12,7 +12,6 @@
 #include "protocol/plan.h"
 #include "protocol/steps/pooling_steps.h"
 #include "ring/instruction_set.h"
-#include "three_way_gate.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -94,7 +93,7 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   };
   const auto [narrow_column, narrow_row] = use_rectify(bits, bits, kAbsent);
   const auto [wide_column, wide_row] = use_rectify(bits, wide_bits, kAbsent);
-  const unsigned raw_bits = std::min(layer.widths.input_bits + 1, 32U);
+  const unsigned raw_bits = layer.widths.input_bits + 1;
   const auto [raw_column, raw_row] = use_rectify(raw_bits, raw_bits, kAllowed);
   const GateUse three_way_column{create_three_way_gate(bits), column_count, kAbsent, 2};
   const GateUse three_way_row{three_way_column.gate, row_count, kAbsent, 2};
@@ -103,7 +102,7 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   const auto print_form = [&](const std::string& name, const std::vector<GateUse>& uses) {
     print_table_row(name, uses, row_count);
   };
-  print_form("Narrow, widened at the last level (default)",
+  print_form("Narrow, widened at the last level",
              {first, narrow_column, narrow_column, narrow_row, wide_row, parallel_extend});
   print_form("Narrow, then extend", {first, narrow_column, narrow_column, narrow_row, narrow_row, extend});
   print_form("Wide", {{create_requantize_gate(wide_widths), layer.element_count, kAllowed},
@@ -116,6 +115,19 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   print_form("Three-way along the columns", {first, three_way_column, narrow_row, wide_row, parallel_extend});
   print_form("Three-way along the rows, then extend", {first, narrow_column, narrow_column, three_way_row, extend});
   print_form("Three-way along both, then extend", {first, three_way_column, three_way_row, extend});
+
+  const unsigned shift = layer.widths.shift;
+  const unsigned truncated_bits = raw_bits - shift;
+  const GateUse truncate{create_truncate_gate(shift, truncated_bits), layer.element_count, kAllowed};
+  const GateUse clamp{
+      create_requantize_gate({layer.widths.input_bits - shift, 0, layer.widths.activation_bits, wide_bits}), row_count};
+  const auto [column, row] = use_rectify(truncated_bits, truncated_bits, kAbsent);
+  const std::shared_ptr<const Gate> three_way = create_three_way_gate(truncated_bits);
+  const GateUse three_rows{three_way, row_count, kAbsent, 2};
+  print_form("Truncate, tournament, clamp", {truncate, column, column, row, row, clamp});
+  print_form("Truncate, three-way along the rows, clamp (default)", {truncate, column, column, three_rows, clamp});
+  print_form("Truncate, three-way along both, clamp",
+             {truncate, {three_way, column_count, kAbsent, 2}, three_rows, clamp});
 }
 
 Status compare_gates(const std::string& model_path) {
@@ -131,8 +143,8 @@ Status compare_gates(const std::string& model_path) {
     const auto* pool = std::get_if<model::MaxPool>(&node.operation);
     if (std::holds_alternative<model::Requantize>(node.operation) && ring_bits[index] > 0) {
       layers.push_back(layers_by_node[index] = describe_layer(node, ring_bits[index]));
-    } else if (pool != nullptr && pool->window.rows.size == 3 && pool->window.columns.size == 3 &&
-               layers_by_node.contains(node.inputs[0]) && ring_bits[index] > get_difference_bits(*pool)) {
+    } else if (pool != nullptr && pool->window.columns.size == 3 && layers_by_node.contains(node.inputs[0]) &&
+               should_clamp_after_pool(nodes[node.inputs[0]], node) && ring_bits[index] > get_difference_bits(*pool)) {
       compare_pooling_forms(layers_by_node.at(node.inputs[0]), node, nodes[node.inputs[0]].shape, ring_bits[index]);
     }
   }

@@ -22,6 +22,27 @@ struct TensorWidths {
   unsigned opened_bits = 0;  // What the widest convolution among the consumers needs.
 };
 
+// For each node, whether it is a Requantize that only truncates, because the MaxPool that consumes it clamps.
+std::vector<bool> find_deferred_clamps(const model::Program& program) {
+  std::vector<size_t> consumer_counts(program.nodes.size());
+  for (const model::Output& output : program.outputs) {
+    ++consumer_counts[output.tensor];
+  }
+  for (const model::Node& node : program.nodes) {
+    for (const model::TensorIndex input : node.inputs) {
+      ++consumer_counts[input];
+    }
+  }
+  std::vector<bool> is_deferred(program.nodes.size());
+  for (const model::Node& node : program.nodes) {
+    for (const model::TensorIndex input : node.inputs) {
+      is_deferred[input] = program.conversion == model::Conversion::kTable && consumer_counts[input] == 1 &&
+                           should_clamp_after_pool(program.nodes[input], node);
+    }
+  }
+  return is_deferred;
+}
+
 unsigned get_required_input_bits(const model::Node& node, size_t input_index, unsigned output_bits) {
   if (const auto* requantize = std::get_if<model::Requantize>(&node.operation)) {
     return requantize->input_bits;
@@ -37,6 +58,7 @@ unsigned get_required_input_bits(const model::Node& node, size_t input_index, un
 }
 
 std::vector<TensorWidths> derive_widths(const model::Program& program) {
+  const std::vector<bool> is_clamp_deferred = find_deferred_clamps(program);
   std::vector<TensorWidths> widths(program.nodes.size());
   for (const model::Output& output : program.outputs) {
     widths[output.tensor].ring_bits = std::max(widths[output.tensor].ring_bits, output.ring_bits);
@@ -46,7 +68,9 @@ std::vector<TensorWidths> derive_widths(const model::Program& program) {
     const unsigned ring_bits = widths[node_index].ring_bits;
     for (size_t index = 0; ring_bits > 0 && index < node.inputs.size(); ++index) {
       TensorWidths& input = widths[node.inputs[index]];
-      input.ring_bits = std::max(input.ring_bits, get_required_input_bits(node, index, ring_bits));
+      // The difference of two unclamped values needs one more bit.
+      const unsigned extra_bits = is_clamp_deferred[node_index] ? 1 : 0;
+      input.ring_bits = std::max(input.ring_bits, get_required_input_bits(node, index, ring_bits) + extra_bits);
       if (std::holds_alternative<model::Convolution>(node.operation)) {
         input.opened_bits = std::max(input.opened_bits, ring_bits);
       }
@@ -58,7 +82,10 @@ std::vector<TensorWidths> derive_widths(const model::Program& program) {
 class Lowering {
  public:
   explicit Lowering(model::Program program)
-      : widths_(derive_widths(program)), values_(program.nodes.size()), builder_(std::move(program)) {}
+      : widths_(derive_widths(program)),
+        is_clamp_deferred_(find_deferred_clamps(program)),
+        values_(program.nodes.size()),
+        builder_(std::move(program)) {}
 
   std::shared_ptr<const Plan> lower_program() && {
     const model::Program& program = builder_.get_program();
@@ -122,20 +149,37 @@ class Lowering {
   }
 
   Expression lower_node(const model::MaxPool& pool) {
-    return apply_max_pool(builder_, pool, get_input(), get_node().shape, get_ring_bits());
+    const model::TensorIndex input = get_node().inputs[0];
+    if (!is_clamp_deferred_[input]) {
+      return apply_max_pool(builder_, pool, get_input(), get_node().shape, get_ring_bits());
+    }
+    const auto& requantize = std::get<model::Requantize>(builder_.get_program().nodes[input].operation);
+    return apply_requantize(
+        {requantize.input_bits - requantize.shift, 0, requantize.activation_bits, requantize.minimum},
+        apply_three_row_max_pool(builder_, pool.window, get_input(), get_node().shape,
+                                 get_difference_bits(requantize)));
   }
 
   Expression lower_node(const model::Requantize& requantize) {
+    if (!is_clamp_deferred_[node_index_]) {
+      return apply_requantize(requantize, get_input());
+    }
+    return create_expression(apply_gate(
+        builder_, "truncate", create_truncate_gate(requantize.shift, get_difference_bits(requantize)), get_input()));
+  }
+
+  Expression apply_requantize(const model::Requantize& requantize, const Expression& input) {
     const auto minimum = static_cast<uint32_t>(requantize.minimum);
     const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
     const bool uses_adder = builder_.get_program().conversion == model::Conversion::kAdder;
     const Tensor output = apply_gate(builder_, "requantize",
                                      uses_adder ? create_adder_requantize_gate(widths) : create_requantize_gate(widths),
-                                     add_constant(get_input(), -(minimum << requantize.shift)));
+                                     add_constant(input, -(minimum << requantize.shift)));
     return add_constant(create_expression(output), minimum);
   }
 
   std::vector<TensorWidths> widths_;
+  std::vector<bool> is_clamp_deferred_;
   std::vector<Expression> values_;
   PlanBuilder builder_;
   std::map<model::TensorIndex, OpenedInput> opened_inputs_;

@@ -120,6 +120,38 @@ TEST(PlanTest, RandomGraphsEqualThePlaintextEvaluation) {
   }
 }
 
+bool has_stage(const model::CompiledModel& model, std::string_view name) {
+  const std::shared_ptr<const Plan> plan = *create_plan(model.manifest.program);
+  return std::ranges::any_of(plan->stages, [&](const Stage& stage) { return stage.name.ends_with(name); });
+}
+
+model::CompiledModel build_stem_model(uint64_t seed, bool has_second_consumer) {
+  model::testing::ModelBuilder builder(seed, {static_cast<uint32_t>(20 + seed % 7), 22, 1}, {-128, 127});
+  const model::TensorIndex activation = builder.add_requantize(
+      builder.add_convolution(0, 5, model::testing::make_window(3, 1, 1)), 4 + seed % 5, seed % 3 == 0 ? -8 : 0);
+  ring::Window window = model::testing::make_window(3, 2, seed % 2);
+  window.columns.size = 2 + seed / 2 % 3;
+  std::vector<model::TensorIndex> outputs{builder.add_max_pool(activation, window)};
+  if (has_second_consumer) {
+    outputs.push_back(activation);
+  }
+  return std::move(builder).build_model("stem", outputs);
+}
+
+TEST(PlanTest, ClampAfterThePoolEqualsThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const model::CompiledModel model = build_stem_model(seed, false);
+    EXPECT_TRUE(has_stage(model, "truncate round 0")) << seed;
+    expect_exact_result(model, seed);
+  }
+}
+
+TEST(PlanTest, ActivationWithASecondConsumerIsClampedBeforeThePool) {
+  const model::CompiledModel model = build_stem_model(1, true);
+  EXPECT_FALSE(has_stage(model, "truncate round 0"));
+  expect_exact_result(model, 1);
+}
+
 TEST(PlanTest, AdderConversionEqualsThePlaintextEvaluation) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     model::CompiledModel model = model::testing::build_random_model(seed);

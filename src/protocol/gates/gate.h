@@ -75,6 +75,13 @@ enum class InputOffset { kAllowed, kAbsent };
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits,
                                           InputOffset input_offset = InputOffset::kAllowed);
 
+// max(x_0, x_1, 0) modulo 2^ring_bits, if the magnitudes of x_0, x_1 and x_0 - x_1 are below 2^(ring_bits - 1). The
+// input holds a block of x_0 and a block of x_1 for each block of the tile, and has no offset.
+std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits);
+
+// floor(x / 2^shift) modulo 2^output_bits, for any x modulo 2^(shift + output_bits).
+std::unique_ptr<Gate> create_truncate_gate(unsigned shift, unsigned output_bits);
+
 // x modulo 2^output_bits for 0 <= x < 2^(input_bits - 1), with output_bits > input_bits. One flight.
 std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bits,
                                          InputOffset input_offset = InputOffset::kAllowed);

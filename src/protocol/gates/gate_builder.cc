@@ -114,6 +114,7 @@ std::vector<MaskedInput> GateBuilder::open_inputs(unsigned input_bits, size_t in
     input.mask_share = party_.record_word(describe_random(stream_index, kPlanesPerWord));
     const Word masked_share = party_.record_word(load_values) + input.mask_share;
     input.opened = extract_bits(masked_share, 0, input_bits);
+    input.high_share = extract_bits(masked_share, next_bit_index, kPlanesPerWord - input_bits);
     input.next_bit_share = extract_plane(masked_share, next_bit_index);
     party_.record_instruction(describe_access(Opcode::kPack, kMessagePort, index * input_bits, input_bits),
                               {input.opened.operand});

@@ -23,6 +23,8 @@ struct MaskedInput {
   std::vector<Bit> mask_bits;
   // XOR shares of bit `input_bits` of x + mask, which is not sent. Requires input_bits < 32.
   Bit next_bit_share;
+  // Additive shares of the bits from `input_bits` on, without the carry, which is bit `input_bits` of `opened`.
+  Word high_share;
 };
 
 // share 0 ^ share 1 ^ secret_offset.

@@ -3,6 +3,7 @@
 #include "protocol/gates/adder_gates.h"
 #include "protocol/gates/rectify_gate.h"
 #include "protocol/gates/requantize_gate.h"
+#include "ring/bit_packing.h"
 
 namespace twinfer::protocol::testing {
 namespace {
@@ -97,6 +98,38 @@ TEST_F(GateExactnessTest, RectifyMatchesForEveryInputWithSeveralDigits) {
       expect_exact(*create_rectify_gate(8, output_bits, InputOffset::kAbsent, digits), specification,
                    enumerate_inputs(specification), InputOffset::kAbsent);
     }
+  }
+}
+
+TEST_F(GateExactnessTest, TruncateMatchesAtEveryWidth) {
+  for (unsigned input_bits = 2; input_bits <= 32; ++input_bits) {
+    for (unsigned shift = 1; shift < input_bits; ++shift) {
+      const int64_t maximum = (int64_t{1} << input_bits) - 1;
+      const Specification specification{"truncate", input_bits, input_bits - shift,
+                                        0,          maximum,    [=](int64_t x) { return x >> shift; }};
+      expect_exact(*create_truncate_gate(shift, input_bits - shift), specification,
+                   input_bits <= 7 ? enumerate_inputs(specification) : sample_inputs(specification, 4000));
+    }
+  }
+}
+
+// At 4 bits, each of the 512 triples of values meets each of the 256 pairs of masks 4 times on average.
+TEST_F(GateExactnessTest, ThreeWayGateGivesTheMaximum) {
+  constexpr size_t kBlock = ring::kBlockElementCount;
+  for (const unsigned ring_bits : {4, 7, 12, 15, 20, 32}) {
+    std::vector<int64_t> inputs(2048 * kBlock);
+    std::vector<uint32_t> expected(inputs.size() / 2);
+    for (size_t index = 0; index < expected.size(); ++index) {
+      const auto draw_value = [&] { return draw_number(0, (int64_t{1} << (ring_bits - 1)) - 1); };
+      const std::array values{draw_value(), draw_value(), draw_value()};
+      inputs[index / kBlock * kBlock + index] = values[0] - values[2];
+      inputs[index / kBlock * kBlock + index + kBlock] = values[1] - values[2];
+      expected[index] = std::ranges::max(values) - values[2];
+    }
+    const auto gate = create_three_way_gate(ring_bits);
+    GateRunner runner(*gate, inputs, ring_bits, {.input_count = 2});
+    runner.run_protocol();
+    EXPECT_TRUE(runner.reconstruct_outputs(ring_bits) == expected) << "ring_bits=" << ring_bits;
   }
 }
 

@@ -22,7 +22,8 @@ struct GateCase {
   std::shared_ptr<const Gate> gate;
   unsigned input_bits = 0;
   bool has_input_offset = false;
-  bool opens_input = true;  // The first flight opens a ring element. All other flights open bits.
+  bool opens_input = true;  // The first flight opens ring elements. All other flights open bits.
+  size_t input_count = 1;
 };
 
 std::vector<GateCase> list_gate_cases() {
@@ -30,6 +31,8 @@ std::vector<GateCase> list_gate_cases() {
           {"requantize with a wide headroom", create_requantize_gate({32, 0, 10, 12}), 32, true},
           {"rectify", create_rectify_gate(12, 12, InputOffset::kAbsent), 12},
           {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
+          {"three-way", create_three_way_gate(15), 15, false, true, 2},
+          {"truncate", create_truncate_gate(11, 15), 26, true},
           {"extend", create_extend_gate(12, 28, InputOffset::kAllowed), 12, true, false},
           {"adder requantize", create_adder_requantize_gate({28, 12, 10, 28}), 28, true, false},
           {"adder rectify", create_adder_rectify_gate(12, 12, InputOffset::kAbsent), 12, false, false}};
@@ -37,8 +40,10 @@ std::vector<GateCase> list_gate_cases() {
 
 // Every message of both parties, and the corrections.
 std::vector<uint8_t> record_transcript(const GateCase& gate_case, uint8_t initial_byte) {
-  GateRunner runner(*gate_case.gate, std::vector<int64_t>(3 * kBlockElementCount, 1), gate_case.input_bits,
-                    {.has_input_offset = gate_case.has_input_offset, .initial_byte = initial_byte});
+  GateRunner runner(*gate_case.gate, std::vector<int64_t>(4 * kBlockElementCount, 1), gate_case.input_bits,
+                    {.has_input_offset = gate_case.has_input_offset,
+                     .input_count = gate_case.input_count,
+                     .initial_byte = initial_byte});
   runner.run_protocol();
   std::vector<uint8_t> transcript(runner.get_corrections().begin(), runner.get_corrections().end());
   for (size_t flight = 0; flight < gate_case.gate->get_cost().online_bits_per_flight.size(); ++flight) {
@@ -83,7 +88,7 @@ std::vector<uint8_t> open_ring_elements(Bytes first, Bytes second, unsigned bit_
 // The opened values and the corrections, for a constant input.
 std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
   GateRunner runner(*gate_case.gate, std::vector<int64_t>(64 * kBlockElementCount, input), gate_case.input_bits,
-                    {.has_input_offset = gate_case.has_input_offset});
+                    {.has_input_offset = gate_case.has_input_offset, .input_count = gate_case.input_count});
   runner.run_protocol();
   const GateCost& cost = gate_case.gate->get_cost();
   std::vector<Samples> planes;
@@ -93,7 +98,7 @@ std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
     const Bytes second = runner.get_message(1, flight);
     std::vector<uint8_t> opened(first.size());
     if (flight == 0 && gate_case.opens_input) {
-      opened = open_ring_elements(first, second, cost.online_bits_per_flight[flight]);
+      opened = open_ring_elements(first, second, cost.online_bits_per_flight[flight] / gate_case.input_count);
     } else {
       std::ranges::transform(first, second, opened.begin(), std::bit_xor());
     }

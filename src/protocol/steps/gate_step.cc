@@ -2,13 +2,17 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "base/check.h"
+
 namespace twinfer::protocol {
 namespace {
 
 struct GateStep {
   std::shared_ptr<const Gate> gate;
   uint32_t gate_index = 0;
-  Expression input;
+  std::vector<Expression> inputs;
   Corrections corrections;
   BufferIndex state_buffer = 0;
   BufferIndex output_buffer = 0;
@@ -20,18 +24,40 @@ struct GateStep {
 };
 
 Corrections deal_gate(PlanBuilder& builder, const GateStep& step) {
-  const auto deal_piece = [step, is_offset = has_offset(step.input)](DealerState& state, ring::Range piece,
-                                                                     MutableBytes output) {
+  const auto deal_piece = [step, is_offset = has_offset(step.inputs[0])](DealerState& state, ring::Range piece,
+                                                                         MutableBytes output) {
     DealerTile tile{step.gate_index, piece, &state.seeded_prg, &state.corrected_prg, {}, output};
     PieceWords offset;
     if (is_offset) {
-      evaluate_offset(step.input, state.tensors, piece, offset.get_blocks(piece));
+      evaluate_offset(step.inputs[0], state.tensors, piece, offset.get_blocks(piece));
       tile.input_offset = offset.get_blocks(piece);
     }
     step.gate->deal_tile(tile);
   };
-  return builder.add_corrections(count_blocks(step.input.shape.get_element_count()), step.gate->get_cost().dealer_bits,
-                                 list_offset_buffers(step.input), deal_piece);
+  return builder.add_corrections(count_blocks(step.inputs[0].shape.get_element_count()),
+                                 step.gate->get_cost().dealer_bits, list_offset_buffers(step.inputs[0]), deal_piece);
+}
+
+constexpr size_t kMaxInputCount = 2;
+using InputWords = std::array<uint32_t, kMaxInputCount * kMaxPieceBlockCount * ring::kBlockElementCount>;
+
+// Returns the inputs' blocks, interleaved. They are in `words` unless they are stored in that order.
+std::span<const uint32_t> evaluate_inputs(const GateStep& step, PartyState& state, ring::Range piece,
+                                          InputWords& words) {
+  if (const Tensor* tensor = find_plain_tensor(step.inputs[0]); tensor != nullptr && step.inputs.size() == 1) {
+    return state.tensors.get_blocks(tensor->share_buffer, piece);
+  }
+  const size_t run_block_count = step.inputs.size() == 1 ? piece.get_size() : 1;
+  const size_t run_word_count = run_block_count * ring::kBlockElementCount;
+  size_t word_count = 0;
+  for (size_t block = piece.begin; block < piece.end; block += run_block_count) {
+    for (const Expression& input : step.inputs) {
+      evaluate_share(input, state.tensors, state.holds_corrections, {block, block + run_block_count},
+                     std::span(words).subspan(word_count, run_word_count));
+      word_count += run_word_count;
+    }
+  }
+  return std::span(words).first(word_count);
 }
 
 void run_round(const GateStep& step, size_t round_index, PartyState& state, ring::Range blocks, Bytes received,
@@ -46,14 +72,11 @@ void run_round(const GateStep& step, size_t round_index, PartyState& state, ring
                    state.holds_corrections,
                    step.corrections.get_piece(state, piece),
                    select_units(gate_state, piece, step.gate->get_state_bytes_per_block())};
-    PieceWords input;
+    alignas(64) InputWords input_words;
     if (round_index > 0) {
       tile.received = select_units(received, relative_piece, step.get_message_bytes_per_block(round_index - 1));
-    } else if (const Tensor* tensor = find_plain_tensor(step.input)) {
-      tile.input = state.tensors.get_blocks(tensor->share_buffer, piece);
     } else {
-      evaluate_share(step.input, state.tensors, state.holds_corrections, piece, input.get_blocks(piece));
-      tile.input = input.get_blocks(piece);
+      tile.input = evaluate_inputs(step, state, piece, input_words);
     }
     if (is_last_round) {
       tile.output = state.tensors.get_blocks(step.output_buffer, piece);
@@ -71,12 +94,19 @@ void run_round(const GateStep& step, size_t round_index, PartyState& state, ring
 
 Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
                   const Expression& input) {
-  const size_t block_count = count_blocks(input.shape.get_element_count());
-  const auto step = std::make_shared<GateStep>(GateStep{std::move(gate), builder.allocate_gate_index(), input});
+  return apply_gate(builder, name, std::move(gate), std::vector{input});
+}
+
+Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
+                  const std::vector<Expression>& inputs) {
+  TWINFER_CHECK(inputs.size() == 1 || (inputs.size() == kMaxInputCount && std::ranges::none_of(inputs, has_offset)));
+  const ring::Shape& shape = inputs[0].shape;
+  const size_t block_count = count_blocks(shape.get_element_count());
+  const auto step = std::make_shared<GateStep>(GateStep{std::move(gate), builder.allocate_gate_index(), inputs});
   step->corrections = deal_gate(builder, *step);
   step->state_buffer =
       builder.add_party_buffer(block_count * step->gate->get_state_bytes_per_block() / sizeof(uint32_t));
-  step->output_buffer = builder.add_party_buffer(get_padded_element_count(input.shape));
+  step->output_buffer = builder.add_party_buffer(get_padded_element_count(shape));
 
   StageIndex previous_stage = 0;
   for (uint32_t round_index = 0; round_index <= step->get_flight_count(); ++round_index) {
@@ -86,8 +116,10 @@ Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<c
                 .flight_index = round_index};
     std::vector<BufferIndex> buffers;
     if (round_index == 0) {
-      stage.dependencies = list_dependencies(input);
-      buffers = list_share_buffers(input);
+      for (const Expression& input : inputs) {
+        std::ranges::copy(list_dependencies(input), std::back_inserter(stage.dependencies));
+        std::ranges::copy(list_share_buffers(input), std::back_inserter(buffers));
+      }
     } else {
       stage.dependencies = {create_unit_dependency(previous_stage)};
       stage.received_stage = previous_stage;
@@ -104,7 +136,7 @@ Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<c
                                           run_round(*step, round_index, state, blocks, received, message);
                                         }});
   }
-  return create_block_tensor(input.shape, step->output_buffer, previous_stage);
+  return create_block_tensor(shape, step->output_buffer, previous_stage);
 }
 
 }  // namespace twinfer::protocol

@@ -11,5 +11,8 @@ namespace twinfer::protocol {
 
 Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
                   const Expression& input);
+// For a gate with several inputs, which have the same shape and no offset.
+Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
+                  const std::vector<Expression>& inputs);
 
 }  // namespace twinfer::protocol

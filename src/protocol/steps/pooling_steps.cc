@@ -119,4 +119,34 @@ Expression apply_max_pool(PlanBuilder& builder, const model::MaxPool& pool, cons
                         ring_bits);
 }
 
+bool should_clamp_after_pool(const model::Node& requantize_node, const model::Node& pool_node) {
+  // With more bits of headroom, the wider comparisons cost about as much as the clamps that are saved.
+  constexpr unsigned kMaxHeadroomBits = 6;
+  constexpr size_t kMinReduction = 3;
+  const auto* requantize = std::get_if<model::Requantize>(&requantize_node.operation);
+  const auto* pool = std::get_if<model::MaxPool>(&pool_node.operation);
+  return requantize != nullptr && pool != nullptr && pool->window.rows.size == 3 && requantize->shift > 0 &&
+         requantize->input_bits < 32 &&
+         requantize->input_bits - requantize->shift - requantize->activation_bits <= kMaxHeadroomBits &&
+         requantize_node.shape.get_element_count() >= kMinReduction * pool_node.shape.get_element_count();
+}
+
+Expression apply_three_row_max_pool(PlanBuilder& builder, const ring::Window& window, const Expression& input,
+                                    const ring::Shape& output_shape, unsigned difference_bits) {
+  const model::MaxPool pool{.window = window, .value_bits = difference_bits - 2};
+  const Expression row_maxima = select_largest(
+      builder, pool, list_window_elements(builder, input, kColumns, window, output_shape, Padding::kRepeated), 0);
+  std::vector<Expression> rows =
+      list_window_elements(builder, row_maxima, kRows, window, output_shape, Padding::kRepeated);
+  Expression largest = std::move(rows.back());
+  rows.pop_back();
+  for (Expression& row : rows) {
+    add_expression(row, largest, ring::kMinusOne);
+  }
+  add_expression(largest,
+                 create_expression(apply_gate(builder, "three-way max", create_three_way_gate(difference_bits), rows)),
+                 1);
+  return largest;
+}
+
 }  // namespace twinfer::protocol

@@ -16,4 +16,19 @@ inline unsigned get_difference_bits(const model::MaxPool& pool) { return pool.va
 Expression apply_max_pool(PlanBuilder& builder, const model::MaxPool& pool, const Expression& input,
                           const ring::Shape& output_shape, unsigned ring_bits);
 
+// A Requantize whose only consumer is a MaxPool can truncate before the pool and clamp after it, because both are
+// monotonic. Only the pool's fewer outputs then need the clamp. Returns whether that sends fewer bytes in the same
+// number of flights. See journal/max-pooling.md.
+bool should_clamp_after_pool(const model::Node& requantize_node, const model::Node& pool_node);
+
+// The ring that holds the difference of two truncated values.
+inline unsigned get_difference_bits(const model::Requantize& requantize) {
+  return requantize.input_bits - requantize.shift + 1;
+}
+
+// The maximum over a window of three rows, in a ring that holds the difference of two inputs. `input` has no offset.
+// The columns take a tournament, and the rows one three-way gate.
+Expression apply_three_row_max_pool(PlanBuilder& builder, const ring::Window& window, const Expression& input,
+                                    const ring::Shape& output_shape, unsigned difference_bits);
+
 }  // namespace twinfer::protocol

@@ -1,5 +1,8 @@
-#include "three_way_gate.h"
-
+// y = max(x_0, x_1, 0) in three flights, which gives max(a, b, c) = c + max(a - c, b - c, 0) in one level.
+//
+// Flight 1 opens both inputs, which also opens x_0 - x_1 under the difference of the masks. Flights 2 and 3 compute
+// and open the three signs as the rectify gate does, each under a fresh mask, and
+//   y = [x_0 >= x_1] ? [x_0 >= 0] * x_0 : [x_1 >= 0] * x_1.
 #include "protocol/gates/rectify_gate.h"
 
 namespace twinfer::protocol {
