@@ -55,9 +55,9 @@ class Comparison {
   Polynomial polynomial_;
 };
 
-// The choice of digit widths minimises dealer bits + kOnlineBitWeight * online bits: the dealer's links are about
-// this much faster or cheaper than the link between the parties.
-inline constexpr uint64_t kOnlineBitWeight = 4;
+// The choice of digit widths minimises dealer bits + kOnlineBitWeight * online bits: the link between the parties
+// limits throughput unless the dealer's links are equally slow. See journal/digit-sizes.md.
+inline constexpr uint64_t kOnlineBitWeight = 6;
 // Bounds the search. More digits cost more products than their smaller tables save.
 inline constexpr unsigned kMaxDigitCount = 7;
 

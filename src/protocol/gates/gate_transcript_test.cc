@@ -161,7 +161,12 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().online_bits_per_flight, online_bits);
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
-  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 12, 3}, 264);
+  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 274);
+  expect_cost(*create_truncate_gate(11, 15), {11, 4, 1}, 70);
+  expect_cost(*create_rectify_gate(15, 15, InputOffset::kAbsent), {15, 6, 1}, 76);
+  expect_cost(*create_rectify_gate(12, 28, InputOffset::kAbsent), {12, 4, 2}, 127);
+  expect_cost(*create_three_way_gate(15), {30, 18, 3}, 303);
+  expect_cost(*create_extend_gate(12, 28, InputOffset::kAbsent), {1}, 17);
 }
 
 TEST(GateTranscriptTest, OpenedValuesAndCorrectionsAreUniformAndPairwiseIndependent) {
