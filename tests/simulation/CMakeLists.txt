@@ -6,5 +6,91 @@ target_link_libraries(twinfer_simulation PUBLIC twinfer_client twinfer_server_te
 target_link_options(twinfer_simulation PUBLIC LINKER:--wrap=_ZN7twinfer8internal15allocate_secretEm
                     LINKER:--wrap=_ZN7twinfer8internal13wipe_and_freeEPvm)
 
-add_executable(simulate main.cc)
-target_link_libraries(simulate PRIVATE twinfer_simulation)
+add_library(simulate_objects OBJECT main.cc)
+target_link_libraries(simulate_objects PUBLIC twinfer_simulation)
+add_executable(simulate)
+target_link_libraries(simulate PRIVATE simulate_objects)
+
+add_library(simulation_test_objects OBJECT simulation_test.cc)
+target_link_libraries(simulation_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
+add_executable(simulation_test)
+target_link_libraries(simulation_test PRIVATE simulation_test_objects)
+
+if(TWINFER_SANITIZERS)
+  add_test(NAME simulation_test COMMAND simulation_test --gtest_filter=-*CrashAtEveryStep*:*ShortPause*)
+  add_test(NAME simulation_seeds COMMAND simulate --seed-count 500 --threads 4)
+  return()
+endif()
+add_test(NAME simulation_test COMMAND simulation_test)
+add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
+
+# Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
+# `test_name` (a test of simulation_test.cc, or "seeds") to report a violation of `promise`. The product's sources have
+# no switch for this. CTest builds the mutants.
+add_custom_target(mutants)
+add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
+set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
+function(add_mutant name test_name promise source original replacement)
+  set(input ${PROJECT_SOURCE_DIR}/src/${source})
+  set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
+  add_custom_command(OUTPUT ${output} DEPENDS ${input} ${script} VERBATIM
+                     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${output} "-DORIGINAL=${original}"
+                             "-DREPLACEMENT=${replacement}" -P ${script})
+  add_executable(mutant_${name} EXCLUDE_FROM_ALL ${output})
+  set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+  target_compile_options(mutant_${name} PRIVATE -w)
+  add_dependencies(mutants mutant_${name})
+  if(test_name STREQUAL "seeds")
+    target_link_libraries(mutant_${name} PRIVATE simulate_objects)
+    add_test(NAME mutant_${name} COMMAND mutant_${name} --seed-count 300 --threads 1 --max-violations 3)
+  else()
+    target_link_libraries(mutant_${name} PRIVATE simulation_test_objects)
+    add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.${test_name}*)
+  endif()
+  set_tests_properties(mutant_${name} PROPERTIES FIXTURES_REQUIRED mutants
+                       PASS_REGULAR_EXPRESSION "violated '(${promise})'")
+endfunction()
+
+# The pool empties.
+add_mutant(no_deadline_refusal EmptyPool "fail closed" server/leader.cc
+           "return check_deadline(request)" "return Status()")
+add_mutant(incomplete_bundle BundleThatReaches "fail closed|recovery|isolation" server/version_pool.cc
+           ".half = std::nullopt}" ".half = std::nullopt, .has_partner_half = true}")
+add_mutant(no_bundle_timeout BundleThatReaches "recovery" server/version_pool.cc
+           "> slot->timeout" "> Duration::max()")
+
+# A partner pauses.
+add_mutant(no_silence_check ShortPause "fail closed" server/session.cc
+           "if (is_partner_silent())" "if (false)")
+add_mutant(no_session_timeout LongPause "answered" server/peer_link.cc
+           "server_.config.session_timeout" "100 * server_.config.session_timeout")
+add_mutant(no_memory_reservation ShortPause "bounded memory" server/leader.cc
+           "memory_.get_free_bytes() >=" "SIZE_MAX >=")
+add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
+           "range->second.first + header.tile_index"
+           "std::find(is_message_received_.begin() + range->second.first, is_message_received_.end(), false) \
+- is_message_received_.begin()")
+
+# A server crashes.
+add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/record_log.cc
+           "lifetime_.bind_callback(std::move(on_done))"
+           "(server_.loop.post(lifetime_.bind_callback(std::bind_front(std::move(on_done), Status()))), [](Status) {})")
+add_mutant(no_catch_up CrashAtEveryStep "caught up" server/ledger_catch_up.cc
+           "partner_count < own.record_count" "false")
+add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session_model.cc
+           "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
+
+# Planted bugs, which the random scenarios must find.
+add_mutant(reused_bundle seeds "single use" dealer/order.cc "sizeof(input)" "0")
+add_mutant(reused_share seeds "single use" client/attempt.cc
+           "random.fill_bytes(shares[0])" "std::ranges::fill(shares[0], 7)")
+add_mutant(plaintext_share seeds "private" client/attempt.cc
+           "random.fill_bytes(shares[0])" "std::ranges::fill(shares[0], 0)")
+add_mutant(swapped_result seeds "exact" server/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
+add_mutant(dropped_request seeds "answered" server/attempt.cc
+           "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
+add_mutant(mixed_version ActivationUnderLoad "exact" server/session_model.cc
+           "[served = std::move(served),"
+           "[served = std::make_shared<ServedModel>(ServedModel{served->version, served->plan, \
+server.catalog.get_versions().begin()->second->party_model}),")

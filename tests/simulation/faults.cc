@@ -60,7 +60,9 @@ void Simulation::set_server_running(size_t index, bool is_running, DiskLoss disk
   if (is_running) {
     cluster_.start_server(index);
   } else {
-    has_lost_models_ |= disk_loss == DiskLoss::kOldDisk || disk_loss == DiskLoss::kEmptyDisk;
+    if (disk_loss == DiskLoss::kOldDisk || disk_loss == DiskLoss::kEmptyDisk) {
+      replaced_disks_[index % 2].insert(index);
+    }
     cluster_.kill_server(index, disk_loss);
   }
 }

@@ -32,6 +32,21 @@ void Hospital::submit_scan(Duration deadline) {
   });
 }
 
+bool Hospital::probe_service(TimePoint start_time) {
+  bool has_open_probe = false;
+  for (auto record = history_.rbegin(); record != history_.rend() && record->submission_time >= start_time; ++record) {
+    if (record->status == client::RequestStatus::kSucceeded &&
+        record->version_id == vendor_.get_latest_version().get_description().id) {
+      return true;
+    }
+    has_open_probe |= !record->response_time;
+  }
+  if (!has_open_probe) {
+    submit_scan(std::chrono::seconds(1));
+  }
+  return false;
+}
+
 void Hospital::submit_request(RequestRecord& record, const client::VersionResult& resolved, Duration deadline) {
   if (!resolved.is_ok()) {
     record.error_message = resolved.get_error().message;

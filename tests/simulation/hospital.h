@@ -22,7 +22,11 @@ class Hospital {
 
   // Submits a scan for the active version. Every fourth scan is the same, so that a reused mask repeats on the wire.
   void submit_scan(Duration deadline);
+  // Returns whether a scan that was submitted since `start_time` has a result of the latest version. If not, submits
+  // one unless one is open.
+  bool probe_service(TimePoint start_time);
 
+  const std::string& get_name() const { return name_; }
   ProcessLoop& get_loop() { return process_.loop; }
   const std::deque<RequestRecord>& get_history() const { return history_; }
   size_t get_open_request_count() const { return open_request_count_; }

@@ -51,7 +51,7 @@ struct Fault {
   DiskLoss disk_loss = DiskLoss::kNone;
 };
 
-enum class ModelKind { kTiny, kResidual, kRandom };
+enum class ModelKind { kTiny, kResidual, kRandom, kLargeResidual };
 
 struct Scenario {
   uint64_t seed = 0;

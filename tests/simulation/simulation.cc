@@ -6,7 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kSetupTimeout = 20s;
-constexpr Duration kProbeDeadline = 1s;
+// A pair that serves again can have a backlog of requests with deadlines of 10 s, and may lack the latest version.
+constexpr Duration kClientRecoveryTimeout = 30s;
 constexpr Duration kProbeInterval = 100ms;
 // The longest deadline of a scenario, and the time to finish a scan that is admitted just before it.
 constexpr Duration kAnswerTimeout = 15s;
@@ -74,44 +75,42 @@ void Simulation::run_load() {
   run_until([this] { return active_fault_count_ == 0; }, 1h);
 }
 
-// Each pair gets a client of its own. The hospitals keep the clients that went through the faults.
-void Simulation::check_recovery(Outcome& outcome) {
+// Each pair must admit and finish a scan, and each client must get an exact result of the latest version. Each pair has
+// a probe client of its own, and the hospitals keep the clients that went through the faults.
+Duration Simulation::check_recovery() {
+  WireChecker& checker = environment_.checker;
   const TimePoint start_time = environment_.loop.get_time();
-  if (has_lost_models_) {
+  // A confirmed version survives the loss of one disk of each operator, unless there is only one pair.
+  if (std::max(replaced_disks_[0].size(), replaced_disks_[1].size()) >= std::min<size_t>(2, scenario_.pair_count)) {
     vendor_.repeat_rollout();
   }
   for (const config::PairEntry& pair : cluster_.get_config().pairs) {
     hospitals_.emplace_back(environment_, fmt::format("probe{}", pair.id), vendor_, std::vector{pair});
   }
-  const auto is_served = [&](const Hospital& hospital) {
-    return std::ranges::any_of(hospital.get_history(), [&](const RequestRecord& record) {
-      return record.submission_time >= start_time && record.status == client::RequestStatus::kSucceeded &&
-             record.version_id == vendor_.get_latest_version().get_description().id;
-    });
+  const auto is_serving = [&](const ServerNode& node) {
+    return checker.get_server(node.get_name()).last_finished_acceptance_time >= start_time;
   };
-  const auto has_open_probe = [&](const Hospital& hospital) {
-    const std::deque<RequestRecord>& history = hospital.get_history();
-    return !history.empty() && history.back().submission_time >= start_time && !history.back().response_time;
-  };
-  while (!std::ranges::all_of(hospitals_, is_served) && !environment_.checker.get_violation()) {
-    for (size_t index = 0; index < hospitals_.size(); ++index) {
-      Hospital& hospital = hospitals_[index];
-      if (is_served(hospital)) {
-        continue;
-      }
-      if (outcome.recovery_time >= kRecoveryTimeout) {
-        const auto& history = hospital.get_history();
-        environment_.checker.report_violation(
-            promise::kRecovery,
-            fmt::format("client {} has no result: {}", index,
-                        history[history.size() - std::min<size_t>(2, history.size())].error_message));
-      } else if (!has_open_probe(hospital)) {
-        hospital.submit_scan(kProbeDeadline);
+  Duration recovery_time{};
+  for (bool is_done = false; !is_done && !checker.get_violation();) {
+    const Duration elapsed = environment_.loop.get_time() - start_time;
+    is_done = std::ranges::all_of(cluster_.get_servers(), is_serving);
+    if (!is_done) {
+      recovery_time = elapsed + kProbeInterval;
+    }
+    if (recovery_time > kRecoveryTimeout) {
+      checker.report_violation(promise::kRecovery, "a pair has finished no new scan");
+    }
+    for (Hospital& hospital : hospitals_) {
+      if (!hospital.probe_service(start_time)) {
+        is_done = false;
+        if (elapsed >= kClientRecoveryTimeout) {
+          checker.report_violation(promise::kRecovery, hospital.get_name() + " has no result of the latest version");
+        }
       }
     }
-    run_for(kProbeInterval);
-    outcome.recovery_time = environment_.loop.get_time() - start_time;
+    run_for(is_done ? 0s : kProbeInterval);
   }
+  return recovery_time;
 }
 
 void Simulation::check_quiescence() {
@@ -151,7 +150,7 @@ void Simulation::check_quiescence() {
 
 Outcome Simulation::finish_run() {
   Outcome outcome;
-  check_recovery(outcome);
+  outcome.recovery_time = check_recovery();
   check_quiescence();
   for (const ServerNode& node : cluster_.get_servers()) {
     outcome.peak_memory_bytes = std::max(outcome.peak_memory_bytes, node.get_peak_memory_bytes());

@@ -13,7 +13,7 @@ struct Outcome {
   WireCounters wire;
   size_t request_count = 0;
   size_t succeeded_count = 0;
-  // From the end of the last fault to a correct result from every pair, and at every hospital.
+  // From the end of the last fault until every pair has admitted and finished a scan.
   Duration recovery_time{};
   size_t peak_memory_bytes = 0;  // Of the server with the highest peak.
 };
@@ -49,7 +49,7 @@ class Simulation {
   void set_client_fault_active(const Fault& fault, bool is_active);
   void set_server_running(size_t index, bool is_running, DiskLoss disk_loss);
   void drain_server(size_t index);
-  void check_recovery(Outcome& outcome);
+  Duration check_recovery();
   void check_quiescence();
 
   Scenario scenario_;
@@ -59,7 +59,7 @@ class Simulation {
   Vendor vendor_;
   std::deque<Hospital> hospitals_;
   std::list<MalformedClient> malformed_clients_;
-  bool has_lost_models_ = false;
+  std::array<std::set<size_t>, 2> replaced_disks_;  // Server indices, by party.
 };
 
 Outcome run_scenario(const Scenario& scenario);

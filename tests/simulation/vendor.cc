@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
 
 model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+  if (kind == ModelKind::kLargeResidual) {
+    return model::testing::build_residual_model(seed, 64, 16);
+  }
   if (kind == ModelKind::kResidual) {
     return model::testing::build_residual_model(seed, 12, 2);
   }
@@ -77,9 +80,9 @@ void Vendor::change_version(model::RecordKind kind, const Version& version, Task
   });
 }
 
-// A rollout continues after a quorum, so some servers are behind until it is repeated.
+// Servers outside the quorum must copy what they lack from their operator's other servers.
 void Vendor::handle_report(const Result<client::ServerReport>& report, Task on_confirmed) {
-  must_repeat_ |= !report.is_ok() || !report->failures.empty();
+  must_repeat_ |= !report.is_ok();
   if (report.is_ok()) {
     on_confirmed();
   } else {

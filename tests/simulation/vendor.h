@@ -1,4 +1,4 @@
-// A vendor that drives the production publisher, and repeats a rollout until every server has confirmed it.
+// A vendor that drives the production publisher, and repeats a rollout until it is confirmed.
 #pragma once
 
 #include "client/publisher.h"

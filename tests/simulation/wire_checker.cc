@@ -94,6 +94,7 @@ void WireChecker::observe_received_message(ConnectionState& connection, const st
   if (!servers_.contains(connection.owner.name) || faulty_clients_.contains(connection.peer.name)) {
     return;
   }
+  counters_.received_frame_count += connection.is_data_connection && !header.empty() ? 1 : 0;
   if (connection.peer.role == Role::kHospital) {
     if (const auto request = parse_message<wire::ClientRequest>(header); request.has_attempt()) {
       connection.open_attempts[request.attempt().attempt_id()] = request.attempt().version_id();
@@ -254,9 +255,9 @@ void WireChecker::check_attempt_update(ConnectionState& connection, const wire::
     report_violation(promise::kAnswered, name + " answers an attempt that is not open on the connection");
     return;
   }
-  const ServerState& server = servers_.at(name);
+  ServerState& server = servers_.at(name);
   if (update.has_accepted()) {
-    connection.accepted_attempts.insert(attempt_id);
+    connection.acceptance_times[attempt_id] = loop_.get_time();
     if (!server.synced_attempts.contains(attempt_id) ||
         !servers_.at(server.partner_name).synced_attempts.contains(attempt_id)) {
       report_violation(promise::kRecordedFirst, name + " accepts an attempt before both ledgers hold it");
@@ -265,7 +266,11 @@ void WireChecker::check_attempt_update(ConnectionState& connection, const wire::
   }
   counters_.refused_attempt_count += update.has_refused() ? 1 : 0;
   counters_.failed_attempt_count += update.has_failed() ? 1 : 0;
-  if (update.has_refused() == (connection.accepted_attempts.erase(attempt_id) == 1)) {
+  const auto acceptance = connection.acceptance_times.extract(attempt_id);
+  if (acceptance && update.has_output()) {
+    server.last_finished_acceptance_time = std::max(server.last_finished_acceptance_time, acceptance.mapped());
+  }
+  if (update.has_refused() != acceptance.empty()) {
     report_violation(promise::kAnswered, name + " refuses an accepted attempt, or ends one that it has not accepted");
   } else if (update.has_failed() && !server.may_fail_attempts) {
     report_violation(promise::kIsolation, name + " fails an accepted attempt, although no fault may end its session");

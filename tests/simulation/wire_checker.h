@@ -32,6 +32,7 @@ inline constexpr std::string_view kIsolation = "isolation";
 
 struct WireCounters {
   size_t frame_count = 0;
+  size_t received_frame_count = 0;
   size_t weight_mask_count = 0;
   size_t consumed_bundle_count = 0;
   size_t refused_attempt_count = 0;
@@ -46,7 +47,7 @@ class WireChecker {
     identity::Identity peer;
     bool is_data_connection = false;
     std::map<std::string, std::string> open_attempts;  // The requested version id, by attempt id.
-    std::set<std::string> accepted_attempts;
+    std::map<std::string, TimePoint> acceptance_times;
     std::vector<server::Watermark> partner_watermarks;
   };
   using ConnectionHandle = std::list<ConnectionState>::iterator;
@@ -57,6 +58,7 @@ class WireChecker {
     // What the server has ever synced, even if its disk was replaced since.
     std::map<std::pair<SessionId, uint64_t>, server::LedgerRecord> synced_records;
     std::set<std::string> synced_attempts;
+    TimePoint last_finished_acceptance_time;  // The latest acceptance among the attempts that have an output.
     bool may_fail_attempts = false;  // Set by a fault that may end a session.
   };
 

@@ -1,0 +1,7 @@
+# Copies INPUT to OUTPUT with the text ORIGINAL replaced by REPLACEMENT.
+file(READ ${INPUT} source)
+string(REPLACE "${ORIGINAL}" "${REPLACEMENT}" mutated_source "${source}")
+if(source STREQUAL mutated_source)
+  message(FATAL_ERROR "${INPUT} does not contain '${ORIGINAL}'; update tests/simulation/CMakeLists.txt")
+endif()
+file(WRITE ${OUTPUT} "${mutated_source}")

@@ -1,0 +1,221 @@
+// Written scenarios: the three failures that need scale, and regressions. CMakeLists.txt runs some of them again with a
+// protection removed, and expects the name of the violated promise.
+#include "simulation/simulation.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+namespace twinfer::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+using client::RequestStatus;
+
+class SimulationTest : public ::testing::Test {
+ protected:
+  SimulationTest() {
+    spdlog::set_level(spdlog::level::critical);
+    scenario_.request_count = 0;
+  }
+
+  void start_simulation() {
+    simulation_.emplace(scenario_);
+    simulation_->run_for(2s);
+  }
+  void offer_load(double rate_scans_per_s, Duration duration, Duration deadline = 3s) {
+    for (size_t index = 0; index < rate_scans_per_s * to_seconds(duration); ++index) {
+      simulation_->get_hospital(index).submit_scan(deadline);
+      simulation_->run_for(from_seconds(1 / rate_scans_per_s));
+    }
+  }
+  void require_promise(std::string_view name, bool is_kept, const std::string& message) {
+    if (!is_kept) {
+      get_checker().report_violation(name, message);
+    }
+  }
+  Outcome finish_simulation() {
+    simulation_->run_load();
+    Outcome outcome = simulation_->finish_run();
+    EXPECT_EQ(outcome.violation.value_or(""), "") << describe_scenario(scenario_);
+    return outcome;
+  }
+
+  WireChecker& get_checker() { return simulation_->get_environment().checker; }
+  TimePoint get_time() { return simulation_->get_environment().loop.get_time(); }
+  ServerNode& get_node(size_t index) { return simulation_->get_cluster().get_servers()[index]; }
+  wire::LoadReport get_load(size_t index) { return get_node(index).process->server->report_load(); }
+  const std::deque<RequestRecord>& get_history() { return simulation_->get_hospital(0).get_history(); }
+  size_t count_successes(TimePoint start_time = {}) {
+    return std::ranges::count_if(get_history(), [&](const RequestRecord& record) {
+      return record.submission_time >= start_time && record.status == RequestStatus::kSucceeded;
+    });
+  }
+
+  Scenario scenario_;
+  std::optional<Simulation> simulation_;
+};
+
+TEST_F(SimulationTest, ASeedGivesTheSameTranscriptEveryTime) {
+  std::set<uint64_t> hashes;
+  constexpr uint64_t kSeedCount = 40;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    const Outcome first = run_scenario(generate_scenario(seed));
+    const std::vector<std::string> allocations(seed * 7, std::string(seed + 20, ' '));  // Moves the heap's addresses.
+    EXPECT_EQ(run_scenario(generate_scenario(seed)).transcript_hash, first.transcript_hash) << "seed " << seed;
+    hashes.insert(first.transcript_hash);
+  }
+  EXPECT_EQ(hashes.size(), kSeedCount);
+}
+
+TEST_F(SimulationTest, EmptyPoolDelaysAndThenRefusesBeforeAnyComputation) {
+  for (const size_t scans_per_weight_mask : {1, 4096}) {
+    scenario_.server.scans_per_weight_mask = scans_per_weight_mask;
+    scenario_.dealer_supply_bundles_per_s = 5;
+    start_simulation();
+    offer_load(20, 20s);
+    simulation_->run_for(4s);
+    for (const RequestRecord& record : get_history()) {
+      const bool is_refused = record.status == RequestStatus::kRefused &&
+                              record.error_message.find("the triple pool is empty") != std::string::npos;
+      const bool is_queue_full = record.error_message.find("queue is full") != std::string::npos;
+      require_promise(promise::kFailClosed, record.status == RequestStatus::kSucceeded || is_refused || is_queue_full,
+                      "a request ended with: " + record.error_message);
+    }
+    EXPECT_THAT(count_successes(), ::testing::AllOf(::testing::Ge(195), ::testing::Le(250)));
+    EXPECT_EQ(get_checker().get_counters().consumed_bundle_count, count_successes());
+    finish_simulation();
+  }
+}
+
+TEST_F(SimulationTest, BundleThatReachesOnlyOneServerIsNeverAdmitted) {
+  scenario_.server.pool_bundle_count = 2;
+  for (const size_t server_index : {0, 1}) {
+    start_simulation();
+    simulation_->start_fault({.kind = FaultKind::kDealerPartition, .duration = 60s, .server_index = server_index});
+    offer_load(2, 20s);
+    const TimePoint start_time = get_time();
+    offer_load(2, 20s, 10s);
+    simulation_->run_for(10s);
+    require_promise(promise::kRecovery, count_successes(start_time) == 40,
+                    fmt::format("the other dealer served {} of 40 scans", count_successes(start_time)));
+    EXPECT_EQ(finish_simulation().wire.failed_attempt_count, 0);
+  }
+}
+
+class PausedPartnerTest : public SimulationTest {
+ protected:
+  PausedPartnerTest() {
+    scenario_.model_kind = ModelKind::kLargeResidual;
+    scenario_.server.tile_element_count = 1;
+    scenario_.server.node.memory_limit_bytes = 32 << 20;
+    scenario_.peer_link = {.delay = 5ms, .jitter = 5ms};
+    scenario_.max_task_duration = 20us;
+  }
+
+  // Saturates the pair, and pauses one server with at least 200 tiles in flight.
+  void pause_under_load(size_t server_index, Duration duration) {
+    start_simulation();
+    offer_load(40, 1500ms);
+    const WireCounters& counters = get_checker().get_counters();
+    for (size_t index = 0; index < 24; ++index) {
+      simulation_->get_hospital(0).submit_scan(3s);
+    }
+    EXPECT_TRUE(simulation_->run_until([&] { return counters.frame_count - counters.received_frame_count >= 200; }, 3s));
+    if (duration > 0s) {
+      simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = duration, .server_index = server_index});
+    }
+    offer_load(40, 1s);
+    require_promise(promise::kFailClosed, get_load(server_index ^ 1).is_ready() == (duration == 0s),
+                    "the server admits scans 1 s after its partner's pause began");
+  }
+};
+
+TEST_F(PausedPartnerTest, ShortPauseResumesWithinTheFaultFreeMemory) {
+  for (const size_t server_index : {0, 1}) {
+    scenario_.server.scans_per_weight_mask = server_index == 0 ? 1 : 4096;
+    pause_under_load(server_index, 0s);
+    const size_t fault_free_bytes = finish_simulation().peak_memory_bytes;
+    pause_under_load(server_index, 3s);
+    const Outcome outcome = finish_simulation();
+    fmt::print("peak memory: {} bytes with the pause, {} without\n", outcome.peak_memory_bytes, fault_free_bytes);
+    EXPECT_LE(outcome.peak_memory_bytes, fault_free_bytes * 5 / 4);
+    EXPECT_EQ(get_node(0).ledger->get_watermarks()->size(), 1);
+  }
+}
+
+TEST_F(PausedPartnerTest, LongPauseEndsTheSessionAndFreesItsMemory) {
+  for (const size_t server_index : {0, 1}) {
+    pause_under_load(server_index, 20s);
+    simulation_->run_for(5s);
+    const MemoryAccount& memory = get_node(server_index ^ 1).process->loop.memory;
+    require_promise(promise::kAnswered, simulation_->get_hospital(0).get_open_request_count() == 0,
+                    "requests are open 6 s after the pause began");
+    EXPECT_LT(memory.allocated_bytes, memory.peak_bytes / 4);
+    EXPECT_GT(finish_simulation().wire.failed_attempt_count, 0);
+  }
+}
+
+// From before the first share's arrival to after the last output share.
+TEST_F(SimulationTest, CrashAtEveryStepOfABatchReusesNothing) {
+  scenario_.server.pool_bundle_count = 2;
+  scenario_.server.peer_connection_count = 2;
+  scenario_.load_duration = 0s;
+  size_t run_count = 0;
+  size_t failed_attempt_count = 0;
+  for (const size_t scans_per_weight_mask : {1, 4096}) {
+    scenario_.server.scans_per_weight_mask = scans_per_weight_mask;
+    for (size_t variant = 0; variant < 16 && !HasFailure(); ++variant) {
+      const Fault fault = {.kind = variant % 2 == 0 ? FaultKind::kServerCrash : FaultKind::kPairCrash,
+                           .duration = 10ms,
+                           .server_index = variant / 2 % 2,
+                           .other_index = static_cast<size_t>(DiskLoss::kUnsyncedWrites),
+                           .disk_loss = static_cast<DiskLoss>(variant / 4)};
+      bool is_batch_finished = false;
+      for (uint64_t step_count = 0; !is_batch_finished && !HasFailure(); ++step_count, ++run_count) {
+        simulation_.emplace(scenario_);
+        simulation_->run_for(400ms);
+        simulation_->get_hospital(0).submit_scan(3s);
+        simulation_->get_hospital(0).submit_scan(3s);
+        const ProcessLoop& loop = get_node(fault.server_index).process->loop;
+        simulation_->run_until([&, end_step = loop.step_count + step_count] { return loop.step_count >= end_step; }, 5s);
+        is_batch_finished = count_successes() == 2;
+        simulation_->start_fault(fault);
+        failed_attempt_count += finish_simulation().wire.failed_attempt_count;
+      }
+    }
+  }
+  fmt::print("{} crash points, {} failed attempts\n", run_count, failed_attempt_count);
+  EXPECT_GT(failed_attempt_count, 100);
+}
+
+TEST_F(SimulationTest, ActivationUnderLoadLosesNoRequest) {
+  scenario_.pair_count = 2;
+  scenario_.server.scans_per_weight_mask = 9;
+  start_simulation();
+  offer_load(20, 1s);
+  simulation_->get_vendor().release_version(false);
+  offer_load(20, 4s);
+  simulation_->run_for(1s);
+  EXPECT_EQ(count_successes(), 100);
+  EXPECT_NE(get_history().front().version_id, get_history().back().version_id);
+  finish_simulation();
+}
+
+TEST_F(SimulationTest, PauseDoesNotLowerTheRunningScanLimit) {
+  scenario_.model_kind = ModelKind::kResidual;
+  scenario_.server.pool_bundle_count = 32;
+  start_simulation();
+  offer_load(8, 4s);
+  const uint32_t limit = get_load(0).running_scan_limit();
+  simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = 4s, .server_index = 1});
+  simulation_->run_for(5500ms);
+  EXPECT_GE(get_load(0).running_scan_limit(), limit);
+  const TimePoint start_time = get_time();
+  offer_load(8, 4s);
+  simulation_->run_for(4s);
+  EXPECT_EQ(count_successes(start_time), 32);
+  finish_simulation();
+}
+
+}  // namespace
+}  // namespace twinfer::simulation
