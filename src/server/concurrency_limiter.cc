@@ -45,6 +45,9 @@ ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId versio
 void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   advance_time();
   running_count_ -= ticket.scan_count;
+  if (ticket.start_time < interruption_time_) {
+    return;
+  }
   const Duration elapsed = std::max(update_time_ - ticket.start_time, Duration(1));
   Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed, {}}).first->second;
   latency.minimum = std::min(latency.minimum, elapsed);

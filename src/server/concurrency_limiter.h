@@ -28,6 +28,8 @@ class ConcurrencyLimiter {
 
   Ticket start_batch(ModelVersionId version_id, size_t scan_count);
   void finish_batch(const Ticket& ticket);
+  // The pair is not ready, so the latency of the running batches says nothing about its capacity.
+  void record_interruption() { interruption_time_ = loop_.get_time(); }
 
  private:
   struct Latency {
@@ -49,6 +51,7 @@ class ConcurrencyLimiter {
   size_t running_count_ = 0;
   double scan_seconds_ = 0;  // The integral of running_count_ over time.
   TimePoint update_time_;
+  TimePoint interruption_time_ = TimePoint::min();
   std::map<ModelVersionId, Latency> latencies_;
 };
 

@@ -48,6 +48,9 @@ Status Leader::handle_message(const wire::PeerMessage& message) {
 Status Leader::update_state(const Status& readiness) {
   if (!readiness.is_ok()) {
     queue_.refuse_all_attempts(readiness.get_error());
+    for (auto& [name, limiter] : limiters_) {
+      limiter.record_interruption();
+    }
     return {};
   }
   queue_.refuse_stale_attempts();

@@ -71,7 +71,7 @@ void Simulation::run_load() {
     run_until([&] { return process == nullptr || process->loop.step_count >= end_step; }, 500ms);
     start_fault(fault);
   }
-  run_for(std::max(start_time + scenario_.load_duration - environment_.loop.get_time(), 0ns));
+  load_end_time_ = start_time + scenario_.load_duration;
   run_until([this] { return active_fault_count_ == 0; }, 1h);
 }
 
@@ -97,6 +97,7 @@ Duration Simulation::check_recovery() {
     if (!is_done) {
       recovery_time = elapsed + kProbeInterval;
     }
+    is_done = is_done && environment_.loop.get_time() > load_end_time_;
     if (recovery_time > kRecoveryTimeout) {
       checker.report_violation(promise::kRecovery, "a pair has finished no new scan");
     }

@@ -25,7 +25,7 @@ class Simulation {
   // Starts the nodes, rolls out the first version and connects the hospitals.
   explicit Simulation(Scenario scenario);
 
-  // Runs the scenario's load and faults until the last fault has ended.
+  // Starts the scenario's load, and runs until its last fault has ended.
   void run_load();
   // Checks that the service recovers, and then that everything is answered and the ledgers agree.
   Outcome finish_run();
@@ -59,6 +59,7 @@ class Simulation {
   Vendor vendor_;
   std::deque<Hospital> hospitals_;
   std::list<MalformedClient> malformed_clients_;
+  TimePoint load_end_time_;
   std::array<std::set<size_t>, 2> replaced_disks_;  // Server indices, by party.
 };
 

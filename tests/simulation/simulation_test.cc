@@ -148,9 +148,12 @@ TEST_F(PausedPartnerTest, LongPauseEndsTheSessionAndFreesItsMemory) {
     pause_under_load(server_index, 20s);
     simulation_->run_for(5s);
     const MemoryAccount& memory = get_node(server_index ^ 1).process->loop.memory;
-    require_promise(promise::kAnswered, simulation_->get_hospital(0).get_open_request_count() == 0,
-                    "requests are open 6 s after the pause began");
+    require_promise(promise::kAnswered, get_load(server_index ^ 1).running_scan_count() == 0,
+                    "the server holds scans 6 s after its partner's pause began");
     EXPECT_LT(memory.allocated_bytes, memory.peak_bytes / 4);
+    // A request that has the running server's output share waits until the client disconnects the paused one.
+    simulation_->run_for(client::PairChannel::kDisconnectTimeout - 5s);
+    EXPECT_EQ(simulation_->get_hospital(0).get_open_request_count(), 0);
     EXPECT_GT(finish_simulation().wire.failed_attempt_count, 0);
   }
 }

@@ -208,6 +208,11 @@ void WireChecker::check_frame(const ConnectionState& connection, const std::stri
     return;
   }
   check_recorded(connection.owner.name, *record, "a frame");
+  for (const server::ConsumedBundle& bundle : record->bundles) {
+    if (servers_.at(connection.owner.name).refused_attempts.contains(bundle.attempt_id)) {
+      report_violation(promise::kAnswered, connection.owner.name + " computes on an attempt that it has refused");
+    }
+  }
   if (!frame_hashes_.insert(combine_hashes(hash_text(header), hash_text(connection.owner.name))).second) {
     report_violation(promise::kSingleUse, "a tile is sent twice");
   }
@@ -264,7 +269,9 @@ void WireChecker::check_attempt_update(ConnectionState& connection, const wire::
     }
     return;
   }
-  counters_.refused_attempt_count += update.has_refused() ? 1 : 0;
+  if (update.has_refused()) {
+    server.refused_attempts.insert(*AttemptId::parse_bytes(attempt_id));
+  }
   counters_.failed_attempt_count += update.has_failed() ? 1 : 0;
   const auto acceptance = connection.acceptance_times.extract(attempt_id);
   if (acceptance && update.has_output()) {

@@ -35,7 +35,6 @@ struct WireCounters {
   size_t received_frame_count = 0;
   size_t weight_mask_count = 0;
   size_t consumed_bundle_count = 0;
-  size_t refused_attempt_count = 0;
   size_t failed_attempt_count = 0;
 };
 
@@ -58,6 +57,7 @@ class WireChecker {
     // What the server has ever synced, even if its disk was replaced since.
     std::map<std::pair<SessionId, uint64_t>, server::LedgerRecord> synced_records;
     std::set<std::string> synced_attempts;
+    std::set<AttemptId> refused_attempts;
     TimePoint last_finished_acceptance_time;  // The latest acceptance among the attempts that have an output.
     bool may_fail_attempts = false;  // Set by a fault that may end a session.
   };
