@@ -8,7 +8,7 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 set(TWINFER_SANITIZERS "" CACHE STRING "Value of -fsanitize, or empty")
-add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -Wno-maybe-uninitialized -g1)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized> -g1)
 add_link_options(-fuse-ld=mold)
 if(TWINFER_SANITIZERS)
   add_compile_options(-fsanitize=${TWINFER_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)

@@ -8,5 +8,6 @@ add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 
 add_executable(render_image render_image.cc)
 target_link_libraries(render_image PRIVATE twinfer_imaging)
+add_subdirectory(fuzz)
 add_subdirectory(simulation)
 add_subdirectory(faults)

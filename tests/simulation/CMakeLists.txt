@@ -66,7 +66,7 @@ add_mutant(no_silence_check ShortPause "fail closed" server/session.cc
 add_mutant(no_session_timeout LongPause "answered" server/peer_link.cc
            "server_.config.session_timeout" "100 * server_.config.session_timeout")
 add_mutant(no_memory_reservation ShortPause "bounded memory" server/leader.cc
-           "memory_.get_free_bytes() >=" "SIZE_MAX >=")
+           "memory_.get_free_bytes() <" "SIZE_MAX <")
 add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "range->second.first + header.tile_index"
            "std::find(is_message_received_.begin() + range->second.first, is_message_received_.end(), false) \

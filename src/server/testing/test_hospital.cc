@@ -68,7 +68,7 @@ void TestHospital::handle_response(size_t party_index, const transport::Message&
     connection_errors_[party_index] = response.connection_error();
   } else if (response.has_update()) {
     AttemptHistory::Answer& answer =
-        histories_.at(*AttemptId::parse_bytes(response.update().attempt_id())).answers[party_index];
+        histories_[*AttemptId::parse_bytes(response.update().attempt_id())].answers[party_index];
     if (response.update().has_accepted()) {
       answer.is_accepted = true;
       return;

@@ -33,6 +33,7 @@ class TestHospital {
   TestHospital(PairHarness& harness, const std::string& name, identity::Role role = identity::Role::kHospital);
 
   void connect_to_server(Party party);
+  transport::Connection& get_connection(Party party) { return *connections_[get_party_index(party)]; }
   void send_request(Party party, const wire::ClientRequest& request, Buffer payload = {});
   // Splits `input` afresh and sends the shares to `parties`.
   AttemptId submit_scan(ModelVersionId version_id, const RingArray& input, Duration deadline = std::chrono::seconds(3),

@@ -1,0 +1,215 @@
+// Stored formats and request bodies.
+#include <fstream>
+
+#include "base/file.h"
+#include "base/testing/seeded_random.h"
+#include "cli/load/workload.h"
+#include "compiler/onnx_importer.h"
+#include "compiler/rewrites.h"
+#include "config/node_config.h"
+#include "fuzz/targets.h"
+#include "gateway/http/inference_codec.h"
+#include "gateway/input_codec.h"
+#include "identity/testing/fake_signature.h"
+#include "imaging/dicom_attributes.h"
+#include "model/evaluator.h"
+#include "model/lifecycle.h"
+#include "model/model_file.h"
+#include "model/publication.h"
+#include "model/testing/test_models.h"
+#include "pipeline/tile_graph.h"
+#include "protocol/plan.h"
+
+namespace twinfer::fuzz {
+namespace {
+
+using model::view_as_bytes;
+using model::view_as_text;
+
+// Valid programs that are larger than this are only parsed, since running them takes too long.
+constexpr size_t kMaxElementCount = 1 << 17;
+
+std::filesystem::path write_input(const std::filesystem::path& path, std::string_view contents) {
+  std::ofstream(path) << contents;
+  return path;
+}
+
+template <typename Serialize>
+std::vector<std::string> serialize_test_models(Serialize serialize) {
+  std::vector<std::string> seeds = {serialize(model::testing::build_tiny_model(1)),
+                                    serialize(model::testing::build_residual_model(1, 12, 2))};
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    seeds.push_back(serialize(model::testing::build_random_model(seed)));
+  }
+  return seeds;
+}
+
+model::ModelShare create_share(const model::CompiledModel& compiled) {
+  return std::move((*model::share_model(compiled, Seed{}))[0]);
+}
+
+bool is_small(const model::Program& program) {
+  size_t element_count = 0;
+  for (const model::Node& node : program.nodes) {
+    element_count += node.shape.get_element_count();
+  }
+  return element_count <= kMaxElementCount;
+}
+
+// Appends the checksum, which would otherwise stop every mutation.
+void run_model_file(std::string_view input) {
+  std::ignore = model::parse_model(view_as_bytes(input));
+  const std::string file = std::string(input).append(view_as_text(model::compute_digest({view_as_bytes(input)})));
+  const auto compiled = model::parse_model(view_as_bytes(file));
+  if (compiled.is_ok() && is_small(compiled->manifest.program)) {
+    const model::Program& program = compiled->manifest.program;
+    if (const auto evaluator = model::Evaluator::create(program, compiled->parameters); evaluator.is_ok()) {
+      std::ignore = evaluator->evaluate_scan(model::testing::generate_input(program, 0));
+    }
+  }
+}
+
+void run_version_description(std::string_view input) {
+  const auto version = model::parse_version(std::string(input));
+  if (version.is_ok() && is_small((*version)->manifest.program)) {
+    if (const auto plan = protocol::create_plan((*version)->manifest.program); plan.is_ok()) {
+      pipeline::create_scan_graph(**plan, {});
+      pipeline::create_weight_graph(**plan, {});
+    }
+  }
+}
+
+void add_model_targets(Targets& targets) {
+  targets["model_file"] = {run_model_file, [] {
+                             return serialize_test_models([](const model::CompiledModel& compiled) {
+                               const Buffer file = *model::serialize_model(compiled);
+                               return std::string(view_as_text(Bytes(file).first(file.size() - sizeof(model::Digest))));
+                             });
+                           }};
+  targets["share_file"] = {[](std::string_view input) { std::ignore = model::parse_share(view_as_bytes(input)); },
+                           [] {
+                             return serialize_test_models([](const model::CompiledModel& compiled) {
+                               return std::string(view_as_text(model::serialize_share(create_share(compiled))));
+                             });
+                           }};
+  targets["version_description"] = {run_version_description, [] {
+                                      return serialize_test_models([](const model::CompiledModel& compiled) {
+                                        return create_share(compiled).version->description;
+                                      });
+                                    }};
+  const auto tiny_model = std::make_shared<const model::CompiledModel>(model::testing::build_tiny_model(1));
+  targets["publication_file"] = {[=](std::string_view input) {
+                                   write_input(model::get_publication_path("model.twm"), input);
+                                   std::ignore = model::read_published_version("model.twm", *tiny_model);
+                                 },
+                                 [=] {
+                                   testing::SeededRandom random(1);
+                                   TWINFER_CHECK(model::prepare_publication("model.twm", *tiny_model, true, random).is_ok());
+                                   return std::vector{*read_file(model::get_publication_path("model.twm"), 4096)};
+                                 }};
+  const identity::testing::FakeSigner signer({identity::Role::kVendor, "vendor", "vendor"});
+  targets["lifecycle_record"] = {
+      [=](std::string_view input) {
+        wire::SignedRecord record;
+        record.set_record(std::string(input));
+        record.set_signature(signer.sign_record(input));
+        std::ignore = model::verify_lifecycle_record(record, identity::testing::FakeSignatureVerifier());
+      },
+      [=] { return std::vector{model::sign_lifecycle_record({.model_name = "tiny", .sequence = 1}, signer).record()}; }};
+}
+
+void add_gateway_targets(Targets& targets) {
+  const gateway::RequestRecord record{.version = create_share(model::testing::build_tiny_model(1)).version};
+  targets["spooled_input"] = {
+      [=](std::string_view input) { std::ignore = gateway::decode_input(record, view_as_bytes(input)); },
+      [=] {
+        const RingArray input = model::testing::generate_input(record.version->manifest.program, 0);
+        return std::vector{std::string(view_as_text(gateway::encode_input(record, input)))};
+      }};
+  // The first line is the header with the length of the JSON.
+  const auto run_request = [=](std::string_view input) {
+    const size_t line_size = std::min(input.find('\n'), input.size());
+    std::ignore = gateway::parse_inference_request(record.version->manifest, input.substr(line_size),
+                                                   std::string(input.substr(0, line_size)));
+  };
+  const auto generate_requests = [=] {
+    const std::string prefix = fmt::format(
+        "\n" R"({{"id": "a", "outputs": [{{"name": "scores", "parameters": {{"binary_data": true}}}}], )"
+        R"("inputs": [{{"name": "{}", "datatype": "FP32", "shape": [1, 1, 8, 8], )", record.version->manifest.input.name);
+    const std::string binary = prefix + R"("parameters": {"binary_data_size": 256}}]})";
+    return std::vector{fmt::format(R"({}"data": [[{}]]}}]}})", prefix, fmt::join(std::vector(64, 0.5), ",")),
+                       std::to_string(binary.size()) + binary + std::string(256, '\0')};
+  };
+  targets["inference_request"] = {run_request, generate_requests};
+}
+
+std::string create_cluster_file() {
+  std::string text = R"(format_version = 1
+[[pairs]]
+id = 7
+party0 = { name = "a", organisation = "first", address = "a.example:1" }
+party1 = { name = "b", organisation = "second", address = "[::1]:2" }
+[[dealers]]
+name = "d"
+organisation = "third"
+address = "d.example:3"
+region = "party1"
+)";
+  for (const std::string name : {"first", "second", "third"}) {
+    text += fmt::format("[[organisations]]\nname = '{}'\nroles = ['{}']\nca_certificate = '''{}'''\n", name,
+                        name == "third" ? "dealer" : "server",
+                        identity::encode_certificates(identity::Credentials::create_authority(name).get_chain()));
+  }
+  return text;
+}
+
+std::vector<std::string> create_node_files() {
+  const std::string common = R"(format_version = 1
+cluster_file = "cluster.toml"
+certificate = "node.crt"
+private_key = "node.key"
+listen_address = "0.0.0.0:1"
+metrics_address = "[::]:2"
+memory_limit_mib = 100
+handshake_timeout_s = 0.5
+address_overrides = { b = "b.example:4" }
+)";
+  return {common + "name = 'a'\ndata_directory = 'data'\noverlap = 'tiling,early_send'\nscans_per_weight_mask = 1\n",
+          common + "name = 'd'\nsupply_limit_bundles_per_s = 2.5\n"};
+}
+
+}  // namespace
+
+void add_file_targets(Targets& targets) {
+  add_gateway_targets(targets);
+  add_model_targets(targets);
+  targets["cluster_config"] = {
+      [](std::string_view input) { std::ignore = config::load_cluster_config(write_input("input.toml", input)); },
+      [] { return std::vector{create_cluster_file()}; }};
+  targets["node_config"] = {[](std::string_view input) {
+                              static const auto cluster_path = write_input("cluster.toml", create_cluster_file());
+                              std::ignore = config::load_server_config(write_input("input.toml", input));
+                              std::ignore = config::load_dealer_config("input.toml");
+                            },
+                            create_node_files};
+  targets["trace"] = {[](std::string_view input) { std::ignore = cli::parse_trace(input); },
+                      [] {
+                        return std::vector<std::string>{R"({"time_s": 0.5, "hospital": 3, "scan_index": 7, "model": "a"}
+{"time_s": 0, "hospital": 39, "scan_index": 4294967295, "model": "b"})"};
+                      }};
+  targets["image"] = {[](std::string_view input) {
+    const auto windowing = static_cast<imaging::Windowing>(input.size() % 3);
+    std::ignore = imaging::preprocess_image(input, {8, 12, 1, imaging::ResizeMode::kCenterCrop, windowing});
+    if (const auto attributes = imaging::read_dicom_attributes(input); attributes.is_ok()) {
+      TWINFER_CHECK(*imaging::parse_dicom_attributes(imaging::serialize_dicom_attributes(*attributes)) == *attributes);
+    }
+    std::ignore = imaging::parse_dicom_attributes(input);
+  }};
+  targets["onnx"] = {[](std::string_view input) {
+    if (auto graph = compiler::import_onnx_file(write_input("input.onnx", input)); graph.is_ok()) {
+      compiler::rewrite_graph(*std::move(graph));
+    }
+  }};
+}
+
+}  // namespace twinfer::fuzz

@@ -1,0 +1,93 @@
+// The framing of a TLS connection on loopback. The input is the plaintext that an authenticated client writes.
+#include <arpa/inet.h>
+#include <openssl/ssl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "fuzz/targets.h"
+#include "model/digest.h"
+#include "transport/testing/tls_fixture.h"
+#include "transport/tls_context.h"
+
+namespace twinfer::fuzz {
+namespace {
+
+constexpr size_t kMaxHeaderBytes = 64;
+constexpr size_t kMaxPayloadBytes = 40'000;
+
+bool is_discarded(size_t payload_bytes) { return payload_bytes % 2 == 1; }
+
+// The header and the stored payload of each message that the receiver must deliver.
+std::vector<std::string> split_messages(std::string_view input) {
+  std::vector<std::string> messages;
+  std::array<uint32_t, 2> sizes{};
+  while (input.size() >= sizeof(sizes)) {
+    std::memcpy(sizes.data(), input.data(), sizeof(sizes));
+    input.remove_prefix(sizeof(sizes));
+    const size_t stored_bytes = size_t{sizes[0]} + (is_discarded(sizes[1]) ? 0 : sizes[1]);
+    if (sizes[0] > kMaxHeaderBytes || sizes[1] > kMaxPayloadBytes || stored_bytes > input.size()) {
+      break;
+    }
+    messages.emplace_back(input.substr(0, stored_bytes));
+    input.remove_prefix(std::min<size_t>(sizes[0] + sizes[1], input.size()));
+  }
+  return messages;
+}
+
+// Returns the socket, whose sending side is closed.
+int send_plaintext(const transport::TlsContext& context, const transport::Endpoint& endpoint, std::string_view input) {
+  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  const sockaddr_in address{AF_INET, htons(endpoint.address.port), {htonl(INADDR_LOOPBACK)}};
+  TWINFER_CHECK(connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
+  transport::PeerVerification verification{.expected_peer = endpoint.identity};
+  const transport::TlsSession session = context.create_session(descriptor, verification);
+  uint8_t accepted_byte = 0;
+  TWINFER_CHECK(SSL_do_handshake(session.get()) == 1 && SSL_read(session.get(), &accepted_byte, 1) == 1);
+  // Two records, so that a part of a message can arrive alone.
+  for (const std::string_view part : {input.substr(0, input.size() / 3), input.substr(input.size() / 3)}) {
+    SSL_write(session.get(), part.data(), static_cast<int>(part.size()));
+    std::ignore = BIO_flush(SSL_get_wbio(session.get()));
+  }
+  shutdown(descriptor, SHUT_WR);
+  return descriptor;
+}
+
+void run_framing(std::string_view input) {
+  std::signal(SIGPIPE, SIG_IGN);
+  static transport::testing::TlsFixture fixture;
+  static const auto context = *transport::TlsContext::create_context(
+      fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "client"), fixture.trust_store, {});
+  const int descriptor = send_plaintext(*context, fixture.get_endpoint(), input.substr(0, 50'000));
+  TWINFER_CHECK(fixture.run_until([] { return !fixture.accepted.empty(); }));
+
+  std::vector<std::string> messages;
+  bool is_closed = false;
+  const auto reserve_payload = [](size_t size) { return is_discarded(size) ? nullptr : std::make_shared<int>(); };
+  fixture.accepted[0]->start_receiving(
+      {kMaxHeaderBytes, kMaxPayloadBytes, reserve_payload},
+      {.on_message = [&](transport::Message message) { messages.push_back(message.header.append(model::view_as_text(message.payload))); },
+       .on_closed = [&](const Error& /*error*/) { is_closed = true; }});
+  TWINFER_CHECK(fixture.run_until([&] { return is_closed; }));
+  TWINFER_CHECK(messages == split_messages(input.substr(0, 50'000)));
+  fixture.accepted.clear();
+  close(descriptor);
+}
+
+std::string encode_message(uint32_t header_bytes, uint32_t payload_bytes) {
+  const std::array sizes = {header_bytes, payload_bytes};
+  return std::string(reinterpret_cast<const char*>(sizes.data()), sizeof(sizes)) +
+         std::string(header_bytes + payload_bytes, 'x');
+}
+
+}  // namespace
+
+void add_framing_target(Targets& targets) {
+  targets["framing"] = {run_framing, [] {
+                          return std::vector{encode_message(3, 4) + encode_message(0, 0) + encode_message(1, 5) +
+                                                 encode_message(2, 2),
+                                             encode_message(8, 17'001) + encode_message(8, 100)};
+                        }};
+}
+
+}  // namespace twinfer::fuzz

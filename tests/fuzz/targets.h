@@ -1,0 +1,23 @@
+// The fuzz targets. None may crash, leak, hang or exhaust the memory on any input.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+namespace twinfer::fuzz {
+
+struct Target {
+  std::function<void(std::string_view input)> run_input;
+  // Empty if generate_seeds.py writes the target's seeds.
+  std::function<std::vector<std::string>()> generate_seeds;
+};
+using Targets = std::map<std::string, Target>;
+
+// Targets that read files write them to the current directory.
+void add_file_targets(Targets& targets);
+void add_framing_target(Targets& targets);
+void add_message_targets(Targets& targets);
+
+}  // namespace twinfer::fuzz
