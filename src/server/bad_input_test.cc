@@ -106,6 +106,7 @@ TEST_F(BadInputTest, HospitalThatReadsNothingLosesAConnection) {
     client.get_connection(Party::kLeader).set_receiving_paused(true);
     for (size_t byte_count = 0; byte_count < kNetworkBufferBytes + (3 << 20); byte_count += answer_bytes) {
       client.send_request(Party::kLeader, request);
+      run_for(1us);
     }
   }
   run_for(100ms);

@@ -66,7 +66,7 @@ add_mutant(no_silence_check ShortPause "fail closed" server/session.cc
 add_mutant(no_session_timeout LongPause "answered" server/peer_link.cc
            "server_.config.session_timeout" "100 * server_.config.session_timeout")
 add_mutant(no_memory_reservation ShortPause "bounded memory" server/leader.cc
-           "memory_.get_free_bytes() <" "SIZE_MAX <")
+           "{session_.server.get_session_memory_bytes(), follower_memory_bytes}" "{SIZE_MAX / 2, SIZE_MAX / 2}")
 add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "range->second.first + header.tile_index"
            "std::find(is_message_received_.begin() + range->second.first, is_message_received_.end(), false) \
@@ -93,4 +93,5 @@ add_mutant(dropped_request seeds "answered" server/attempt.cc
 add_mutant(mixed_version ActivationUnderLoad "exact" server/session_model.cc
            "[served = std::move(served),"
            "[served = std::make_shared<ServedModel>(ServedModel{served->version, served->plan, \
-server.catalog.get_versions().begin()->second->party_model}),")
+std::next(server.catalog.get_versions().begin(), server.catalog.get_versions().size() > 1 && \
+server.catalog.get_versions().begin()->second == served)->second->party_model}),")
