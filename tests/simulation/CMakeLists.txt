@@ -65,7 +65,7 @@ add_mutant(no_silence_check ShortPause "fail closed" server/session.cc
            "if (is_partner_silent())" "if (false)")
 add_mutant(no_session_timeout LongPause "answered" server/peer_link.cc
            "server_.config.session_timeout" "100 * server_.config.session_timeout")
-add_mutant(no_memory_reservation ShortPause "bounded memory" server/leader.cc
+add_mutant(no_memory_reservation MemoryLimitHolds "bounded memory" server/leader.cc
            "{session_.server.get_session_memory_bytes(), follower_memory_bytes}" "{SIZE_MAX / 2, SIZE_MAX / 2}")
 add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "range->second.first + header.tile_index"

@@ -143,6 +143,17 @@ TEST_F(PausedPartnerTest, ShortPauseResumesWithinTheFaultFreeMemory) {
   }
 }
 
+// The limit is below what the running scan limit alone would allow.
+TEST_F(PausedPartnerTest, MemoryLimitHoldsUnderOverload) {
+  scenario_.server.node.memory_limit_bytes = 10 << 20;
+  scenario_.hospital_count = 3;
+  start_simulation();
+  offer_load(60, 1s);
+  simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = 2s, .server_index = 1});
+  offer_load(20, 2s);
+  EXPECT_GT(finish_simulation().succeeded_count, 8);
+}
+
 TEST_F(PausedPartnerTest, LongPauseEndsTheSessionAndFreesItsMemory) {
   for (const size_t server_index : {0, 1}) {
     pause_under_load(server_index, 20s);
