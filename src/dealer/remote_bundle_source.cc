@@ -42,7 +42,7 @@ void RemoteBundleSource::set_dealers(config::ServerLocation location, const std:
   }
   for (std::vector<Link*>& links : preferences_) {
     if (!links.empty()) {
-      std::ranges::rotate(links, links.begin() + location.pair_index * kDealersPerRegion % links.size());
+      std::rotate(links.begin(), links.begin() + location.pair_index * kDealersPerRegion % links.size(), links.end());
     }
   }
   for (auto& [name, link] : previous_links) {

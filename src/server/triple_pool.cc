@@ -231,6 +231,16 @@ VersionPool* TriplePool::find_pool(ModelVersionId version_id) {
   return version == versions_.end() ? nullptr : version->second.pool.get();
 }
 
+Status TriplePool::check_memory_limit(ModelVersionId version_id) {
+  const VersionPool* pool = find_pool(version_id);
+  if (pool != nullptr && model_bytes_ + pool->get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
+                      (model_bytes_ + pool->get_minimum_memory_bytes()) / 0x1p20, memory_.get_limit_bytes() / 0x1p20);
+  }
+  return {};
+}
+
 Error TriplePool::explain_shortage(ModelVersionId version_id) const {
   const auto entry = versions_.find(version_id);
   if (entry == versions_.end()) {
@@ -239,11 +249,6 @@ Error TriplePool::explain_shortage(ModelVersionId version_id) const {
   const Version& version = entry->second;
   if (version.load_error) {
     return *version.load_error;
-  }
-  if (version.pool != nullptr && model_bytes_ + version.pool->get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "the models and one scan need {} MiB; the memory limit leaves {} MiB",
-                      (model_bytes_ + version.pool->get_minimum_memory_bytes()) >> 20, memory_.get_limit_bytes() >> 20);
   }
   const bool has_supplier =
       std::ranges::any_of(session_.server.bundle_source.get_suppliers(), &dealer::Supplier::is_connected);

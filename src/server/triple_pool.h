@@ -23,6 +23,8 @@ class TriplePool {
 
   // Null unless both servers have loaded the version.
   VersionPool* find_pool(ModelVersionId version_id);
+  // Fails if the version is loaded, and not even one of its scans fits beside the stored models.
+  Status check_memory_limit(ModelVersionId version_id);
   // Why the version has no ready bundle.
   Error explain_shortage(ModelVersionId version_id) const;
   void report_load(wire::LoadReport& report) const;

@@ -9,6 +9,7 @@
 #include "config/node_config.h"
 #include "fuzz/targets.h"
 #include "gateway/http/inference_codec.h"
+#include "gateway/http/multipart.h"
 #include "gateway/input_codec.h"
 #include "identity/testing/fake_signature.h"
 #include "imaging/dicom_attributes.h"
@@ -141,6 +142,17 @@ void add_gateway_targets(Targets& targets) {
                        std::to_string(binary.size()) + binary + std::string(256, '\0')};
   };
   targets["inference_request"] = {run_request, generate_requests};
+  // The first line is the content type.
+  targets["multipart"] = {
+      [](std::string_view input) {
+        const size_t line_size = std::min(input.find('\n'), input.size());
+        gateway::MediaType type = gateway::parse_media_type(std::string(input.substr(0, line_size)));
+        std::ignore = gateway::split_parts(input.substr(std::min(line_size + 1, input.size())), type.parameters["boundary"]);
+      },
+      [] {
+        return std::vector<std::string>{
+            "multipart/related; type=\"a/b\"; boundary=x\n--x\r\nA: b\r\n\r\none\r\n--x\r\n\r\ntwo\r\n--x--\r\n"};
+      }};
 }
 
 std::string create_cluster_file() {

@@ -69,9 +69,12 @@ Scenario generate_scenario(uint64_t seed) {
   scenario.max_task_duration = generator.draw_element<Duration>({20us, 1ms});
   scenario.max_sync_duration = generator.draw_element<Duration>({1ms, 40ms});
 
+  if (scenario.model_kind == ModelKind::kRandom) {  // Two of the largest ones need more than 2 MiB.
+    scenario.server.node.memory_limit_bytes *= 2;
+  }
   // A deep model takes seconds on the slow links. One scan at a time, the backlog alone would outlast 10 s.
   const bool is_serial = !scenario.server.overlaps.interleaving || scenario.server.max_running_scan_count == 1 ||
-                         scenario.server.node.memory_limit_bytes <= 4 << 20;
+                         scenario.server.node.memory_limit_bytes <= 8 << 20;
   if (scenario.model_kind != ModelKind::kTiny && is_serial) {
     scenario.peer_link.delay /= 10;
     scenario.peer_link.jitter /= 10;

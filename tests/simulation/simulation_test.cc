@@ -215,6 +215,15 @@ TEST_F(SimulationTest, ActivationUnderLoadLosesNoRequest) {
   finish_simulation();
 }
 
+TEST_F(SimulationTest, ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDeadline) {
+  scenario_.model_kind = ModelKind::kLargeResidual;
+  scenario_.server.node.memory_limit_bytes = 2 << 20;
+  start_simulation();
+  simulation_->get_hospital(0).submit_scan(600s);
+  simulation_->run_for(4s);
+  EXPECT_THAT(get_history()[0].error_message, ::testing::HasSubstr("the memory limit leaves 1.8 MiB"));
+}
+
 TEST_F(SimulationTest, PauseDoesNotLowerTheRunningScanLimit) {
   scenario_.model_kind = ModelKind::kResidual;
   scenario_.server.pool_bundle_count = 32;

@@ -53,7 +53,8 @@ void ModelReplicator::start_round() {
     request.set_get_inventory(true);
     round_->link->send_request(request, {}, handle_inventory);
   };
-  round_.emplace().source_name = source.identity.name;
+  round_ = std::make_unique<Round>();
+  round_->source_name = source.identity.name;
   round_->link = std::make_unique<transport::ModelStoreLink>(
       loop_, network_, source, kResponseTimeout, request_inventory, [this](const Error& error) { fail_round(error); });
 }

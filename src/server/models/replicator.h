@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <optional>
+#include <memory>
 
 #include "config/node_config.h"
 #include "server/models/store.h"
@@ -47,7 +47,7 @@ class ModelReplicator {
   RandomSource& random_;
   const config::NodeConfig& config_;
   ModelStore& store_;
-  std::optional<Round> round_;
+  std::unique_ptr<Round> round_;
   Lifetime lifetime_;
 };
 
