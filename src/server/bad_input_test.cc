@@ -123,11 +123,11 @@ TEST_F(BadInputTest, HospitalThatReadsNothingLosesAConnection) {
 TEST_F(BadInputTest, FrameThatDoesNotFitItsBatchFailsTheScanExplicitly) {
   using Edit = std::function<void(pipeline::FrameHeader&, Buffer&)>;
   for (const Edit& edit : std::vector<Edit>{
-           [](auto& header, auto&) { std::get<pipeline::ScanId>(header.flow).scan_index = 1; },
-           [](auto& header, auto&) { std::get<pipeline::ScanId>(header.flow).batch = BatchId{99}; },
-           [](auto& header, auto&) { header.tile_index = 99; }, [](auto& header, auto&) { header.session = {}; },
-           [](auto&, auto& payload) { payload = Buffer::create_zeroed(2 * payload.size()); },
-           [](auto&, auto& payload) { payload = Buffer::create_zeroed(pipeline::kMaxFramePayloadBytes + 1); }}) {
+           [](auto&header, auto&) { std::get<pipeline::ScanId>(header.flow).scan_index = 1; },
+           [](auto&header, auto&) { std::get<pipeline::ScanId>(header.flow).batch = BatchId{99}; },
+           [](auto&header, auto&) { header.tile_index = 99; }, [](auto&header, auto&) { header.session = {}; },
+           [](auto&, auto&payload) { payload = Buffer::create_zeroed(2 * payload.size()); },
+           [](auto&, auto&payload) { payload = Buffer::create_zeroed(pipeline::kMaxFramePayloadBytes + 1); }}) {
     ASSERT_TRUE(hospital_->wait_for_answers());
     harness_->get_internet().set_message_observer([&](const auto& sender, const auto&, transport::Message& message) {
       auto header = pipeline::parse_frame_header(model::view_as_bytes(message.header));

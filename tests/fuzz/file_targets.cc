@@ -99,15 +99,16 @@ void add_model_targets(Targets& targets) {
                                       });
                                     }};
   const auto tiny_model = std::make_shared<const model::CompiledModel>(model::testing::build_tiny_model(1));
-  targets["publication_file"] = {[=](std::string_view input) {
-                                   write_input(model::get_publication_path("model.twm"), input);
-                                   std::ignore = model::read_published_version("model.twm", *tiny_model);
-                                 },
-                                 [=] {
-                                   testing::SeededRandom random(1);
-                                   TWINFER_CHECK(model::prepare_publication("model.twm", *tiny_model, true, random).is_ok());
-                                   return std::vector{*read_file(model::get_publication_path("model.twm"), 4096)};
-                                 }};
+  targets["publication_file"] = {
+      [=](std::string_view input) {
+        write_input(model::get_publication_path("model.twm"), input);
+        std::ignore = model::read_published_version("model.twm", *tiny_model);
+      },
+      [=] {
+        testing::SeededRandom random(1);
+        TWINFER_CHECK(model::prepare_publication("model.twm", *tiny_model, true, random).is_ok());
+        return std::vector{*read_file(model::get_publication_path("model.twm"), 4096)};
+      }};
   const identity::testing::FakeSigner signer({identity::Role::kVendor, "vendor", "vendor"});
   targets["lifecycle_record"] = {
       [=](std::string_view input) {
@@ -116,7 +117,9 @@ void add_model_targets(Targets& targets) {
         record.set_signature(signer.sign_record(input));
         std::ignore = model::verify_lifecycle_record(record, identity::testing::FakeSignatureVerifier());
       },
-      [=] { return std::vector{model::sign_lifecycle_record({.model_name = "tiny", .sequence = 1}, signer).record()}; }};
+      [=] {
+        return std::vector{model::sign_lifecycle_record({.model_name = "tiny", .sequence = 1}, signer).record()};
+      }};
 }
 
 void add_gateway_targets(Targets& targets) {
@@ -135,8 +138,10 @@ void add_gateway_targets(Targets& targets) {
   };
   const auto generate_requests = [=] {
     const std::string prefix = fmt::format(
-        "\n" R"({{"id": "a", "outputs": [{{"name": "scores", "parameters": {{"binary_data": true}}}}], )"
-        R"("inputs": [{{"name": "{}", "datatype": "FP32", "shape": [1, 1, 8, 8], )", record.version->manifest.input.name);
+        "\n"
+        R"({{"id": "a", "outputs": [{{"name": "scores", "parameters": {{"binary_data": true}}}}], )"
+        R"("inputs": [{{"name": "{}", "datatype": "FP32", "shape": [1, 1, 8, 8], )",
+        record.version->manifest.input.name);
     const std::string binary = prefix + R"("parameters": {"binary_data_size": 256}}]})";
     return std::vector{fmt::format(R"({}"data": [[{}]]}}]}})", prefix, fmt::join(std::vector(64, 0.5), ",")),
                        std::to_string(binary.size()) + binary + std::string(256, '\0')};
@@ -147,7 +152,8 @@ void add_gateway_targets(Targets& targets) {
       [](std::string_view input) {
         const size_t line_size = std::min(input.find('\n'), input.size());
         gateway::MediaType type = gateway::parse_media_type(std::string(input.substr(0, line_size)));
-        std::ignore = gateway::split_parts(input.substr(std::min(line_size + 1, input.size())), type.parameters["boundary"]);
+        std::ignore =
+            gateway::split_parts(input.substr(std::min(line_size + 1, input.size())), type.parameters["boundary"]);
       },
       [] {
         return std::vector<std::string>{

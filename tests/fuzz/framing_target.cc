@@ -66,7 +66,10 @@ void run_framing(std::string_view input) {
   const auto reserve_payload = [](size_t size) { return is_discarded(size) ? nullptr : std::make_shared<int>(); };
   fixture.accepted[0]->start_receiving(
       {kMaxHeaderBytes, kMaxPayloadBytes, reserve_payload},
-      {.on_message = [&](transport::Message message) { messages.push_back(message.header.append(model::view_as_text(message.payload))); },
+      {.on_message =
+           [&](transport::Message message) {
+             messages.push_back(message.header.append(model::view_as_text(message.payload)));
+           },
        .on_closed = [&](const Error& /*error*/) { is_closed = true; }});
   TWINFER_CHECK(fixture.run_until([&] { return is_closed; }));
   TWINFER_CHECK(messages == split_messages(input.substr(0, 50'000)));
@@ -84,9 +87,9 @@ std::string encode_message(uint32_t header_bytes, uint32_t payload_bytes) {
 
 void add_framing_target(Targets& targets) {
   targets["framing"] = {run_framing, [] {
-                          return std::vector{encode_message(3, 4) + encode_message(0, 0) + encode_message(1, 5) +
-                                                 encode_message(2, 2),
-                                             encode_message(8, 17'001) + encode_message(8, 100)};
+                          return std::vector{
+                              encode_message(3, 4) + encode_message(0, 0) + encode_message(1, 5) + encode_message(2, 2),
+                              encode_message(8, 17'001) + encode_message(8, 100)};
                         }};
 }
 

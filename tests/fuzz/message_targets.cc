@@ -15,7 +15,15 @@ namespace {
 using namespace std::chrono_literals;
 using identity::Role;
 
-enum class Operation : uint8_t { kFlipBits, kAppend, kReplace, kRepeatHeader, kSplice, kResizePayload, kFlipPayloadBits };
+enum class Operation : uint8_t {
+  kFlipBits,
+  kAppend,
+  kReplace,
+  kRepeatHeader,
+  kSplice,
+  kResizePayload,
+  kFlipPayloadBits
+};
 constexpr uint8_t kOperationCount = static_cast<uint8_t>(Operation::kFlipPayloadBits) + 1;
 
 // In the input: the number of messages to skip, the operation, the offset, the size of the data, and the data.
@@ -30,7 +38,8 @@ std::deque<Edit> parse_edits(std::string_view input) {
   std::deque<Edit> edits;
   while (input.size() >= 4) {
     const Bytes prefix = model::view_as_bytes(input);
-    edits.push_back({prefix[0], static_cast<Operation>(prefix[1] % kOperationCount), prefix[2], input.substr(4, prefix[3])});
+    edits.push_back(
+        {prefix[0], static_cast<Operation>(prefix[1] % kOperationCount), prefix[2], input.substr(4, prefix[3])});
     input.remove_prefix(4 + edits.back().data.size());
   }
   return edits;
@@ -116,7 +125,8 @@ void run_with_edits(std::string_view input, Role role, bool edits_frames) {
   for (uint64_t index = 0; index < 3 && role != Role::kVendor; ++index) {
     client->resolve_model("tiny", std::nullopt, [&, index](const client::VersionResult& version) {
       if (version.is_ok()) {
-        client->submit_request({*version, model::testing::generate_input(compiled.manifest.program, index)}, [](auto) {});
+        client->submit_request({*version, model::testing::generate_input(compiled.manifest.program, index)},
+                               [](auto) {});
       }
     });
   }

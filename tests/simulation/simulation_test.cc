@@ -120,7 +120,8 @@ class PausedPartnerTest : public SimulationTest {
     for (size_t index = 0; index < 24; ++index) {
       simulation_->get_hospital(0).submit_scan(3s);
     }
-    EXPECT_TRUE(simulation_->run_until([&] { return counters.frame_count - counters.received_frame_count >= 200; }, 3s));
+    EXPECT_TRUE(
+        simulation_->run_until([&] { return counters.frame_count - counters.received_frame_count >= 200; }, 3s));
     if (duration > 0s) {
       simulation_->start_fault({.kind = FaultKind::kServerPause, .duration = duration, .server_index = server_index});
     }
@@ -191,7 +192,8 @@ TEST_F(SimulationTest, CrashAtEveryStepOfABatchReusesNothing) {
         simulation_->get_hospital(0).submit_scan(3s);
         simulation_->get_hospital(0).submit_scan(3s);
         const ProcessLoop& loop = get_node(fault.server_index).process->loop;
-        simulation_->run_until([&, end_step = loop.step_count + step_count] { return loop.step_count >= end_step; }, 5s);
+        simulation_->run_until([&, end_step = loop.step_count + step_count] { return loop.step_count >= end_step; },
+                               5s);
         is_batch_finished = count_successes() == 2;
         simulation_->start_fault(fault);
         failed_attempt_count += finish_simulation().wire.failed_attempt_count;

@@ -59,7 +59,7 @@ class WireChecker {
     std::set<std::string> synced_attempts;
     std::set<AttemptId> refused_attempts;
     TimePoint last_finished_acceptance_time;  // The latest acceptance among the attempts that have an output.
-    bool may_fail_attempts = false;  // Set by a fault that may end a session.
+    bool may_fail_attempts = false;           // Set by a fault that may end a session.
   };
 
   explicit WireChecker(const EventLoop& loop) : loop_(loop) {}
