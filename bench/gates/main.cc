@@ -40,11 +40,11 @@ std::vector<GateUse> create_narrow_gate_and_extension(const Layer& layer) {
   return uses;
 }
 
-void compare_requantize_gates(const std::vector<Layer>& layers) {
+void compare_requantize_gates(const std::map<size_t, Layer>& layers_by_node) {
   const auto print_uses = [&](const std::string& name, const auto& list_uses) {
     std::vector<GateUse> uses;
     size_t element_count = 0;
-    for (const Layer& layer : layers) {
+    for (const auto& [node_index, layer] : layers_by_node) {
       std::ranges::copy(list_uses(layer), std::back_inserter(uses));
       element_count += layer.element_count;
     }
@@ -55,8 +55,8 @@ void compare_requantize_gates(const std::vector<Layer>& layers) {
       return std::vector<GateUse>{{create_gate(layer.widths), layer.element_count, kAllowed}};
     });
   };
-  print_table_header("Requantize layers");
-  for (const uint64_t weight : {0, 2, 4, 6, 8, 12, 32}) {
+  print_table_header("The other requantize layers");
+  for (const uint64_t weight : {0, 4, 6, 12, 32}) {
     print_gate(fmt::format("Tables, online bit weight {}{}", weight, weight == kOnlineBitWeight ? " (default)" : ""),
                [&](const RequantizeWidths& widths) {
                  return create_requantize_gate(widths, choose_requantize_digits(widths, weight));
@@ -98,23 +98,31 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   const GateUse three_way_column{create_three_way_gate(bits), column_count, kAbsent, 2};
   const GateUse three_way_row{three_way_column.gate, row_count, kAbsent, 2};
 
-  print_table_header(fmt::format("{} and its requantize layer", pool.name));
+  print_table_header("Max pool and its requantize layer");
   const auto print_form = [&](const std::string& name, const std::vector<GateUse>& uses) {
     print_table_row(name, uses, row_count);
   };
-  print_form("Narrow, widened at the last level",
+  print_form("Narrow tournament, widened at the last level",
              {first, narrow_column, narrow_column, narrow_row, wide_row, parallel_extend});
-  print_form("Narrow, then extend", {first, narrow_column, narrow_column, narrow_row, narrow_row, extend});
-  print_form("Wide", {{create_requantize_gate(wide_widths), layer.element_count, kAllowed},
-                      wide_column,
-                      wide_column,
-                      wide_row,
-                      wide_row});
-  print_form("Before the requantize gate",
+  print_form("Narrow tournament, then extend", {first, narrow_column, narrow_column, narrow_row, narrow_row, extend});
+  print_form("Wide tournament", {{create_requantize_gate(wide_widths), layer.element_count, kAllowed},
+                                 wide_column,
+                                 wide_column,
+                                 wide_row,
+                                 wide_row});
+  print_form("Tournament before the requantize gate",
              {raw_column, raw_column, raw_row, raw_row, {create_requantize_gate(wide_widths), row_count, kAllowed}});
   print_form("Three-way along the columns", {first, three_way_column, narrow_row, wide_row, parallel_extend});
   print_form("Three-way along the rows, then extend", {first, narrow_column, narrow_column, three_way_row, extend});
   print_form("Three-way along both, then extend", {first, three_way_column, three_way_row, extend});
+
+  const std::shared_ptr<const Gate> adder = create_adder_rectify_gate(bits, bits, kAbsent);
+  print_form("Adder", {{create_adder_requantize_gate(layer.widths), layer.element_count, kAllowed},
+                       {adder, column_count},
+                       {adder, column_count},
+                       {adder, row_count},
+                       {create_adder_rectify_gate(bits, wide_bits, kAbsent), row_count},
+                       parallel_extend});
 
   const unsigned shift = layer.widths.shift;
   const unsigned truncated_bits = raw_bits - shift;
@@ -137,18 +145,18 @@ Status compare_gates(const std::string& model_path) {
   const std::vector<unsigned> ring_bits = derive_ring_bits(model.manifest.program);
   fmt::print("Kernels: {}\n", ring::get_active_target_name());
   std::map<size_t, Layer> layers_by_node;
-  std::vector<Layer> layers;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const model::Node& node = nodes[index];
     const auto* pool = std::get_if<model::MaxPool>(&node.operation);
     if (std::holds_alternative<model::Requantize>(node.operation) && ring_bits[index] > 0) {
-      layers.push_back(layers_by_node[index] = describe_layer(node, ring_bits[index]));
+      layers_by_node[index] = describe_layer(node, ring_bits[index]);
     } else if (pool != nullptr && pool->window.columns.size == 3 && layers_by_node.contains(node.inputs[0]) &&
                should_clamp_after_pool(nodes[node.inputs[0]], node) && ring_bits[index] > get_difference_bits(*pool)) {
-      compare_pooling_forms(layers_by_node.at(node.inputs[0]), node, nodes[node.inputs[0]].shape, ring_bits[index]);
+      compare_pooling_forms(layers_by_node.extract(node.inputs[0]).mapped(), node, nodes[node.inputs[0]].shape,
+                            ring_bits[index]);
     }
   }
-  compare_requantize_gates(layers);
+  compare_requantize_gates(layers_by_node);
   return {};
 }
 

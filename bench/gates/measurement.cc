@@ -2,7 +2,8 @@
 
 #include <fmt/core.h>
 
-#include <chrono>
+#include <ctime>
+#include <limits>
 #include <numeric>
 
 #include "protocol/testing/gate_runner.h"
@@ -15,13 +16,13 @@ constexpr size_t kTileBlockCount = 16;
 
 template <typename Body>
 double measure_shortest_ms(const Body& body) {
-  auto shortest = std::chrono::steady_clock::duration::max();
+  std::clock_t shortest = std::numeric_limits<std::clock_t>::max();
   for (int repetition = 0; repetition < kRepetitionCount; ++repetition) {
-    const auto start_time = std::chrono::steady_clock::now();
+    const std::clock_t start_time = std::clock();
     body();
-    shortest = std::min(shortest, std::chrono::steady_clock::now() - start_time);
+    shortest = std::min(shortest, std::clock() - start_time);
   }
-  return std::chrono::duration<double, std::milli>(shortest).count();
+  return 1000.0 * static_cast<double>(shortest) / CLOCKS_PER_SEC;
 }
 
 struct Totals {

@@ -84,7 +84,7 @@ struct Output {
 // How the servers evaluate Requantize and MaxPool. The results are identical.
 enum class Conversion {
   kTable,
-  // The conventional parallel-prefix adder. It gains nothing: it takes about three times the flights and four times
+  // The conventional parallel-prefix adder. It gains nothing: it takes about three times the flights and five times
   // the bytes between the servers. Use it only as a baseline in benchmarks. See journal/adder-conversion.md.
   kAdder,
 };

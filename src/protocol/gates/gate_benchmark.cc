@@ -32,7 +32,7 @@ void measure_gate(benchmark::State& state, const std::shared_ptr<const Gate>& ga
       runner.evaluate_round(participant == Participant::kCorrectedParty ? 0 : 1, round_index);
     }
   }
-  state.counters["state_bits"] = gate->get_state_bytes_per_block() / ring::kBlockBytesPerBit;
+  state.counters["state_bits"] = static_cast<double>(gate->get_state_bytes_per_block()) / ring::kBlockBytesPerBit;
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 
