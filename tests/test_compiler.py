@@ -1,131 +1,20 @@
 """`twinfer model compile` and `twinfer reference` against ONNX Runtime in float32."""
 
 import json
-import subprocess
-import sys
-from pathlib import Path
 
-import numpy as np
-import onnx
-import onnxruntime
 import pytest
-from onnx import TensorProto, helper, numpy_helper
+from compiler_fixtures import (
+    REPOSITORY,
+    SIZE,
+    TOLERANCE,
+    GraphBuilder,
+    compute_float_logits,
+    compute_softmax,
+    generate_scans,
+)
 from PIL import Image
 
-REPOSITORY = Path(__file__).resolve().parent.parent
-TOLERANCE = 0.01
-SIZE = 16
-
-
-def generate_scans(directory, count, size, seed):
-    options = {"--output": directory, "--count": count, "--size": size, "--seed": seed}
-    arguments = [f"{name}={value}" for name, value in options.items()]
-    subprocess.run([sys.executable, REPOSITORY / "tools/generate_scans.py", *arguments], check=True)
-    return sorted(directory.iterdir())
-
-
-def compute_float_logits(model_path, scans, input_range=(0, 1)):
-    session = onnxruntime.InferenceSession(model_path)
-    model_input = session.get_inputs()[0]
-    logits = []
-    for scan in scans:
-        pixels = np.asarray(Image.open(scan).convert("L"), np.float32) / 255
-        tensor = np.tile(input_range[0] + pixels * (input_range[1] - input_range[0]), (1, model_input.shape[1], 1, 1))
-        logits.append(session.run(None, {model_input.name: tensor})[0].ravel())
-    return np.array(logits)
-
-
-def compute_softmax(logits):
-    exponentials = np.exp(logits - logits.max(axis=1, keepdims=True))
-    return exponentials / exponentials.sum(axis=1, keepdims=True)
-
-
-class GraphBuilder:
-    """Builds an ONNX model with seeded weights on the input "image"."""
-
-    def __init__(self, channel_count=1):
-        self.channel_count = channel_count
-        self.generator = np.random.default_rng(1)
-        self.nodes = []
-        self.initializers = []
-
-    def add_constant(self, values):
-        name = f"constant_{len(self.initializers)}"
-        self.initializers.append(numpy_helper.from_array(np.asarray(values, np.float32), name))
-        return name
-
-    def add_weights(self, *shape):
-        return self.add_constant(self.generator.normal(0, np.sqrt(1.5 / np.prod(shape[1:])), shape))
-
-    def add_node(self, operator, *inputs, **attributes):
-        name = f"{operator.lower()}_{len(self.nodes)}"
-        self.nodes.append(helper.make_node(operator, inputs, [name], name, **attributes))
-        return name
-
-    def add_convolution(self, tensor, *shape, **attributes):
-        bias = self.add_constant(self.generator.normal(0, 0.1, shape[0]))
-        return self.add_node("Conv", tensor, self.add_weights(*shape), bias, **attributes)
-
-    def add_stem(self):
-        return self.add_node("Relu", self.add_convolution("image", 8, self.channel_count, 3, 3, pads=[1] * 4))
-
-    def add_normalization(self, tensor):
-        limits = [(-2, 2), (-1, 1), (-1, 1), (0.5, 2)]
-        statistics = [self.add_constant(self.generator.uniform(*limit, 8)) for limit in limits]
-        return self.add_node("BatchNormalization", tensor, *statistics, epsilon=0.1)
-
-    def add_classifier(self, tensor):
-        features = self.add_node("Flatten", self.add_node("GlobalAveragePool", tensor))
-        return self.add_node("Gemm", features, self.add_weights(3, 8), transB=1)
-
-    def save_model(self, path, output, opset=17):
-        image = helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, self.channel_count, SIZE, SIZE])
-        logits = helper.make_tensor_value_info(output, TensorProto.FLOAT, None)
-        graph = helper.make_graph(self.nodes, "test", [image], [logits], self.initializers)
-        onnx.save(helper.make_model(graph, ir_version=8, opset_imports=[helper.make_opsetid("", opset)]), path)
-        return path
-
-
-@pytest.fixture(scope="module")
-def calibration_directory(tmp_path_factory):
-    return generate_scans(tmp_path_factory.mktemp("calibration"), 64, SIZE, seed=1)[0].parent
-
-
-@pytest.fixture(scope="module")
-def unseen_scans(tmp_path_factory):
-    return generate_scans(tmp_path_factory.mktemp("unseen"), 16, SIZE, seed=2)
-
-
-@pytest.fixture
-def compile_model(run_twinfer, tmp_path, calibration_directory):
-    """Compiles to tmp_path / "model.twm"."""
-
-    def run_compile(model_path, *arguments, calibration=calibration_directory, check=True):
-        options = ["--name", "test", "--calibration", calibration, "--output", tmp_path / "model.twm"]
-        return run_twinfer("model", "compile", model_path, *options, *arguments, check=check)
-
-    return run_compile
-
-
-@pytest.fixture
-def compute_logits(run_twinfer, tmp_path):
-    def run_reference(scans):
-        lines = run_twinfer("reference", tmp_path / "model.twm", *scans, "--json").stdout.splitlines()
-        assert len(lines) == len(scans)
-        return np.array([json.loads(line)["logits"] for line in lines])
-
-    return run_reference
-
-
-@pytest.fixture
-def get_refusal(compile_model, tmp_path):
-    def run_compile(*arguments, **options):
-        result = compile_model(*arguments, **options, check=False)
-        assert result.returncode == 1
-        assert not list(tmp_path.glob("model.twm*"))
-        return result.stderr
-
-    return run_compile
+pytest_plugins = ["compiler_fixtures"]
 
 
 def test_resnet18_matches_onnx_runtime(shared_data, compile_model, compute_logits, run_twinfer, tmp_path):
@@ -210,7 +99,7 @@ def test_dropout_gives_the_same_model_at_every_opset(compile_model, tmp_path):
             tensor = builder.add_node("Dropout", stem, ratio=0.5)
         else:
             tensor = builder.add_node("Dropout", stem, builder.add_constant(0.5))
-        compile_model(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor), opset))
+        compile_model(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor), opset=opset))
         models.add((tmp_path / "model.twm").read_bytes())
     assert len(models) == 1
 
@@ -231,7 +120,7 @@ def test_precision_beyond_32_bits_is_refused(get_refusal, tmp_path):
     path = builder.save_model(tmp_path / "model.onnx", build_residual_chain(builder))
     message = get_refusal(path, "--tolerance", 2.0**-32)
     assert "32-bit rings" in message
-    assert any(f"Node '{node.name}'" in message for node in builder.nodes)
+    assert any(f"Node '{node.name}" in message for node in builder.nodes)
 
 
 def test_large_product_is_right_or_refused(compile_model, compute_logits, get_refusal, tmp_path):

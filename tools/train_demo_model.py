@@ -54,12 +54,12 @@ def create_network() -> nn.Module:
     )
 
 
-def load_split(directory: Path) -> tuple[Tensor, Tensor]:
+def load_split(directory: Path, image_size: int = IMAGE_SIZE) -> tuple[Tensor, Tensor]:
     """Returns the images, with black at 0 and white at 1, and their label indices."""
     images, targets = [], []
     for label_index, label in enumerate(LABELS):
         for path in sorted((directory / label).iterdir()):
-            image = Image.open(path).convert("L").resize((IMAGE_SIZE, IMAGE_SIZE), Image.Resampling.BILINEAR)
+            image = Image.open(path).convert("L").resize((image_size, image_size), Image.Resampling.BILINEAR)
             images.append(np.asarray(image, dtype=np.float32) / 255)
             targets.append(label_index)
     return torch.from_numpy(np.stack(images)).unsqueeze(1), torch.tensor(targets)

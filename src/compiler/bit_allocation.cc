@@ -2,6 +2,7 @@
 #include "compiler/bit_allocation.h"
 
 #include <cmath>
+#include <map>
 
 #include "compiler/rewrites.h"
 
@@ -15,6 +16,11 @@ constexpr double kRequantizeCost = 1 + 3.75 * kDealerWeight;
 constexpr double kConvolutionInputCost = 1 + 6 * kDealerWeight;
 constexpr double kComparisonCost = 1 + 6 * kDealerWeight;
 constexpr int kMaxActivationBits = 20;
+// The factor by which weight residuals are assumed to reduce the variance: four more bits.
+constexpr double kResidualVarianceFactor = 1.0 / 256;
+// Layers with at least this share of the largest weight variance get residuals in one step.
+constexpr double kResidualBatchShare = 0.7;
+constexpr double kMaxLogPrice = 48;
 
 // The variance gain * 4^(activation_bits of source - accumulator_bits of root).
 struct WeightNoise {
@@ -27,31 +33,66 @@ struct Layer {
   double accumulator_cost = 0;
   double activation_cost = 0;
   double activation_gain = 0;
+  bool has_weight_residuals = false;
   std::vector<WeightNoise> incoming;
   std::vector<WeightNoise> outgoing;
   // A shortcut's multiplier is an integer, so its source has at most its root's accumulator bits.
   std::vector<NodeIndex> shortcut_roots;
 };
 
+// Convolutions of one tensor, or of concatenations that contain it, share its opening. Returns for each node the
+// elements that a convolution of it opens, each divided by the number of convolutions that share it.
+std::vector<double> count_opened_elements(const Graph& graph) {
+  std::vector<double> reader_counts(graph.nodes.size());
+  for (NodeIndex index = graph.nodes.size(); index-- > 1;) {
+    const GraphNode& node = graph.nodes[index];
+    for (const NodeIndex input : node.inputs) {
+      reader_counts[input] +=
+          node.kind == NodeKind::kConcatenation ? reader_counts[index] : node.kind == NodeKind::kConvolution;
+    }
+  }
+  std::vector<double> element_counts(graph.nodes.size());
+  for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
+    const GraphNode& node = graph.nodes[index];
+    if (node.kind != NodeKind::kConcatenation) {
+      element_counts[index] = node.shape.get_element_count() / std::max(reader_counts[index], 1.0);
+      continue;
+    }
+    for (const NodeIndex input : node.inputs) {
+      element_counts[index] += element_counts[input];
+    }
+  }
+  return element_counts;
+}
+
 std::vector<Layer> describe_layers(const Graph& graph, const Statistics& statistics) {
   const std::vector<NodeIndex> roots = find_roots(graph);
+  const std::vector<std::vector<NodeIndex>> channel_sources = find_channel_sources(graph);
+  const std::vector<double> opened_element_counts = count_opened_elements(graph);
   std::vector<Layer> layers(graph.nodes.size());
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
     const GraphNode& node = graph.nodes[index];
-    const double element_count = node.shape.get_element_count();
-    const NodeIndex source = find_scale_source(graph, node.inputs[0]);
+    const std::vector<NodeIndex>& sources = channel_sources[node.inputs[0]];
     Layer& layer = layers[roots[index]];
     if (node.is_activation()) {
-      layer.accumulator_cost += kRequantizeCost * element_count;
-      layer.activation_gain = statistics[index].noise_gain;
+      layer.accumulator_cost += kRequantizeCost * node.shape.get_element_count();
+      layer.activation_gain = statistics[index].noise_gains.sum();
     } else if (node.kind == NodeKind::kConvolution) {
-      layer.accumulator_cost += kConvolutionInputCost * graph.nodes[node.inputs[0]].shape.get_element_count();
-      layer.incoming.push_back({source, roots[index], statistics[index].noise_gain});
-      layers[source].outgoing.push_back(layer.incoming.back());
+      layer.accumulator_cost += kConvolutionInputCost * opened_element_counts[node.inputs[0]];
+      std::map<NodeIndex, double> gains;
+      for (size_t channel = 0; channel < sources.size(); ++channel) {
+        gains[sources[channel]] += statistics[index].noise_gains[channel];
+      }
+      for (const auto& [source, gain] : gains) {
+        layer.incoming.push_back({source, roots[index], gain});
+        layers[source].outgoing.push_back(layer.incoming.back());
+      }
     } else if (node.kind == NodeKind::kMaxPool) {
       const auto& [rows, columns] = node.window;
-      layers[source].activation_cost +=
-          kComparisonCost * element_count * ((rows.size - 1) * columns.stride + columns.size - 1);
+      for (const NodeIndex source : sources) {
+        layers[source].activation_cost +=
+            kComparisonCost * node.get_position_count() * ((rows.size - 1) * columns.stride + columns.size - 1);
+      }
     }
     for (const NodeIndex input : node.inputs) {
       if ((node.kind == NodeKind::kAdd || node.is_activation()) && !graph.nodes[input].is_linear()) {
@@ -65,7 +106,8 @@ std::vector<Layer> describe_layers(const Graph& graph, const Statistics& statist
 double sum_weight_variance(const std::vector<WeightNoise>& noises, const std::vector<Precision>& precisions) {
   double variance = 0;
   for (const auto& [source, root, gain] : noises) {
-    variance += std::ldexp(gain, 2 * (precisions[source].activation_bits - precisions[root].accumulator_bits));
+    variance += std::ldexp(gain * (precisions[root].has_weight_residuals ? kResidualVarianceFactor : 1),
+                           2 * (precisions[source].activation_bits - precisions[root].accumulator_bits));
   }
   return variance;
 }
@@ -90,13 +132,16 @@ BitAllocation allocate_at_price(const std::vector<Layer>& layers, const std::vec
   std::vector<Precision> precisions(layers.size());
   precisions[0].activation_bits = kInputBits;
   for (NodeIndex index = 1; index < layers.size(); ++index) {
-    precisions[index] = {max_accumulator_bits[index], kMinBits};
+    precisions[index] = {max_accumulator_bits[index], kMinBits, layers[index].has_weight_residuals};
   }
   const auto update_accumulator = [&](NodeIndex index, int minimum) {
     int& bits = precisions[index].accumulator_bits;
-    minimize_over_bits(bits, std::min(minimum, max_accumulator_bits[index]), max_accumulator_bits[index], [&] {
-      return layers[index].accumulator_cost * bits + price * sum_weight_variance(layers[index].incoming, precisions);
-    });
+    // With the variance v at 0 bits, one more bit pays while 3/4 * price * v / 4^bits exceeds its cost.
+    bits = 0;
+    const double ratio = 0.75 * price * sum_weight_variance(layers[index].incoming, precisions) /
+                         std::max(layers[index].accumulator_cost, 1e-9);
+    const int best_bits = static_cast<int>(std::ceil(std::log2(std::clamp(ratio, 1.0, 0x1p64)) / 2));
+    bits = std::min(std::max(best_bits, minimum), max_accumulator_bits[index]);
   };
   std::vector<int> min_accumulator_bits(layers.size(), kMinBits);
   for (int sweep = 0; sweep < 3; ++sweep) {
@@ -143,16 +188,36 @@ BitAllocation allocate_at_price(const std::vector<Layer>& layers, const std::vec
   return allocation;
 }
 
+// Returns false if no layer is left that they would improve.
+bool add_weight_residuals(std::vector<Layer>& layers, const std::vector<Precision>& precisions) {
+  std::vector<double> variances(layers.size());
+  std::ranges::transform(layers, variances.begin(), [&](const Layer& layer) {
+    return layer.has_weight_residuals ? 0 : sum_weight_variance(layer.incoming, precisions);
+  });
+  const double largest = std::ranges::max(variances);
+  for (size_t index = 0; largest > 0 && index < layers.size(); ++index) {
+    layers[index].has_weight_residuals |= variances[index] >= kResidualBatchShare * largest;
+  }
+  return largest > 0;
+}
+
 }  // namespace
 
 BitAllocation allocate_bits(const Graph& graph, const Statistics& statistics,
                             const std::vector<int>& max_accumulator_bits, double max_logit_variance) {
-  const std::vector<Layer> layers = describe_layers(graph, statistics);
+  std::vector<Layer> layers = describe_layers(graph, statistics);
   const auto allocate = [&](double log_price) {
     return allocate_at_price(layers, max_accumulator_bits, std::exp2(log_price) / max_logit_variance);
   };
+  BitAllocation most_precise = allocate(kMaxLogPrice);
+  while (most_precise.logit_variance > max_logit_variance) {
+    if (!add_weight_residuals(layers, most_precise.precisions)) {
+      return most_precise;
+    }
+    most_precise = allocate(kMaxLogPrice);
+  }
   double low = 0;
-  double high = 48;
+  double high = kMaxLogPrice;
   while (high - low > 0.02) {
     const double middle = (low + high) / 2;
     (allocate(middle).logit_variance <= max_logit_variance ? high : low) = middle;

@@ -11,6 +11,9 @@ struct Precision {
   int accumulator_bits = 0;
   // The result has the scale range / 2^activation_bits. The difference is the Requantize's shift.
   int activation_bits = 0;
+  // Each convolution of the tree has a second one, for the rounding errors of its weights, whose result is requantized
+  // and added. That gives precision beyond one 32-bit ring, for three flights and twice the work.
+  bool has_weight_residuals = false;
 };
 
 // All vectors are indexed by node.
@@ -24,7 +27,8 @@ struct BitAllocation {
 inline constexpr int kMinBits = 2;
 inline constexpr int kMaxAccumulatorBits = 29;
 
-// Returns the most precise allocation within `max_accumulator_bits` if none reaches `max_logit_variance`.
+// Uses weight residuals only where `max_accumulator_bits` leaves no other way. Returns the most precise allocation
+// within `max_accumulator_bits` if none reaches `max_logit_variance`.
 BitAllocation allocate_bits(const Graph& graph, const Statistics& statistics,
                             const std::vector<int>& max_accumulator_bits, double max_logit_variance);
 

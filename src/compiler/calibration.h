@@ -13,9 +13,9 @@ struct NodeStatistics {
   // nodes other than outputs. An activation has the range of its shortcuts, so they are added with a public factor.
   ChannelVector range;
   // The variance that rounding adds to a logit, to first order.
-  // Activation with b bits: noise_gain / 4^b.
-  // Convolution from b bits into an accumulator with t bits: noise_gain * 4^(b - t).
-  double noise_gain = 0;
+  // Activation with b bits: the sum of noise_gains / 4^b.
+  // Convolution into an accumulator with t bits: noise_gains[c] * 4^(b - t) for each input channel c with b bits.
+  ChannelVector noise_gains;
 };
 
 // Indexed by node.
@@ -26,11 +26,5 @@ inline constexpr int kInputBits = 8;
 
 // The result does not depend on the thread count. Fails if a value is not finite.
 Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> inputs, double input_scale);
-
-// The input channel that a convolution's weight multiplies.
-inline Eigen::Index get_input_channel(const GraphNode& node, Eigen::Index weight_row, Eigen::Index output_channel) {
-  const Eigen::Index group_size = node.weights.rows() / node.get_tap_count();
-  return output_channel / (node.weights.cols() / node.group_count) * group_size + weight_row % group_size;
-}
 
 }  // namespace twinfer::compiler

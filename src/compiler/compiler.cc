@@ -90,6 +90,31 @@ Result<model::InputDescription> describe_input(const Graph& graph, const Compile
   return input;
 }
 
+// Refuses, before any calibration, what model::validate_program() would refuse after it.
+Status validate_graph_size(const Graph& graph) {
+  const uint32_t channel_count = graph.nodes[0].shape.channel_count;
+  if (channel_count != 1 && channel_count != 3) {
+    return make_error(ErrorCode::kInvalidArgument, "input '{}' has {} channels, but must have 1 or 3",
+                      graph.nodes[0].name, channel_count);
+  }
+  size_t element_count = 0;
+  double operation_count = 0;
+  for (const GraphNode& node : graph.nodes) {
+    element_count += node.shape.get_element_count();
+    operation_count += static_cast<double>(node.shape.get_element_count()) *
+                       static_cast<double>(std::max<Eigen::Index>(node.weights.rows(), node.get_tap_count()));
+  }
+  if (graph.nodes.size() > model::kMaxNodeCount || element_count > model::kMaxTotalElementCount ||
+      operation_count > model::kMaxOperationCount) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the model has {} nodes, {} tensor elements and {:.3g} operations per scan, above the limits of "
+                      "{}, {} and {:.3g}",
+                      graph.nodes.size(), element_count, operation_count, model::kMaxNodeCount,
+                      model::kMaxTotalElementCount, model::kMaxOperationCount);
+  }
+  return {};
+}
+
 // The manifest without the program and the output scales.
 Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions& options) {
   const ring::Shape& shape = graph.nodes[0].shape;
@@ -102,9 +127,20 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
   size_t class_count = 0;
   for (const GraphOutput& output : graph.outputs) {
     const size_t element_count = graph.nodes[output.node].shape.get_element_count();
+    if (output.activation && options.output_activation && output.activation != options.output_activation) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "output '{}' ends in its own Softmax or Sigmoid, which differs from --output-activation",
+                        output.name);
+    }
     const auto activation = element_count == 1 ? model::OutputActivation::kSigmoid : model::OutputActivation::kSoftmax;
-    manifest.outputs.push_back({.name = output.name, .activation = options.output_activation.value_or(activation)});
+    manifest.outputs.push_back(
+        {.name = output.name,
+         .activation = output.activation.value_or(options.output_activation.value_or(activation))});
     class_count += element_count;
+  }
+  if (class_count > model::kMaxOutputElementCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the outputs have {} elements, above the limit of {}", class_count,
+                      model::kMaxOutputElementCount);
   }
   for (size_t index = 0; options.labels.empty() && index < class_count; ++index) {
     manifest.labels.push_back(fmt::format("class_{}", index));
@@ -149,16 +185,23 @@ class Compiler {
       : graph_(std::move(graph)),
         manifest_(std::move(manifest)),
         tolerance_(options.tolerance),
-        encoding_(choose_input_encoding(manifest_.input)),
-        max_accumulator_bits_(graph_.nodes.size(), kMaxAccumulatorBits) {}
+        encoding_(choose_input_encoding(manifest_.input)) {}
 
   Result<Compilation> compile(const ImageSets& images) {
     std::vector<Matrix> inputs(images.calibration.size());
     std::ranges::transform(images.calibration, inputs.begin(), [&](const auto& pixels) { return map_pixels(pixels); });
-    TWINFER_ASSIGN_OR_RETURN(statistics_, calibrate_graph(graph_, inputs, encoding_.scale));
-    TWINFER_ASSIGN_OR_RETURN(auto model, tune_model(create_samples(images.calibration, kTuningImageCount)));
-    TWINFER_ASSIGN_OR_RETURN(const auto accuracy,
-                             measure_accuracy(model, create_samples(images.held_out, kMaxImageCount)));
+    const std::vector<Sample> samples = create_samples(images.calibration, kTuningImageCount);
+    Result<model::CompiledModel> tuned = tune_model(inputs, samples);
+    if (!tuned.is_ok()) {
+      const size_t node_count = graph_.nodes.size();
+      graph_ = requantize_average_pools(std::move(graph_));
+      if (graph_.nodes.size() > node_count) {
+        tuned = tune_model(inputs, samples);
+      }
+    }
+    TWINFER_ASSIGN_OR_RETURN(auto model, std::move(tuned));
+    TWINFER_ASSIGN_OR_RETURN(const auto accuracy, measure_accuracy(graph_, model, clipped_channels_,
+                                                                   create_samples(images.held_out, kMaxImageCount)));
     if (!(accuracy.max_score_error <= tolerance_)) {
       return make_error(ErrorCode::kFailedPrecondition,
                         "the largest score error on {} held-out images is {:.3g}, above the tolerance {}; {:.4f}% of "
@@ -178,7 +221,7 @@ class Compiler {
   // At most `max_count` evenly spaced images, with their float32 logits.
   std::vector<Sample> create_samples(const std::vector<imaging::PixelTensor>& images, size_t max_count) const {
     std::vector<Sample> samples(std::min(images.size(), max_count));
-    run_in_parallel(samples.size(), [&](size_t index) {
+    run_evaluations(graph_, 1, samples.size(), [&](size_t index) {
       const imaging::PixelTensor& pixels = images[index * images.size() / samples.size()];
       samples[index] = {pixels, collect_logits(graph_, evaluate_graph(graph_, map_pixels(pixels)))};
     });
@@ -187,20 +230,25 @@ class Compiler {
 
   // The predicted variance ignores correlated errors, so the budget is corrected by measurement. Returns the model with
   // the largest budget that meets the target.
-  Result<model::CompiledModel> tune_model(const std::vector<Sample>& samples) {
-    const bool has_raw_scores = manifest_.outputs[0].activation == model::OutputActivation::kNone;
+  Result<model::CompiledModel> tune_model(std::span<const Matrix> inputs, std::span<const Sample> samples) {
+    TWINFER_ASSIGN_OR_RETURN(statistics_, calibrate_graph(graph_, inputs, encoding_.scale));
+    max_accumulator_bits_.assign(graph_.nodes.size(), kMaxAccumulatorBits);
+    const bool has_raw_scores = std::ranges::count(manifest_.outputs, model::OutputActivation::kNone,
+                                                   &model::OutputDescription::activation) > 0;
     const double target_error = tolerance_ * (has_raw_scores ? kLogitErrorRatio : kProbabilityErrorRatio);
     double budget = target_error * target_error;
     std::optional<model::CompiledModel> best_model;
     double error = 0;
     for (int round = 0; round < kMaxTuningRoundCount; ++round) {
       TWINFER_ASSIGN_OR_RETURN(auto model, build_model(budget));
-      TWINFER_ASSIGN_OR_RETURN(const auto accuracy, measure_accuracy(model, samples));
+      TWINFER_ASSIGN_OR_RETURN(const auto accuracy, measure_accuracy(graph_, model, clipped_channels_, samples));
       error = accuracy.rms_logit_error;
       if (error <= target_error) {
         best_model = std::move(model);
       }
-      if (best_model && error > 0.8 * target_error) {
+      // If the rings limit the precision, a smaller budget changes nothing.
+      const bool is_ring_limited = error > target_error && allocation_.logit_variance > budget;
+      if (is_ring_limited || (best_model && error > 0.8 * target_error)) {
         break;
       }
       budget *= std::min(std::pow(0.9 * target_error / error, 2), 4.0);
@@ -239,6 +287,11 @@ class Compiler {
 
   Result<model::CompiledModel> build_model(double max_logit_variance) {
     TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized, fit_rings(max_logit_variance));
+    for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
+      if (graph_.nodes[index].is_clipped()) {
+        clipped_channels_[quantized.tensors[index]] = statistics_[index].range == graph_.nodes[index].upper_limit;
+      }
+    }
     model::CompiledModel model{manifest_, std::move(quantized.parameters)};
     model.manifest.program = std::move(quantized.program);
     for (size_t index = 0; index < graph_.outputs.size(); ++index) {
@@ -255,6 +308,7 @@ class Compiler {
   InputEncoding encoding_;
   std::vector<int> max_accumulator_bits_;
   Statistics statistics_;
+  ClippedChannels clipped_channels_;
   BitAllocation allocation_;  // Of the latest model.
 };
 
@@ -264,7 +318,9 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
                                   const std::filesystem::path& calibration_directory, const CompileOptions& options) {
   TWINFER_RETURN_IF_ERROR(validate_options(options));
   TWINFER_ASSIGN_OR_RETURN(Graph imported, import_onnx_file(onnx_path));
+  TWINFER_RETURN_IF_ERROR(validate_graph_size(imported));
   Graph graph = rewrite_graph(std::move(imported));
+  TWINFER_RETURN_IF_ERROR(validate_graph_size(graph));
   TWINFER_ASSIGN_OR_RETURN(model::Manifest manifest, describe_model(graph, options));
   TWINFER_ASSIGN_OR_RETURN(const ImageSets images, load_images(calibration_directory, manifest.preprocessing));
   return Compiler(std::move(graph), std::move(manifest), options).compile(images);

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "compiler/float_evaluator.h"
-#include "compiler/onnx_node.h"
+#include "compiler/onnx_constant.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
 #include "model/bounds.h"
@@ -28,7 +28,7 @@ Graph build_graph() {
   Graph graph;
   graph.add_node({.name = "image", .shape = kShape});
   const NodeIndex normalized = graph.add_affine_map("normalization", add_convolution(graph, 0, 1),
-                                                    ChannelVector::Random(4) + 2, ChannelVector::Random(4));
+                                                    Matrix::Random(1, 4).array() + 2, Matrix::Random(1, 4));
   const NodeIndex relu = graph.add_node({"relu", NodeKind::kRelu, {normalized}, kShape});
   add_convolution(graph, relu, 1);
   const NodeIndex pool = graph.add_node({"max_pool", NodeKind::kMaxPool, {relu}, kShape, kPaddedWindow});
@@ -63,16 +63,25 @@ TEST(FloatEvaluatorTest, GradientsMatchFiniteDifferences) {
     gradient.setZero();
   }
   gradients.back()(0, 0) = 1;
-  propagate_gradients(graph, tensors, gradients);
+  propagate_gradients(graph, tensors, gradients, 0);
 
   const Matrix direction = Matrix::Random(36, 4);
   const double logit = compute_logits(graph, input)[0];
   EXPECT_NEAR((compute_logits(graph, input + kStep * direction)[0] - logit) / kStep,
               gradients[0].cwiseProduct(direction).sum(), 0.02);
-  Graph changed = graph;
-  changed.nodes[1].weights += kStep * direction;
-  EXPECT_NEAR((compute_logits(changed, input)[0] - logit) / kStep,
-              compute_weight_gradient(graph.nodes[1], kShape, input, gradients[1]).cwiseProduct(direction).sum(), 0.02);
+
+  for (const NodeIndex index : {1, 6}) {
+    const GraphNode& node = graph.nodes[index];
+    ChannelVector expected = ChannelVector::Zero(4);
+    for (Eigen::Index weight = 0; weight < node.weights.size(); ++weight) {
+      Graph changed = graph;
+      changed.nodes[index].weights.data()[weight] += kStep;
+      expected[get_input_channel(node, weight / 4, weight % 4)] +=
+          std::pow((compute_logits(changed, input)[0] - logit) / kStep, 2);
+    }
+    const ChannelVector actual = sum_squared_weight_gradients(node, kShape, tensors[node.inputs[0]], gradients[index]);
+    EXPECT_TRUE(actual.isApprox(expected, 0.05)) << actual << "\n" << expected;
+  }
 }
 
 class QuantizationTest : public ::testing::Test {
@@ -111,11 +120,11 @@ TEST(DecodeTensorTest, RefusesInconsistentTensors) {
   tensor.set_data_type(onnx::TensorProto::FLOAT);
   tensor.add_dims(2);
   tensor.add_float_data(1);
-  EXPECT_THAT(decode_tensor(tensor).get_error().message, ::testing::HasSubstr("has 1 elements"));
+  EXPECT_THAT(decode_tensor(tensor, {}).get_error().message, ::testing::HasSubstr("has 1 elements"));
   tensor.add_float_data(NAN);
-  EXPECT_THAT(decode_tensor(tensor).get_error().message, ::testing::HasSubstr("NaN"));
+  EXPECT_THAT(decode_tensor(tensor, {}).get_error().message, ::testing::HasSubstr("NaN"));
   tensor.add_dims(int64_t{1} << 40);
-  EXPECT_THAT(decode_tensor(tensor).get_error().message, ::testing::HasSubstr("more than"));
+  EXPECT_THAT(decode_tensor(tensor, {}).get_error().message, ::testing::HasSubstr("more than"));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <Eigen/Core>
+#include <cmath>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -19,8 +21,9 @@ enum class NodeKind {
   kInput,
   kConvolution,  // Also matrix products and per-channel affine maps.
   kAdd,
+  kConcatenation,  // Along the channels.
   kMaxPool,
-  kAveragePool,  // Divides by the window's size, padding included.
+  kAveragePool,  // With a 1x1 window it pads with zeros.
   kRelu,
   kRescale,  // The identity. Becomes a signed Requantize.
 };
@@ -34,16 +37,26 @@ struct GraphNode {
   uint32_t group_count = 1;
   // One row per (window row, window column, input channel within the group), one column per output channel.
   Matrix weights;
-  Eigen::RowVectorXf bias;
+  Matrix bias;                   // One row, or one per position.
+  float upper_limit = INFINITY;  // Of a Relu.
+  // An average pool divides by the product of its output row's and its output column's divisor. Empty: by the window's
+  // size along that axis.
+  std::vector<uint32_t> row_divisors;
+  std::vector<uint32_t> column_divisors;
 
   bool is_activation() const { return kind == NodeKind::kRelu || kind == NodeKind::kRescale; }
   bool is_linear() const { return kind == NodeKind::kConvolution || kind == NodeKind::kAdd; }
+  bool is_pool() const { return kind == NodeKind::kMaxPool || kind == NodeKind::kAveragePool; }
+  bool is_clipped() const { return std::isfinite(upper_limit); }
   uint32_t get_tap_count() const { return window.rows.size * window.columns.size; }
+  Eigen::Index get_position_count() const { return Eigen::Index{shape.height} * shape.width; }
 };
 
 struct GraphOutput {
   std::string name;
   NodeIndex node = 0;
+  // The Softmax or Sigmoid that the ONNX graph applies to the node.
+  std::optional<model::OutputActivation> activation;
 };
 
 // Node 0 is the only input.
@@ -57,17 +70,28 @@ struct Graph {
     return nodes.size() - 1;
   }
 
-  // Adds input * factors + offsets, per channel.
-  NodeIndex add_affine_map(std::string name, NodeIndex input, const ChannelVector& factors,
-                           const ChannelVector& offsets) {
-    return add_node({.name = std::move(name),
-                     .kind = NodeKind::kConvolution,
-                     .inputs = {input},
-                     .shape = nodes[input].shape,
-                     .group_count = nodes[input].shape.channel_count,
-                     .weights = factors.cast<float>(),
-                     .bias = offsets.cast<float>()});
-  }
+  // Adds input * factors + offsets. `factors` has one row, and `offsets` one row or one per position.
+  NodeIndex add_affine_map(std::string name, NodeIndex input, Matrix factors, Matrix offsets);
+  NodeIndex add_affine_map(std::string name, NodeIndex input, float factor, float offset);
+  NodeIndex add_sum(std::string name, NodeIndex left, NodeIndex right);
+  // Returns the input itself if there is only one.
+  NodeIndex add_concatenation(std::string name, std::vector<NodeIndex> inputs);
+
+  const ring::Shape& get_input_shape(const GraphNode& node) const { return nodes[node.inputs[0]].shape; }
+  bool is_affine_map(const GraphNode& node) const;
+  // Whether a window of a convolution or a pool extends beyond its input.
+  bool reads_padding(const GraphNode& node) const;
 };
+
+// The input channel that a convolution's weight multiplies.
+inline Eigen::Index get_input_channel(const GraphNode& node, Eigen::Index weight_row, Eigen::Index output_channel) {
+  const Eigen::Index group_size = node.weights.rows() / node.get_tap_count();
+  return output_channel / (node.weights.cols() / node.group_count) * group_size + weight_row % group_size;
+}
+
+// The least common multiple of an average pool's divisors along one axis, or a value above 2^20 if it is larger.
+uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::WindowAxis& axis);
+// The same for both axes together. The integer program computes the average times this value.
+double get_common_divisor(const GraphNode& pool);
 
 }  // namespace twinfer::compiler

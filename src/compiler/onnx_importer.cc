@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <set>
 
 #include "base/file.h"
 #include "compiler/onnx_operators.h"
@@ -11,45 +12,58 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr int64_t kMinOpset = 11;
+constexpr int kMaxOnnxNodeCount = 1 << 16;
+constexpr size_t kMaxListedProblemCount = 200;
+constexpr int64_t kMaxBatchSize = 4096;
+// Computed constants and weights may have this many elements per stored element, plus a fixed number. That keeps the
+// memory proportional to the model's files.
+constexpr int64_t kElementsPerStoredElement = 6;
+constexpr int64_t kFreeElementCount = 1 << 24;
 
 bool is_default_domain(const std::string& domain) { return domain.empty() || domain == "ai.onnx"; }
 
-std::vector<std::string> list_operators() {
-  std::vector<std::string> names;
-  for (const auto& [name, importer] : get_operator_importers()) {
-    names.push_back(name);
+Status validate_sizes(const onnx::GraphProto& proto) {
+  if (proto.node_size() > kMaxOnnxNodeCount) {
+    return make_model_error("the graph has {} nodes, above the limit of {}", proto.node_size(), kMaxOnnxNodeCount);
   }
-  return names;
+  int64_t total_count = 0;
+  for (const auto& tensor : proto.initializer()) {
+    const Result<int64_t> count = count_elements({tensor.dims().begin(), tensor.dims().end()});
+    if (!count.is_ok()) {
+      return add_context(count.get_error(), fmt::format("initializer '{}'", tensor.name()));
+    }
+    total_count += *count;
+  }
+  if (total_count > kMaxElementCount) {
+    return make_model_error("the model has {} weights, above the limit of {}", total_count, kMaxElementCount);
+  }
+  return {};
 }
 
 class Importer {
  public:
+  Importer(int64_t opset, std::filesystem::path model_directory)
+      : opset_(opset), model_directory_(std::move(model_directory)) {
+    importers_.merge(list_shape_importers());
+    importers_.merge(list_window_importers());
+  }
+
   Result<Graph> import_graph(const onnx::GraphProto& proto) {
     for (const auto& tensor : proto.initializer()) {
-      TWINFER_ASSIGN_OR_RETURN(values_[tensor.name()], decode_tensor(tensor));
+      initializers_[tensor.name()] = &tensor;
     }
     for (const auto& input : proto.input()) {
-      if (!values_.contains(input.name())) {
+      if (!initializers_.contains(input.name())) {
         TWINFER_RETURN_IF_ERROR(import_input(input));
       }
     }
-    std::vector<std::string> problems;
-    for (int index = 0; index < proto.node_size(); ++index) {
-      const auto& node = proto.node(index);
-      const std::string name = node.name().empty() ? fmt::format("node_{}", index) : node.name();
-      if (const Status status = import_node(node, name); !status.is_ok()) {
-        problems.push_back(fmt::format("  {} ({}): {}", name, node.op_type(), status.get_error().message));
-      }
-    }
-    if (!problems.empty()) {
-      return make_model_error("{} node(s) cannot be compiled:\n{}\nSupported operators: {}", problems.size(),
-                              fmt::join(problems, "\n"), fmt::join(list_operators(), ", "));
-    }
+    TWINFER_RETURN_IF_ERROR(import_nodes(proto));
     for (const auto& output : proto.output()) {
       TWINFER_RETURN_IF_ERROR(import_output(output.name()));
     }
-    if (graph_.outputs.empty()) {
-      return make_model_error("the graph has no output");
+    if (graph_.outputs.empty() || graph_.outputs.size() > model::kMaxOutputCount) {
+      return make_model_error("the graph has {} outputs, expected 1 to {}", graph_.outputs.size(),
+                              model::kMaxOutputCount);
     }
     return std::move(graph_);
   }
@@ -65,54 +79,118 @@ class Importer {
     }
     const auto is_valid_side = [](int64_t size) { return size >= 1 && size <= imaging::kMaxTensorSideLength; };
     if (input.type().tensor_type().elem_type() != onnx::TensorProto::FLOAT || dimensions.size() != 4 ||
-        (dimensions[1] != 1 && dimensions[1] != 3) || !is_valid_side(dimensions[2]) || !is_valid_side(dimensions[3])) {
+        dimensions[0] > kMaxBatchSize || !std::all_of(dimensions.begin() + 1, dimensions.end(), is_valid_side)) {
       return make_model_error(
-          "input '{}' is [{}] (0: dynamic), but must be float32 [batch, 1 or 3, height, width] with a fixed height and "
-          "width of at most {}",
+          "input '{}' is [{}] (0: dynamic), but must be float32 [batch, channels, height, width] or [batch, height, "
+          "width, channels], with fixed sizes of at most {}. Only the batch may be dynamic",
           input.name(), fmt::join(dimensions, ", "), imaging::kMaxTensorSideLength);
     }
-    const ring::Shape shape{static_cast<uint32_t>(dimensions[2]), static_cast<uint32_t>(dimensions[3]),
-                            static_cast<uint32_t>(dimensions[1])};
-    values_[input.name()] = TensorValue{graph_.add_node({.name = input.name(), .shape = shape})};
+    const auto is_channel_count = [](int64_t size) { return size == 1 || size == 3; };
+    const bool is_channels_last = is_channel_count(dimensions[3]) && !is_channel_count(dimensions[1]);
+    const auto get_size = [&](size_t channels_first, size_t channels_last) {
+      return static_cast<uint32_t>(dimensions[is_channels_last ? channels_last : channels_first]);
+    };
+    const ring::Shape shape{get_size(2, 1), get_size(3, 2), get_size(1, 3)};
+    const NodeIndex node = graph_.add_node({.name = input.name(), .shape = shape});
+    std::vector<Axes> groups = *group_axes(create_image_view(graph_, node, std::max<int64_t>(dimensions[0], 1)));
+    if (is_channels_last) {
+      std::rotate(groups.begin() + 1, groups.begin() + 2, groups.end());
+      graph_.input_layout = model::TensorLayout::kChannelsLast;
+    }
+    values_[input.name()] = create_view(node, groups);
     return {};
+  }
+
+  Status import_nodes(const onnx::GraphProto& proto) {
+    std::vector<std::string> problems;
+    for (int index = 0; index < proto.node_size(); ++index) {
+      const auto& node = proto.node(index);
+      const std::string name = node.name().empty() ? fmt::format("node_{}", index) : node.name();
+      if (const Status status = import_node(node, name); !status.is_ok()) {
+        problems.push_back(fmt::format("  {} ({}): {}", name, node.op_type(), status.get_error().message));
+        failed_names_.insert(node.output().begin(), node.output().end());
+      }
+    }
+    if (problems.empty()) {
+      return {};
+    }
+    std::vector<std::string> operators;
+    for (const auto& [name, importer] : importers_) {
+      operators.push_back(name);
+    }
+    const auto listed = std::span(problems).first(std::min(problems.size(), kMaxListedProblemCount));
+    return make_model_error("{} node(s) cannot be compiled:\n{}{}\nSupported operators: {}", problems.size(),
+                            fmt::join(listed, "\n"), listed.size() < problems.size() ? "\n  ..." : "",
+                            fmt::join(operators, ", "));
+  }
+
+  // Decodes an initializer at its first use.
+  Result<const Value*> find_value(const std::string& name) {
+    if (const auto value = values_.find(name); value != values_.end()) {
+      return &value->second;
+    }
+    const auto initializer = initializers_.find(name);
+    if (initializer == initializers_.end()) {
+      return make_model_error("'{}' is not the input, an initializer or the first output of an earlier node", name);
+    }
+    Result<ConstantValue> constant = decode_tensor(*initializer->second, model_directory_);
+    if (!constant.is_ok()) {
+      failed_names_.insert(name);
+      return add_context(constant.get_error(), fmt::format("tensor '{}'", name));
+    }
+    element_budget_ += kElementsPerStoredElement * std::ssize(constant->elements);
+    return &(values_[name] = std::move(*constant));
   }
 
   Status import_node(const onnx::NodeProto& proto, const std::string& name) {
-    for (const auto& output_name : proto.output()) {
-      if (!output_name.empty() && !values_.try_emplace(output_name).second) {
-        return make_model_error("output '{}' is already defined", output_name);
-      }
-    }
-    const auto importer = get_operator_importers().find(proto.op_type());
-    if (!is_default_domain(proto.domain()) || importer == get_operator_importers().end()) {
+    const auto importer = importers_.find(proto.op_type());
+    if (!is_default_domain(proto.domain()) || importer == importers_.end()) {
       return make_model_error("the operator is not supported; remove it or replace it with supported operators");
     }
-    if (proto.output().empty()) {
-      return make_model_error("the node has no output");
+    if (proto.output().empty() || values_.contains(proto.output(0))) {
+      return make_model_error("the node has no output, or its output is already defined");
     }
-    OnnxNode node{proto, name};
+    OnnxNode node{proto, name, opset_, model_directory_};
     for (const auto& input_name : proto.input()) {
-      if (input_name.empty()) {
-        node.inputs.push_back(nullptr);
-        continue;
+      if (element_budget_ < 0 || (!input_name.empty() && failed_names_.contains(input_name))) {
+        failed_names_.insert(proto.output(0));
+        return {};  // The cause is already reported.
       }
-      const auto found = values_.find(input_name);
-      if (found == values_.end()) {
-        return make_model_error("input '{}' is not defined by an earlier node", input_name);
+      node.inputs.push_back(nullptr);
+      if (!input_name.empty()) {
+        TWINFER_ASSIGN_OR_RETURN(node.inputs.back(), find_value(input_name));
       }
-      const std::optional<Value>& value = found->second;
-      if (!value) {
-        return {};  // Its producer is reported, or else the graph output that needs it.
-      }
-      node.inputs.push_back(&*value);
     }
-    TWINFER_ASSIGN_OR_RETURN(values_[proto.output(0)], importer->second(node, graph_));
+    node.max_element_count = element_budget_;
+    const size_t first_new_node = graph_.nodes.size();
+    TWINFER_ASSIGN_OR_RETURN(Value value, importer->second(node, graph_));
+    TWINFER_RETURN_IF_ERROR(account_result(proto, value, std::span(graph_.nodes).subspan(first_new_node)));
+    values_[proto.output(0)] = std::move(value);
     return {};
   }
 
+  Status account_result(const onnx::NodeProto& proto, const Value& value, std::span<const GraphNode> new_nodes) {
+    bool is_finite = true;
+    if (const auto* constant = std::get_if<ConstantValue>(&value)) {
+      element_budget_ -= std::ssize(constant->elements);
+      is_finite = std::ranges::none_of(constant->elements, [](double element) { return std::isnan(element); });
+      // A Constant's value is stored in the model's file, unless it is external.
+      element_budget_ += kElementsPerStoredElement * static_cast<int64_t>(proto.ByteSizeLong() / sizeof(float));
+    }
+    for (const GraphNode& node : new_nodes) {
+      element_budget_ -= node.weights.size() + node.bias.size();
+      is_finite = is_finite && node.weights.allFinite() && node.bias.allFinite();
+      TWINFER_RETURN_IF_ERROR(model::validate_shape(node.shape));
+    }
+    if (element_budget_ < 0) {
+      return make_model_error("the computed constants are far larger than the stored weights");
+    }
+    return is_finite ? Status() : make_model_error("its constants give NaN or infinity");
+  }
+
   Status import_output(const std::string& name) {
-    const std::optional<Value>& value = values_[name];
-    const auto* tensor = value ? std::get_if<TensorValue>(&*value) : nullptr;
+    const auto value = values_.find(name);
+    const auto* tensor = value == values_.end() ? nullptr : std::get_if<TensorValue>(&value->second);
     if (tensor == nullptr) {
       return make_model_error("output '{}' must be computed from the image, by the first output of each node", name);
     }
@@ -121,29 +199,43 @@ class Importer {
       return make_model_error("output '{}' is a {}x{} image, but must have one value per class", name, shape.height,
                               shape.width);
     }
-    graph_.outputs.push_back({name, tensor->node});
+    // A result has both the logits and the scores, so a graph's pair of them is one output.
+    const auto same_node = std::ranges::find(graph_.outputs, tensor->node, &GraphOutput::node);
+    if (same_node == graph_.outputs.end() || (same_node->activation && tensor->activation)) {
+      graph_.outputs.push_back({name, tensor->node, tensor->activation});
+    } else if (tensor->activation) {
+      same_node->activation = tensor->activation;
+    }
     return {};
   }
 
+  int64_t opset_;
+  std::filesystem::path model_directory_;
+  OperatorImporters importers_ = list_elementwise_importers();
   Graph graph_;
-  // Empty for a tensor that is defined but could not be imported.
-  std::map<std::string, std::optional<Value>> values_;
+  std::map<std::string, const onnx::TensorProto*> initializers_;
+  std::map<std::string, Value> values_;
+  std::set<std::string> failed_names_;
+  int64_t element_budget_ = kFreeElementCount;
 };
 
 }  // namespace
 
 Result<Graph> import_onnx_file(const std::filesystem::path& path) {
   onnx::ModelProto proto;
-  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, std::numeric_limits<int32_t>::max()));
-  if (!proto.ParseFromString(contents) || !proto.has_graph()) {
-    return make_model_error("{} is not an ONNX model, or is truncated", path.string());
-  }
-  for (const auto& opset : proto.opset_import()) {
-    if (is_default_domain(opset.domain()) && opset.version() < kMinOpset) {
-      return make_model_error("the model uses opset {}; export it with opset {} or later", opset.version(), kMinOpset);
+  {
+    TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, std::numeric_limits<int32_t>::max()));
+    if (!proto.ParseFromString(contents) || !proto.has_graph()) {
+      return make_model_error("{} is not an ONNX model, or is truncated", path.string());
     }
   }
-  return Importer().import_graph(proto.graph());
+  const auto opset = std::ranges::find_if(proto.opset_import(), is_default_domain, &onnx::OperatorSetIdProto::domain);
+  const int64_t version = opset == proto.opset_import().end() ? 0 : opset->version();
+  if (version < kMinOpset) {
+    return make_model_error("the model uses opset {}; export it with opset {} or later", version, kMinOpset);
+  }
+  TWINFER_RETURN_IF_ERROR(validate_sizes(proto.graph()));
+  return Importer(version, path.parent_path()).import_graph(proto.graph());
 }
 
 }  // namespace twinfer::compiler

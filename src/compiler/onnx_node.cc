@@ -1,85 +1,80 @@
 #include "compiler/onnx_node.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
-#include <cmath>
-#include <cstring>
 
 namespace twinfer::compiler {
-namespace {
-
-template <typename Element, typename Field>
-std::vector<double> decode_elements(const std::string& raw_data, const Field& field) {
-  if (raw_data.size() < sizeof(Element)) {
-    return {field.begin(), field.end()};
-  }
-  std::vector<Element> elements(raw_data.size() / sizeof(Element));
-  std::memcpy(elements.data(), raw_data.data(), elements.size() * sizeof(Element));
-  return {elements.begin(), elements.end()};
-}
-
-}  // namespace
-
-Result<int64_t> count_elements(const Dimensions& dimensions) {
-  int64_t count = 1;
-  for (const int64_t dimension : dimensions) {
-    if (dimension < 0 || dimension > kMaxElementCount || count * dimension > kMaxElementCount) {
-      return make_model_error("a tensor has a negative dimension or more than {} elements", kMaxElementCount);
-    }
-    count *= dimension;
-  }
-  return count;
-}
-
-Result<ConstantValue> decode_tensor(const onnx::TensorProto& tensor) {
-  if (tensor.data_location() == onnx::TensorProto::EXTERNAL) {
-    return make_model_error("tensor '{}' uses external data; save the model as a single file", tensor.name());
-  }
-  ConstantValue value{.dimensions = {tensor.dims().begin(), tensor.dims().end()}};
-  TWINFER_ASSIGN_OR_RETURN(const int64_t element_count, count_elements(value.dimensions));
-  switch (tensor.data_type()) {
-    case onnx::TensorProto::FLOAT:
-      value.elements = decode_elements<float>(tensor.raw_data(), tensor.float_data());
-      break;
-    case onnx::TensorProto::INT64:
-      value.elements = decode_elements<int64_t>(tensor.raw_data(), tensor.int64_data());
-      break;
-    case onnx::TensorProto::BOOL:
-      value.elements = decode_elements<uint8_t>(tensor.raw_data(), tensor.int32_data());
-      break;
-    default:
-      return make_model_error("tensor '{}' has the unsupported element type {}; export the model in float32",
-                              tensor.name(), tensor.data_type());
-  }
-  if (std::cmp_not_equal(value.elements.size(), element_count)) {
-    return make_model_error("tensor '{}' has {} elements, but its dimensions need {}", tensor.name(),
-                            value.elements.size(), element_count);
-  }
-  if (!std::ranges::all_of(value.elements, [](double element) { return std::isfinite(element); })) {
-    return make_model_error("tensor '{}' contains NaN or infinity", tensor.name());
-  }
-  return value;
-}
 
 Result<TensorValue> OnnxNode::get_tensor(size_t index) const {
-  if (!has_input(index) || !std::holds_alternative<TensorValue>(*inputs[index])) {
+  if (!has_input(index) || is_constant(index)) {
     return make_model_error("input {} must depend on the image", index);
   }
-  return std::get<TensorValue>(*inputs[index]);
+  const auto& tensor = std::get<TensorValue>(*inputs[index]);
+  if (tensor.activation) {
+    return make_model_error(
+        "input {} comes from a Softmax or Sigmoid, which is supported only as the last operation before an output; "
+        "inside the network, use Relu, Clip or LeakyRelu",
+        index);
+  }
+  return tensor;
 }
 
-Result<NodeIndex> OnnxNode::get_image(size_t index) const {
+Result<TensorValue> OnnxNode::get_image(size_t index, const Graph& graph) const {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue tensor, get_tensor(index));
-  if (tensor.is_flat) {
-    return make_model_error("input {} must have 4 dimensions, but has 2", index);
+  const TensorValue expected = create_image_view(graph, tensor.node, tensor.get_batch_size());
+  if (tensor.dimensions != expected.dimensions || tensor.order != expected.order) {
+    return make_model_error("input {} is [{}] after a Reshape or Transpose, but must be [{}] in channels-first order",
+                            index, fmt::join(tensor.dimensions, ", "), fmt::join(expected.dimensions, ", "));
   }
-  return tensor.node;
+  return tensor;
 }
 
 Result<const ConstantValue*> OnnxNode::get_constant(size_t index) const {
-  if (!has_input(index) || !std::holds_alternative<ConstantValue>(*inputs[index])) {
+  if (!is_constant(index)) {
     return make_model_error("input {} must be a constant", index);
   }
   return &std::get<ConstantValue>(*inputs[index]);
+}
+
+Result<Dimensions> OnnxNode::get_dimensions(size_t index) const {
+  if (!has_input(index)) {
+    return make_model_error("input {} is missing", index);
+  }
+  return std::visit([](const auto& value) { return value.dimensions; }, *inputs[index]);
+}
+
+Result<double> OnnxNode::get_scalar(size_t index, double default_value) const {
+  if (!has_input(index)) {
+    return default_value;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, get_constant(index));
+  if (constant->elements.size() != 1) {
+    return make_model_error("input {} has {} elements, expected 1", index, constant->elements.size());
+  }
+  return constant->elements[0];
+}
+
+Result<Dimensions> OnnxNode::get_list(size_t index, std::string_view attribute_name) const {
+  if (!has_input(index)) {
+    return get_integers(attribute_name, {});
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, get_constant(index));
+  if (constant->elements.size() > 2 * kMaxRank) {
+    return make_model_error("input {} has {} elements, more than {}", index, constant->elements.size(), 2 * kMaxRank);
+  }
+  Dimensions values(constant->elements.size());
+  std::ranges::transform(constant->elements, values.begin(), convert_to_index);
+  return values;
+}
+
+Status OnnxNode::check_result_size(const Dimensions& dimensions) const {
+  TWINFER_ASSIGN_OR_RETURN(const int64_t element_count, count_elements(dimensions));
+  if (element_count > max_element_count) {
+    return make_model_error("the result [{}] is far larger than the stored weights; store it as an initializer",
+                            fmt::join(dimensions, ", "));
+  }
+  return {};
 }
 
 const onnx::AttributeProto* OnnxNode::find_attribute(std::string_view attribute_name) const {
@@ -105,6 +100,39 @@ std::string OnnxNode::get_string(std::string_view attribute_name, const std::str
 Dimensions OnnxNode::get_integers(std::string_view attribute_name, const Dimensions& default_value) const {
   const auto* attribute = find_attribute(attribute_name);
   return attribute ? Dimensions(attribute->ints().begin(), attribute->ints().end()) : default_value;
+}
+
+Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count) {
+  if (!node.has_input(index)) {
+    return Matrix(Matrix::Zero(1, channel_count));
+  }
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(index));
+  const auto element_count = std::ssize(constant->elements);
+  if (element_count != 1 && (element_count != channel_count || constant->dimensions.back() != channel_count)) {
+    return make_model_error("input {} is [{}], but must have 1 value or one for each of {} channels", index,
+                            fmt::join(constant->dimensions, ", "), channel_count);
+  }
+  return Matrix(ChannelVector::Map(constant->elements.data(), element_count)
+                    .cast<float>()
+                    .replicate(1, channel_count / element_count));
+}
+
+int64_t convert_to_index(double value) { return static_cast<int64_t>(std::clamp(value, -0x1p40, 0x1p40)); }
+
+Result<Dimensions> normalize_axes(Dimensions axes, size_t rank) {
+  const auto limit = static_cast<int64_t>(rank);
+  for (auto axis = axes.begin(); axis != axes.end(); ++axis) {
+    if (*axis < -limit || *axis >= limit || std::count(axes.begin(), axis, (*axis + limit) % limit) > 0) {
+      return make_model_error("axis {} is repeated, or outside a tensor of {} dimensions", *axis, rank);
+    }
+    *axis = (*axis + limit) % limit;
+  }
+  return axes;
+}
+
+Result<size_t> normalize_axis(int64_t axis, size_t rank) {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions axes, normalize_axes({axis}, rank));
+  return static_cast<size_t>(axes[0]);
 }
 
 }  // namespace twinfer::compiler

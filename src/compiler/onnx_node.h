@@ -1,53 +1,37 @@
 // What an operator's importer sees of one ONNX node.
 #pragma once
 
-#include <onnx/onnx_pb.h>
-
-#include <optional>
 #include <variant>
 
-#include "compiler/graph.h"
+#include "compiler/onnx_view.h"
 
 namespace twinfer::compiler {
 
-using Dimensions = std::vector<int64_t>;
-
-// A tensor known at compile time, in ONNX element order.
-struct ConstantValue {
-  Dimensions dimensions;
-  std::vector<double> elements;
-};
-
-// A tensor that depends on the scan. ONNX sees it as [1, C, H, W], or as [1, C * H * W] if `is_flat`.
-struct TensorValue {
-  NodeIndex node = 0;
-  bool is_flat = false;
-};
-
 using Value = std::variant<ConstantValue, TensorValue>;
-
-inline constexpr int64_t kMaxElementCount = int64_t{1} << 28;
-
-template <typename... Arguments>
-Error make_model_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
-  return make_error(ErrorCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
-}
-
-// Fails if a dimension is negative or the product exceeds kMaxElementCount.
-Result<int64_t> count_elements(const Dimensions& dimensions);
-
-Result<ConstantValue> decode_tensor(const onnx::TensorProto& tensor);
 
 struct OnnxNode {
   const onnx::NodeProto& proto;
   std::string name;
+  int64_t opset = 0;
+  const std::filesystem::path& model_directory;
+  // The size of the largest constant that the node may create.
+  int64_t max_element_count = 0;
   std::vector<const Value*> inputs;  // Null for an omitted input.
 
   bool has_input(size_t index) const { return index < inputs.size() && inputs[index] != nullptr; }
+  bool is_constant(size_t index) const {
+    return has_input(index) && std::holds_alternative<ConstantValue>(*inputs[index]);
+  }
   Result<TensorValue> get_tensor(size_t index) const;
-  // The node of an input with the dimensions [1, C, H, W].
-  Result<NodeIndex> get_image(size_t index) const;
+  // Requires the dimensions [batch, channels, height, width].
+  Result<TensorValue> get_image(size_t index, const Graph& graph) const;
   Result<const ConstantValue*> get_constant(size_t index) const;
+  // Of a constant or a tensor.
+  Result<Dimensions> get_dimensions(size_t index) const;
+  Result<double> get_scalar(size_t index, double default_value) const;
+  // A short list that later opsets pass as input `index`, and earlier ones as an attribute. Empty if it is omitted.
+  Result<Dimensions> get_list(size_t index, std::string_view attribute_name = {}) const;
+  Status check_result_size(const Dimensions& dimensions) const;
 
   const onnx::AttributeProto* find_attribute(std::string_view attribute_name) const;
   int64_t get_integer(std::string_view attribute_name, int64_t default_value) const;
@@ -55,5 +39,15 @@ struct OnnxNode {
   std::string get_string(std::string_view attribute_name, const std::string& default_value) const;
   Dimensions get_integers(std::string_view attribute_name, const Dimensions& default_value) const;
 };
+
+// One row with a value per channel, from a scalar or a vector. Zeros if the input is omitted.
+Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count);
+
+// Saturates at +-2^40, which keeps the sums and products of indices within 64 bits.
+int64_t convert_to_index(double value);
+
+// Resolves negative axes. Fails if an axis is out of range or repeated.
+Result<Dimensions> normalize_axes(Dimensions axes, size_t rank);
+Result<size_t> normalize_axis(int64_t axis, size_t rank);
 
 }  // namespace twinfer::compiler

@@ -11,6 +11,10 @@ namespace twinfer::compiler {
 using OperatorImporter = Result<Value> (*)(const OnnxNode&, Graph&);
 
 // By operator type, for the default ONNX domain.
-const std::map<std::string, OperatorImporter>& get_operator_importers();
+using OperatorImporters = std::map<std::string, OperatorImporter>;
+
+OperatorImporters list_elementwise_importers();
+OperatorImporters list_shape_importers();
+OperatorImporters list_window_importers();
 
 }  // namespace twinfer::compiler

@@ -5,15 +5,22 @@
 
 namespace twinfer::compiler {
 
-// Removes unused nodes, folds per-channel affine maps into the convolutions before them, and establishes:
+// Removes unused nodes, applies the rewrites of folding.h, and establishes:
 // - A linear node has one consumer: an Add, an activation or an output. So each activation and each output is the root
 //   of a tree of linear nodes, which is accumulated at one scale.
 // - The leaves of a tree are convolutions and shortcuts. A shortcut is an activation, or max pools of one.
-// - The tree of an output has no shortcut.
+// - The tree of an output has no shortcut. A clipped ReLU, whose range is fixed, neither has one nor is one.
 Graph rewrite_graph(Graph graph);
 
-// The input or activation whose scales a node that is not linear inherits through pools.
-NodeIndex find_scale_source(const Graph& graph, NodeIndex node_index);
+// Adds an activation after each average pool of a rewritten graph. A pool's sum is several bits wider than its mean
+// needs, and the next convolution's weights lose as many bits. Costs four flights per pool.
+Graph requantize_average_pools(Graph graph);
+
+// The activation whose scales a shortcut inherits through max pools.
+NodeIndex find_scale_source(const Graph& graph, NodeIndex shortcut);
+
+// For each channel of each node that is not linear, the input or activation whose scale the channel inherits.
+std::vector<std::vector<NodeIndex>> find_channel_sources(const Graph& graph);
 
 // For each linear node, the root of its tree: an activation, or an output's node. For other nodes, the node itself.
 std::vector<NodeIndex> find_roots(const Graph& graph);

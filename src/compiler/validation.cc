@@ -3,13 +3,14 @@
 #include <Eigen/Core>
 #include <cmath>
 
-#include "base/worker_pool.h"
+#include "compiler/float_evaluator.h"
 #include "model/evaluator.h"
 
 namespace twinfer::compiler {
 namespace {
 
-double compute_clamped_fraction(const model::Program& program, const std::vector<RingArray>& tensors) {
+double compute_clamped_fraction(const model::Program& program, const ClippedChannels& clipped_channels,
+                                const std::vector<RingArray>& tensors) {
   size_t clamped_count = 0;
   size_t activation_count = 0;
   for (size_t index = 0; index < tensors.size(); ++index) {
@@ -17,8 +18,14 @@ double compute_clamped_fraction(const model::Program& program, const std::vector
       const uint32_t minimum = requantize->minimum;
       const uint32_t maximum = minimum + (1U << requantize->activation_bits);
       activation_count += tensors[index].size();
-      clamped_count += std::ranges::count_if(
-          tensors[index], [&](uint32_t value) { return value == maximum || (value == minimum && minimum != 0); });
+      const auto clipped = clipped_channels.find(index);
+      const auto is_clipped = [&](size_t element) {
+        return clipped != clipped_channels.end() && clipped->second[element % clipped->second.size()];
+      };
+      for (size_t element = 0; element < tensors[index].size(); ++element) {
+        const uint32_t value = tensors[index][element];
+        clamped_count += (value == maximum && !is_clipped(element)) || (minimum != 0 && value == minimum) ? 1 : 0;
+      }
     }
   }
   return static_cast<double>(clamped_count) / std::max<size_t>(activation_count, 1);
@@ -42,7 +49,7 @@ Eigen::ArrayXd compute_errors(const std::vector<double>& actual, const std::vect
 }
 
 Result<AccuracyReport> measure_sample(const model::Manifest& manifest, const model::Evaluator& evaluator,
-                                      const Sample& sample) {
+                                      const ClippedChannels& clipped_channels, const Sample& sample) {
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::quantize_pixels(manifest, sample.pixels));
   TWINFER_ASSIGN_OR_RETURN(const auto tensors, evaluator.evaluate_tensors(input));
   std::vector<uint32_t> outputs;
@@ -54,16 +61,19 @@ Result<AccuracyReport> measure_sample(const model::Manifest& manifest, const mod
   const model::Prediction expected = compute_float_prediction(manifest, sample.float_logits);
   const Eigen::ArrayXd logit_errors = compute_errors(actual.logits, expected.logits);
   return AccuracyReport{1, compute_errors(actual.scores, expected.scores).maxCoeff(), logit_errors.maxCoeff(),
-                        std::sqrt(logit_errors.square().mean()), compute_clamped_fraction(manifest.program, tensors)};
+                        std::sqrt(logit_errors.square().mean()),
+                        compute_clamped_fraction(manifest.program, clipped_channels, tensors)};
 }
 
 }  // namespace
 
-Result<AccuracyReport> measure_accuracy(const model::CompiledModel& model, std::span<const Sample> samples) {
+Result<AccuracyReport> measure_accuracy(const Graph& graph, const model::CompiledModel& model,
+                                        const ClippedChannels& clipped_channels, std::span<const Sample> samples) {
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(model.manifest.program, model.parameters));
   std::vector<Result<AccuracyReport>> reports(samples.size(), AccuracyReport{});
-  run_in_parallel(samples.size(),
-                  [&](size_t index) { reports[index] = measure_sample(model.manifest, evaluator, samples[index]); });
+  run_evaluations(graph, 1, samples.size(), [&](size_t index) {
+    reports[index] = measure_sample(model.manifest, evaluator, clipped_channels, samples[index]);
+  });
   AccuracyReport total{.image_count = samples.size()};
   for (const auto& report : reports) {
     TWINFER_RETURN_IF_ERROR(report);

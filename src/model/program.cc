@@ -9,17 +9,11 @@
 namespace twinfer::model {
 namespace {
 
-constexpr size_t kMaxNodeCount = 8192;
-constexpr size_t kMaxNodeInputCount = 256;
 constexpr size_t kMaxNodeNameBytes = 512;
 constexpr uint32_t kMaxSideLength = 4096;
 constexpr uint32_t kMaxChannelCount = 1 << 20;
 constexpr size_t kMaxTensorElementCount = size_t{1} << 26;
-constexpr size_t kMaxTotalElementCount = size_t{1} << 30;
 constexpr size_t kMaxParameterCount = size_t{1} << 28;
-constexpr double kMaxOperationCount = 0x1p38;
-constexpr size_t kMaxOutputCount = 64;
-constexpr size_t kMaxOutputElementCount = 32768;
 constexpr int64_t kMaxInt32 = std::numeric_limits<int32_t>::max();
 
 template <typename... Arguments>
@@ -31,14 +25,6 @@ Status require_that(bool condition, fmt::format_string<Arguments...> format, Arg
 }
 
 bool is_within(size_t value, size_t minimum, size_t maximum) { return value >= minimum && value <= maximum; }
-
-Status validate_shape(const ring::Shape& shape) {
-  return require_that(is_within(shape.height, 1, kMaxSideLength) && is_within(shape.width, 1, kMaxSideLength) &&
-                          is_within(shape.channel_count, 1, kMaxChannelCount) &&
-                          shape.get_element_count() <= kMaxTensorElementCount,
-                      "shape {}x{}x{} is empty or exceeds {} per side, {} channels or {} elements", shape.height,
-                      shape.width, shape.channel_count, kMaxSideLength, kMaxChannelCount, kMaxTensorElementCount);
-}
 
 Status validate_window(const ring::Window& window) {
   for (const ring::WindowAxis& axis : {window.rows, window.columns}) {
@@ -205,6 +191,14 @@ Status validate_outputs(const Program& program) {
 }
 
 }  // namespace
+
+Status validate_shape(const ring::Shape& shape) {
+  return require_that(is_within(shape.height, 1, kMaxSideLength) && is_within(shape.width, 1, kMaxSideLength) &&
+                          is_within(shape.channel_count, 1, kMaxChannelCount) &&
+                          shape.get_element_count() <= kMaxTensorElementCount,
+                      "shape {}x{}x{} is empty or exceeds {} per side, {} channels or {} elements", shape.height,
+                      shape.width, shape.channel_count, kMaxSideLength, kMaxChannelCount, kMaxTensorElementCount);
+}
 
 Status validate_program(const Program& program) {
   TWINFER_RETURN_IF_ERROR(require_that(is_within(program.nodes.size(), 1, kMaxNodeCount),

@@ -105,6 +105,16 @@ struct NodeParameters {
 // Indexed by node.
 using Parameters = std::vector<NodeParameters>;
 
+inline constexpr size_t kMaxNodeCount = 8192;
+inline constexpr size_t kMaxNodeInputCount = 256;
+inline constexpr size_t kMaxTotalElementCount = size_t{1} << 30;
+inline constexpr double kMaxOperationCount = 0x1p38;
+inline constexpr size_t kMaxOutputCount = 64;
+inline constexpr size_t kMaxOutputElementCount = 32768;
+
+// Checks the size limits of one tensor.
+Status validate_shape(const ring::Shape& shape);
+
 // Checks the structure, shapes and size limits of a program from an untrusted source.
 Status validate_program(const Program& program);
 

@@ -19,7 +19,8 @@ constexpr size_t kMaxInlinedTermCount = 4;
 
 struct TensorWidths {
   unsigned ring_bits = 0;    // What the widest consumer needs; 0 if no output depends on the tensor.
-  unsigned opened_bits = 0;  // What the widest convolution among the consumers needs.
+  unsigned opened_bits = 0;  // What the widest convolution of the tensor, or of a concatenation with it, needs.
+  bool is_read_unopened = false;
 };
 
 // For each node, whether it is a Requantize that only truncates, because the MaxPool that consumes it clamps.
@@ -62,6 +63,7 @@ std::vector<TensorWidths> derive_widths(const model::Program& program) {
   std::vector<TensorWidths> widths(program.nodes.size());
   for (const model::Output& output : program.outputs) {
     widths[output.tensor].ring_bits = std::max(widths[output.tensor].ring_bits, output.ring_bits);
+    widths[output.tensor].is_read_unopened = true;
   }
   for (size_t node_index = widths.size(); node_index-- > 0;) {
     const model::Node& node = program.nodes[node_index];
@@ -73,6 +75,11 @@ std::vector<TensorWidths> derive_widths(const model::Program& program) {
       input.ring_bits = std::max(input.ring_bits, get_required_input_bits(node, index, ring_bits) + extra_bits);
       if (std::holds_alternative<model::Convolution>(node.operation)) {
         input.opened_bits = std::max(input.opened_bits, ring_bits);
+      } else if (std::holds_alternative<model::Concatenation>(node.operation)) {
+        input.opened_bits = std::max(input.opened_bits, widths[node_index].opened_bits);
+        input.is_read_unopened |= widths[node_index].is_read_unopened;
+      } else {
+        input.is_read_unopened = true;
       }
     }
   }
@@ -114,11 +121,16 @@ class Lowering {
   Expression lower_node(const model::Constant&) { return create_expression(load_constant(builder_, node_index_)); }
 
   Expression lower_node(const model::Convolution&) {
-    const model::TensorIndex input = get_node().inputs[0];
-    if (!opened_inputs_.contains(input)) {
-      opened_inputs_.emplace(input, open_input(builder_, get_input(), widths_[input].opened_bits));
+    return create_expression(
+        apply_convolution(builder_, node_index_, open_tensor(get_node().inputs[0]), get_ring_bits()));
+  }
+
+  // Opens each tensor once. A concatenation is opened through its parts, which other concatenations may share.
+  const OpenedInput& open_tensor(model::TensorIndex tensor) {
+    if (!opened_inputs_.contains(tensor)) {
+      opened_inputs_.emplace(tensor, open_input(builder_, values_[tensor], widths_[tensor].opened_bits));
     }
-    return create_expression(apply_convolution(builder_, node_index_, opened_inputs_.at(input), get_ring_bits()));
+    return opened_inputs_.at(tensor);
   }
 
   Expression lower_node(const model::WeightedSum& sum) {
@@ -133,15 +145,22 @@ class Lowering {
   }
 
   Expression lower_node(const model::Concatenation&) {
-    Expression result{.shape = get_node().shape};
-    uint32_t first_channel = 0;
-    for (size_t index = 0; index < get_node().inputs.size(); ++index) {
-      Expression& input = get_input(index);
-      store_value(input);
-      result.terms.push_back({.tensor = input.terms[0].tensor, .first_channel = first_channel});
-      first_channel += input.shape.channel_count;
+    if (widths_[node_index_].opened_bits > 0) {
+      std::vector<OpenedInput> parts;
+      for (const model::TensorIndex input : get_node().inputs) {
+        parts.push_back(open_tensor(input));
+      }
+      opened_inputs_.emplace(node_index_, concatenate_openings(builder_, parts));
     }
-    return result;
+    if (!widths_[node_index_].is_read_unopened) {
+      return {};
+    }
+    std::vector<Tensor> parts;
+    for (size_t index = 0; index < get_node().inputs.size(); ++index) {
+      store_value(get_input(index));
+      parts.push_back(get_input(index).terms[0].tensor);
+    }
+    return concatenate_tensors(parts);
   }
 
   Expression lower_node(const model::SumPool& pool) {

@@ -119,6 +119,15 @@ OpenedInput open_input(PlanBuilder& builder, const Expression& expression, unsig
   return result;
 }
 
+OpenedInput concatenate_openings(PlanBuilder& builder, std::span<const OpenedInput> parts) {
+  const auto concatenate_member = [&](Tensor OpenedInput::*member) {
+    std::vector<Tensor> tensors(parts.size());
+    std::ranges::transform(parts, tensors.begin(), member);
+    return store_expression(builder, concatenate_tensors(tensors));
+  };
+  return {concatenate_member(&OpenedInput::mask), concatenate_member(&OpenedInput::opened)};
+}
+
 Tensor apply_convolution(PlanBuilder& builder, model::TensorIndex node_index, const OpenedInput& input,
                          unsigned ring_bits) {
   const ring::ConvolutionShape shape = model::get_convolution_shape(builder.get_program(), node_index);

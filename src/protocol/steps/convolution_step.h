@@ -4,7 +4,8 @@
 //   Opened:  E = y - A, modulo the output's ring.
 //   Output:  z_i = bias_i + F * A_i + W_i * E, with the offset C. F * A_i runs while E is in flight.
 //
-// Convolutions of the same tensor are one product with their weights stacked, so they share one opening.
+// Convolutions of the same tensor are one product with their weights stacked, so they share one opening. The same
+// holds for convolutions of concatenations that contain the tensor.
 #pragma once
 
 #include "protocol/steps/plan_builder.h"
@@ -17,6 +18,9 @@ struct OpenedInput {
 };
 
 OpenedInput open_input(PlanBuilder& builder, const Expression& input, unsigned ring_bits);
+
+// The opening of the concatenation of the parts, without a further message.
+OpenedInput concatenate_openings(PlanBuilder& builder, std::span<const OpenedInput> parts);
 
 Tensor apply_convolution(PlanBuilder& builder, model::TensorIndex node_index, const OpenedInput& input,
                          unsigned ring_bits);

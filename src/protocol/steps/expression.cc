@@ -65,6 +65,15 @@ ring::Range get_source_elements(const Term& term, const ring::Shape& shape, ring
 
 Expression create_expression(const Tensor& tensor) { return {tensor.shape, {Term{.tensor = tensor}}}; }
 
+Expression concatenate_tensors(std::span<const Tensor> parts) {
+  Expression result{{parts[0].shape.height, parts[0].shape.width, 0}};
+  for (const Tensor& part : parts) {
+    result.terms.push_back({.tensor = part, .first_channel = result.shape.channel_count});
+    result.shape.channel_count += part.shape.channel_count;
+  }
+  return result;
+}
+
 void add_expression(Expression& sum, const Expression& addend, uint32_t multiplier) {
   TWINFER_CHECK(sum.shape == addend.shape);
   sum.constant += multiplier * addend.constant;

@@ -44,6 +44,9 @@ struct Expression {
 
 Expression create_expression(const Tensor& tensor);
 
+// Joins tensors of one height and width along the channels.
+Expression concatenate_tensors(std::span<const Tensor> parts);
+
 // sum += multiplier * addend. The shapes are equal.
 void add_expression(Expression& sum, const Expression& addend, uint32_t multiplier);
 Expression add_constant(Expression expression, uint32_t constant);

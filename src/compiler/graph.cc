@@ -1,0 +1,67 @@
+#include "compiler/graph.h"
+
+#include <numeric>
+
+#include "model/window.h"
+
+namespace twinfer::compiler {
+
+NodeIndex Graph::add_affine_map(std::string name, NodeIndex input, Matrix factors, Matrix offsets) {
+  return add_node({.name = std::move(name),
+                   .kind = NodeKind::kConvolution,
+                   .inputs = {input},
+                   .shape = nodes[input].shape,
+                   .group_count = nodes[input].shape.channel_count,
+                   .weights = std::move(factors),
+                   .bias = std::move(offsets)});
+}
+
+NodeIndex Graph::add_affine_map(std::string name, NodeIndex input, float factor, float offset) {
+  const uint32_t channel_count = nodes[input].shape.channel_count;
+  return add_affine_map(std::move(name), input, Matrix::Constant(1, channel_count, factor),
+                        Matrix::Constant(1, channel_count, offset));
+}
+
+NodeIndex Graph::add_sum(std::string name, NodeIndex left, NodeIndex right) {
+  return add_node({std::move(name), NodeKind::kAdd, {left, right}, nodes[left].shape});
+}
+
+NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inputs) {
+  if (inputs.size() == 1) {
+    return inputs[0];
+  }
+  ring::Shape shape{nodes[inputs[0]].shape.height, nodes[inputs[0]].shape.width, 0};
+  for (const NodeIndex input : inputs) {
+    shape.channel_count += nodes[input].shape.channel_count;
+  }
+  return add_node({std::move(name), NodeKind::kConcatenation, std::move(inputs), shape});
+}
+
+bool Graph::is_affine_map(const GraphNode& node) const {
+  return node.kind == NodeKind::kConvolution && node.window == ring::Window{} && node.shape == get_input_shape(node) &&
+         node.group_count == node.shape.channel_count;
+}
+
+bool Graph::reads_padding(const GraphNode& node) const {
+  const auto exceeds_input = [](const ring::WindowAxis& axis, uint32_t input_size, uint32_t output_size) {
+    return axis.pad_begin > 0 || model::get_input_position(axis, output_size - 1, axis.size - 1) >= input_size;
+  };
+  const ring::Shape& input_shape = get_input_shape(node);
+  return exceeds_input(node.window.rows, input_shape.height, node.shape.height) ||
+         exceeds_input(node.window.columns, input_shape.width, node.shape.width);
+}
+
+uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::WindowAxis& axis) {
+  uint64_t multiple = divisors.empty() ? axis.size : 1;
+  for (size_t index = 0; index < divisors.size() && multiple <= (1 << 20); ++index) {
+    multiple = std::lcm<uint64_t>(multiple, divisors[index]);
+  }
+  return multiple;
+}
+
+double get_common_divisor(const GraphNode& pool) {
+  return static_cast<double>(get_common_divisor(pool.row_divisors, pool.window.rows) *
+                             get_common_divisor(pool.column_divisors, pool.window.columns));
+}
+
+}  // namespace twinfer::compiler

@@ -1,0 +1,109 @@
+#include "compiler/onnx_view.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace twinfer::compiler {
+
+int64_t TensorValue::get_batch_size() const {
+  const auto found = std::ranges::find(order, AxisKind::kBatch, &Axis::kind);
+  return found == order.end() ? 1 : found->size;
+}
+
+TensorValue create_view(NodeIndex node, const std::vector<Axes>& groups) {
+  TensorValue view{node, Dimensions(groups.size(), 1)};
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (const Axis& axis : groups[index]) {
+      view.dimensions[index] *= axis.size;
+      if (axis.size > 1) {
+        view.order.push_back(axis);
+      }
+    }
+  }
+  return view;
+}
+
+TensorValue create_image_view(const Graph& graph, NodeIndex node, int64_t batch_size) {
+  const ring::Shape& shape = graph.nodes[node].shape;
+  return create_view(node, {{Axis{AxisKind::kBatch, batch_size}},
+                            {Axis{AxisKind::kChannel, shape.channel_count}},
+                            {Axis{AxisKind::kRow, shape.height}},
+                            {Axis{AxisKind::kColumn, shape.width}}});
+}
+
+Result<std::vector<Axes>> group_axes(const TensorValue& tensor) {
+  std::vector<Axes> groups;
+  auto axis = tensor.order.begin();
+  for (const int64_t dimension : tensor.dimensions) {
+    groups.emplace_back();
+    int64_t size = 1;
+    for (; size < dimension && axis != tensor.order.end(); ++axis) {
+      size *= axis->size;
+      groups.back().push_back(*axis);
+    }
+    if (size != dimension) {
+      return make_model_error("the input was reshaped to [{}], which splits the channels, rows or columns",
+                              fmt::join(tensor.dimensions, ", "));
+    }
+  }
+  return groups;
+}
+
+bool contains_axis(const Axes& axes, AxisKind kind) { return std::ranges::count(axes, kind, &Axis::kind) > 0; }
+
+std::vector<Eigen::Index> list_element_indices(const TensorValue& tensor, const ring::Shape& shape) {
+  std::vector<Eigen::Index> indices = {0};
+  for (const Axis& axis : tensor.order) {
+    if (axis.kind == AxisKind::kBatch) {
+      continue;
+    }
+    const int64_t stride = axis.kind == AxisKind::kChannel  ? 1
+                           : axis.kind == AxisKind::kColumn ? shape.channel_count
+                                                            : int64_t{shape.width} * shape.channel_count;
+    for (const Eigen::Index outer_index : std::exchange(indices, {})) {
+      for (int64_t position = 0; position < axis.size; ++position) {
+        indices.push_back(outer_index + position * stride);
+      }
+    }
+  }
+  return indices;
+}
+
+Result<Matrix> broadcast_to_tensor(const ConstantValue& constant, const TensorValue& tensor, const ring::Shape& shape) {
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions dimensions, broadcast_dimensions(constant.dimensions, tensor.dimensions));
+  if (dimensions != tensor.dimensions) {
+    return make_model_error("the constant [{}] would enlarge the tensor [{}]", fmt::join(constant.dimensions, ", "),
+                            fmt::join(tensor.dimensions, ", "));
+  }
+  if (constant.elements.size() == 1) {
+    return Matrix(Matrix::Constant(1, shape.channel_count, static_cast<float>(constant.elements[0])));
+  }
+  // The constant is expanded only along the dimensions in which it varies, and along the channels.
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(tensor));
+  const size_t first_dimension = groups.size() - constant.dimensions.size();
+  bool varies_by_position = false;
+  for (size_t index = first_dimension; index < groups.size(); ++index) {
+    if (constant.dimensions[index - first_dimension] > 1) {
+      if (contains_axis(groups[index], AxisKind::kBatch)) {
+        return make_model_error("the constant differs between the scans of a batch; export with a batch size of 1");
+      }
+      varies_by_position |= groups[index].size() > 1 || !contains_axis(groups[index], AxisKind::kChannel);
+    }
+  }
+  for (Axes& group : groups) {
+    std::erase_if(group, [&](const Axis& axis) {
+      return axis.kind == AxisKind::kBatch || (axis.kind != AxisKind::kChannel && !varies_by_position);
+    });
+  }
+  const TensorValue view = create_view(tensor.node, groups);
+  const std::vector<double> elements = broadcast_constant(constant, view.dimensions).elements;
+  const std::vector<Eigen::Index> indices = list_element_indices(view, shape);
+  Matrix result(indices.size() / shape.channel_count, shape.channel_count);
+  for (size_t index = 0; index < indices.size(); ++index) {
+    result.data()[indices[index]] = static_cast<float>(elements[index]);
+  }
+  return (result.rowwise() - result.row(0)).isZero(0) ? Matrix(result.row(0)) : result;
+}
+
+}  // namespace twinfer::compiler

@@ -1,0 +1,293 @@
+// Convolutions, matrix products, pools and padding.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "compiler/onnx_operators.h"
+
+namespace twinfer::compiler {
+namespace {
+
+using MatrixOfDoubles = Eigen::Matrix<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
+
+constexpr int64_t kMaxWindowValue = 4096;
+constexpr double kMaxCommonDivisor = 1 << 24;
+
+struct AxisGeometry {
+  ring::WindowAxis window;
+  uint32_t output_size = 0;
+  // For each output, the taps inside the input, or inside the padded input if count_include_pad is set.
+  std::vector<uint32_t> tap_counts;
+};
+
+// The taps of the window at `start` whose position is in [begin, end).
+uint32_t count_taps(const ring::WindowAxis& axis, int64_t start, int64_t begin, int64_t end) {
+  const auto count_taps_before = [&](int64_t limit) {
+    return std::clamp<int64_t>((limit - start + axis.dilation - 1) / axis.dilation, 0, axis.size);
+  };
+  return count_taps_before(end) - count_taps_before(begin);
+}
+
+Result<Dimensions> read_window_attribute(const OnnxNode& node, const char* name, const Dimensions& default_value,
+                                         size_t value_count, int64_t minimum) {
+  Dimensions values = node.get_integers(name, default_value);
+  if (values.size() != value_count || std::ranges::min(values) < minimum ||
+      std::ranges::max(values) > kMaxWindowValue) {
+    return make_model_error("{} is [{}], but must have {} values from {} to {}", name, fmt::join(values, ", "),
+                            value_count, minimum, kMaxWindowValue);
+  }
+  return values;
+}
+
+Result<AxisGeometry> read_axis(const OnnxNode& node, const Dimensions& default_kernel, size_t axis,
+                               int64_t input_size) {
+  TWINFER_ASSIGN_OR_RETURN(const auto kernel, read_window_attribute(node, "kernel_shape", default_kernel, 2, 1));
+  TWINFER_ASSIGN_OR_RETURN(const auto strides, read_window_attribute(node, "strides", {1, 1}, 2, 1));
+  TWINFER_ASSIGN_OR_RETURN(const auto dilations, read_window_attribute(node, "dilations", {1, 1}, 2, 1));
+  TWINFER_ASSIGN_OR_RETURN(const auto pads, read_window_attribute(node, "pads", {0, 0, 0, 0}, 4, 0));
+  const int64_t stride = strides[axis];
+  const int64_t extent = (kernel[axis] - 1) * dilations[axis] + 1;
+  int64_t pad_begin = pads[axis];
+  int64_t pad_total = pad_begin + pads[axis + 2];
+  const std::string auto_pad = node.get_string("auto_pad", "NOTSET");
+  if (auto_pad == "SAME_UPPER" || auto_pad == "SAME_LOWER") {
+    pad_total = std::max<int64_t>(0, (input_size - 1) / stride * stride + extent - input_size);
+    pad_begin = (pad_total + (auto_pad == "SAME_LOWER" ? 1 : 0)) / 2;
+  } else if (auto_pad != "NOTSET" && (auto_pad != "VALID" || pad_total != 0)) {
+    return make_model_error("auto_pad '{}' is unknown or conflicts with pads", auto_pad);
+  }
+  const int64_t slack = input_size + pad_total - extent;
+  if (slack < 0) {
+    return make_model_error("the window's extent {} exceeds the padded input's {}", extent, input_size + pad_total);
+  }
+  int64_t last_index = slack / stride;
+  if (node.get_integer("ceil_mode", 0) != 0 && slack % stride != 0 &&
+      (last_index + 1) * stride < input_size + pad_begin) {
+    ++last_index;
+  }
+  AxisGeometry geometry{{static_cast<uint32_t>(kernel[axis]), static_cast<uint32_t>(stride),
+                         static_cast<uint32_t>(dilations[axis]), static_cast<uint32_t>(pad_begin)},
+                        static_cast<uint32_t>(last_index + 1)};
+  const bool counts_padding = node.get_integer("count_include_pad", 0) != 0;
+  for (int64_t index = 0; index <= last_index; ++index) {
+    geometry.tap_counts.push_back(count_taps(geometry.window, index * stride, counts_padding ? 0 : pad_begin,
+                                             input_size + (counts_padding ? pad_total : pad_begin)));
+  }
+  return geometry;
+}
+
+// A node that slides the ONNX node's window over `input`.
+Result<GraphNode> create_window_node(const OnnxNode& node, const Graph& graph, NodeKind kind, NodeIndex input,
+                                     const Dimensions& default_kernel) {
+  const ring::Shape shape = graph.nodes[input].shape;
+  TWINFER_ASSIGN_OR_RETURN(const AxisGeometry rows, read_axis(node, default_kernel, 0, shape.height));
+  TWINFER_ASSIGN_OR_RETURN(const AxisGeometry columns, read_axis(node, default_kernel, 1, shape.width));
+  TWINFER_RETURN_IF_ERROR(count_elements(
+      {rows.output_size, columns.output_size, rows.window.size, columns.window.size, shape.channel_count}));
+  GraphNode result{.name = node.name,
+                   .kind = kind,
+                   .inputs = {input},
+                   .shape = {rows.output_size, columns.output_size, shape.channel_count},
+                   .window = {rows.window, columns.window}};
+  if (result.is_pool() && std::min(std::ranges::min(rows.tap_counts), std::ranges::min(columns.tap_counts)) == 0) {
+    return make_model_error("a window covers only padding; reduce pads");
+  }
+  if (kind == NodeKind::kAveragePool) {
+    result.row_divisors = rows.tap_counts;
+    result.column_divisors = columns.tap_counts;
+    if (get_common_divisor(result) > kMaxCommonDivisor) {
+      return make_model_error("the partial windows have too many different sizes; set count_include_pad=1");
+    }
+  }
+  return result;
+}
+
+Value add_image_node(Graph& graph, GraphNode node, const TensorValue& input) {
+  return create_image_view(graph, graph.add_node(std::move(node)), input.get_batch_size());
+}
+
+Result<Value> import_convolution(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* weights, node.get_constant(1));
+  const Dimensions& dimensions = weights->dimensions;
+  if (dimensions.size() != 4 || weights->elements.empty()) {
+    return make_model_error("the weights are [{}], but must have 4 positive dimensions", fmt::join(dimensions, ", "));
+  }
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
+  TWINFER_ASSIGN_OR_RETURN(GraphNode result, create_window_node(node, graph, NodeKind::kConvolution, input.node,
+                                                                {dimensions[2], dimensions[3]}));
+  const int64_t group_count = node.get_integer("group", 1);
+  if (group_count < 1 || dimensions[0] % group_count != 0 ||
+      dimensions[1] * group_count != result.shape.channel_count || dimensions[2] != result.window.rows.size ||
+      dimensions[3] != result.window.columns.size) {
+    return make_model_error("the weights [{}] do not match kernel_shape, group={} and {} input channels",
+                            fmt::join(dimensions, ", "), group_count, result.shape.channel_count);
+  }
+  TWINFER_RETURN_IF_ERROR(count_elements({result.shape.height, result.shape.width, dimensions[0]}));
+  TWINFER_ASSIGN_OR_RETURN(result.bias, read_channel_values(node, 2, dimensions[0]));
+  result.shape.channel_count = dimensions[0];
+  result.group_count = group_count;
+  const int64_t tap_count = result.get_tap_count();
+  const auto source = MatrixOfDoubles::Map(weights->elements.data(), dimensions[0], dimensions[1] * tap_count);
+  result.weights.resize(source.cols(), source.rows());
+  for (Eigen::Index row = 0; row < source.cols(); ++row) {
+    result.weights.row(row % tap_count * dimensions[1] + row / tap_count) = source.col(row).transpose().cast<float>();
+  }
+  return add_image_node(graph, std::move(result), input);
+}
+
+// Gemm, and MatMul, which is Gemm with default attributes. The product is over the channels at each position, or over
+// all elements of a scan.
+Result<Value> import_matrix_product(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const ConstantValue* constant, node.get_constant(1));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  if (groups.empty() || constant->dimensions.size() != 2 || constant->elements.empty() ||
+      node.get_integer("transA", 0) != 0) {
+    return make_model_error("input 1 must be a matrix, and transA must be 0");
+  }
+  const bool is_transposed = node.get_integer("transB", 0) != 0;
+  const auto source = MatrixOfDoubles::Map(constant->elements.data(), constant->dimensions[0], constant->dimensions[1]);
+  const int64_t feature_count = is_transposed ? source.cols() : source.rows();
+  const int64_t channel_count = is_transposed ? source.rows() : source.cols();
+  const ring::Shape shape = graph.nodes[input.node].shape;
+  const bool is_global = std::cmp_equal(feature_count, shape.get_element_count());
+  const bool is_pointwise = groups.back() == create_view(0, {{Axis{AxisKind::kChannel, shape.channel_count}}}).order;
+  if (input.dimensions.back() != feature_count || contains_axis(groups.back(), AxisKind::kBatch) ||
+      !(is_global || is_pointwise)) {
+    return make_model_error(
+        "the weights expect {} features, which must be the channels or a whole flattened scan, but the input is [{}]",
+        feature_count, fmt::join(input.dimensions, ", "));
+  }
+  GraphNode result{node.name, NodeKind::kConvolution, {input.node}, shape};
+  if (is_global) {
+    result.shape = {};
+    result.window = {{.size = shape.height}, {.size = shape.width}};
+  }
+  result.shape.channel_count = channel_count;
+  TWINFER_RETURN_IF_ERROR(count_elements({result.get_position_count(), channel_count}));
+  TWINFER_ASSIGN_OR_RETURN(result.bias, read_channel_values(node, 2, channel_count));
+  result.bias *= static_cast<float>(node.get_float("beta", 1));
+  const std::vector<Eigen::Index> rows = list_element_indices(create_view(0, {groups.back()}), shape);
+  const double alpha = node.get_float("alpha", 1);
+  result.weights.resize(feature_count, channel_count);
+  if (is_transposed) {
+    result.weights(rows, Eigen::all) = (alpha * source.transpose()).cast<float>();
+  } else {
+    result.weights(rows, Eigen::all) = (alpha * source).cast<float>();
+  }
+  groups.back() = {{AxisKind::kChannel, channel_count}};
+  return Value(create_view(graph.add_node(std::move(result)), groups));
+}
+
+template <NodeKind kKind>
+Result<Value> import_pool(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
+  TWINFER_ASSIGN_OR_RETURN(GraphNode result, create_window_node(node, graph, kKind, input.node, {}));
+  return add_image_node(graph, std::move(result), input);
+}
+
+// Pools over the given dimensions, which hold rows or columns.
+Result<Value> reduce_dimensions(const OnnxNode& node, Graph& graph, NodeKind kind, const TensorValue& input,
+                                Dimensions axes, bool keeps_dimensions) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  GraphNode pool{node.name, kind, {input.node}, graph.nodes[input.node].shape};
+  std::ranges::sort(axes, std::greater());
+  for (const int64_t axis : axes) {
+    const Axes reduced = std::exchange(groups[axis], {});
+    if (contains_axis(reduced, AxisKind::kBatch) || contains_axis(reduced, AxisKind::kChannel)) {
+      return make_model_error("axis {} holds the batch or the channels; only rows and columns can be reduced", axis);
+    }
+    if (contains_axis(reduced, AxisKind::kRow)) {
+      pool.window.rows.size = std::exchange(pool.shape.height, 1);
+    }
+    if (contains_axis(reduced, AxisKind::kColumn)) {
+      pool.window.columns.size = std::exchange(pool.shape.width, 1);
+    }
+    if (!keeps_dimensions) {
+      groups.erase(groups.begin() + axis);
+    }
+  }
+  return Value(create_view(graph.add_node(std::move(pool)), groups));
+}
+
+template <NodeKind kKind>
+Result<Value> import_global_pool(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_image(0, graph));
+  return reduce_dimensions(node, graph, kKind, input, {2, 3}, true);
+}
+
+template <NodeKind kKind>
+Result<Value> import_reduction(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(Dimensions axes, node.get_list(1, "axes"));
+  if (axes.empty() && node.get_integer("noop_with_empty_axes", 0) == 0) {
+    axes.resize(input.dimensions.size());
+    std::iota(axes.begin(), axes.end(), 0);
+  }
+  TWINFER_ASSIGN_OR_RETURN(axes, normalize_axes(axes, input.dimensions.size()));
+  return reduce_dimensions(node, graph, kKind, input, axes, node.get_integer("keepdims", 1) != 0);
+}
+
+Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
+  TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
+  TWINFER_ASSIGN_OR_RETURN(const Dimensions pads, node.get_list(1));
+  TWINFER_ASSIGN_OR_RETURN(const auto value, node.get_scalar(2, 0));
+  TWINFER_ASSIGN_OR_RETURN(Dimensions axes, node.get_list(3));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
+  if (!node.has_input(3)) {
+    axes.resize(groups.size());
+    std::iota(axes.begin(), axes.end(), 0);
+  }
+  TWINFER_ASSIGN_OR_RETURN(axes, normalize_axes(axes, groups.size()));
+  if (node.get_string("mode", "constant") != "constant" || pads.size() != 2 * axes.size()) {
+    return make_model_error("mode must be 'constant', with two pads per axis");
+  }
+  // A side of length 1 has no axis in the view, so a channels-first image identifies it by its position.
+  if (node.get_image(0, graph).is_ok()) {
+    groups[2] = {{AxisKind::kRow, input.dimensions[2]}};
+    groups[3] = {{AxisKind::kColumn, input.dimensions[3]}};
+  }
+  GraphNode result{node.name, NodeKind::kAveragePool, {input.node}, graph.nodes[input.node].shape};
+  for (size_t index = 0; index < axes.size(); ++index) {
+    const int64_t begin = pads[index];
+    const int64_t end = pads[index + axes.size()];
+    if (begin == 0 && end == 0) {
+      continue;
+    }
+    Axes& group = groups[axes[index]];
+    const bool is_row = contains_axis(group, AxisKind::kRow);
+    if (group.size() != 1 || !(is_row || contains_axis(group, AxisKind::kColumn)) || std::min(begin, end) < 0 ||
+        std::max(begin, end) > kMaxWindowValue) {
+      return make_model_error("pads is [{}], but only rows and columns can be padded, by 0 to {}",
+                              fmt::join(pads, ", "), kMaxWindowValue);
+    }
+    group[0].size += begin + end;
+    (is_row ? result.window.rows : result.window.columns).pad_begin = begin;
+    (is_row ? result.shape.height : result.shape.width) = group[0].size;
+  }
+  const auto add_offset = [&](NodeIndex tensor, double offset) {
+    return offset == 0 ? tensor : graph.add_affine_map(node.name + "/offset", tensor, 1, static_cast<float>(offset));
+  };
+  result.inputs = {add_offset(input.node, -value)};
+  return Value(create_view(add_offset(graph.add_node(std::move(result)), value), groups));
+}
+
+}  // namespace
+
+OperatorImporters list_window_importers() {
+  return {
+      {"AveragePool", import_pool<NodeKind::kAveragePool>},
+      {"Conv", import_convolution},
+      {"Gemm", import_matrix_product},
+      {"GlobalAveragePool", import_global_pool<NodeKind::kAveragePool>},
+      {"GlobalMaxPool", import_global_pool<NodeKind::kMaxPool>},
+      {"MatMul", import_matrix_product},
+      {"MaxPool", import_pool<NodeKind::kMaxPool>},
+      {"Pad", import_pad},
+      {"ReduceMax", import_reduction<NodeKind::kMaxPool>},
+      {"ReduceMean", import_reduction<NodeKind::kAveragePool>},
+  };
+}
+
+}  // namespace twinfer::compiler

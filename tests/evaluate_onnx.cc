@@ -1,0 +1,41 @@
+// evaluate_onnx MODEL.onnx INPUT: evaluates the compiler's float graph, before and after its rewrites, on each
+// channels-last float32 tensor in the file INPUT. Prints one line per evaluation: the first output's activation, then
+// the logits.
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/file.h"
+#include "compiler/float_evaluator.h"
+#include "compiler/onnx_importer.h"
+#include "compiler/rewrites.h"
+
+namespace twinfer::compiler {
+namespace {
+
+Status evaluate_file(const char* model_path, const char* input_path) {
+  TWINFER_ASSIGN_OR_RETURN(const Graph imported, import_onnx_file(model_path));
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(input_path, size_t{1} << 30));
+  Matrix input(imported.nodes[0].get_position_count(), imported.nodes[0].shape.channel_count);
+  const size_t byte_count = input.size() * sizeof(float);
+  for (const Graph& graph : {imported, rewrite_graph(imported)}) {
+    for (size_t offset = 0; offset + byte_count <= contents.size(); offset += byte_count) {
+      std::memcpy(input.data(), &contents[offset], byte_count);
+      fmt::print("{} {}\n", static_cast<int>(graph.outputs[0].activation.value_or(model::OutputActivation::kNone)),
+                 fmt::join(collect_logits(graph, evaluate_graph(graph, input)), " "));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+}  // namespace twinfer::compiler
+
+int main(int argument_count, char** arguments) {
+  TWINFER_CHECK(argument_count == 3);
+  const twinfer::Status status = twinfer::compiler::evaluate_file(arguments[1], arguments[2]);
+  if (!status.is_ok()) {
+    fmt::print(stderr, "{}\n", status.get_error().message);
+  }
+  return status.is_ok() ? 0 : 1;
+}

@@ -1,0 +1,241 @@
+"""Graph forms that exporters produce, external data, and malformed or oversized files."""
+
+import json
+
+import numpy as np
+import onnx
+import pytest
+from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, compute_softmax, create_session
+from onnx import TensorProto
+
+pytest_plugins = ["compiler_fixtures"]
+
+
+@pytest.fixture
+def inspect_model(run_twinfer, tmp_path):
+    return lambda: json.loads(run_twinfer("model", "inspect", tmp_path / "model.twm", "--json").stdout)
+
+
+def test_shared_bias_through_identity(compile_model, compute_logits, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    bias = builder.add_constant(np.linspace(-0.2, 0.2, 8))
+    first = builder.add_node("Conv", "image", builder.add_weights(8, 1, 3, 3), bias)
+    second = builder.add_node("Conv", first, builder.add_weights(8, 8, 3, 3), builder.add_node("Identity", bias))
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_node("Identity", builder.add_classifier(second)))
+    compile_model(path, "--output-activation", "none")
+    assert abs(compute_logits(unseen_scans) - compute_float_logits(path, unseen_scans)).max() <= TOLERANCE
+
+
+@pytest.mark.parametrize("batch_size", [1, 3])
+def test_computed_reshape_with_a_dynamic_batch(batch_size, evaluate_onnx, tmp_path):
+    builder = GraphBuilder(input_shape=["batch", 1, 4, 5])
+    stem = builder.add_stem()
+    size = builder.add_node("Gather", builder.add_node("Shape", stem), builder.add_integers(0))
+    sizes = [builder.add_node("Unsqueeze", size, builder.add_integers([0])), builder.add_integers([-1])]
+    features = builder.add_node("Reshape", stem, builder.add_node("Concat", *sizes, axis=0))
+    output = builder.add_node("Gemm", features, builder.add_weights(3, 160), transB=1)
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    batch = builder.generator.random((batch_size, 1, 4, 5), np.float32)
+    np.testing.assert_allclose(
+        evaluate_onnx(path, batch)[1], create_session(path).run(None, {"image": batch})[0], atol=1e-5
+    )
+
+
+@pytest.mark.parametrize("opset", [17, 18, onnx.defs.onnx_opset_version()])
+def test_reduce_mean_keeps_its_axes(opset, evaluate_onnx, tmp_path):
+    builder = GraphBuilder(input_shape=[1, 2, 2, 2])
+    if opset == 17:
+        mean = builder.add_node("ReduceMean", "image", axes=[2, 3])
+    else:
+        mean = builder.add_node("ReduceMean", "image", builder.add_integers([2, 3]))
+    path = builder.save_model(tmp_path / "model.onnx", mean, opset=opset)
+    assert evaluate_onnx(path, [[1, 3] * 4]).tolist() == [[[1, 3]]] * 2
+
+
+def test_same_upper_pads_the_end(evaluate_onnx, tmp_path):
+    builder = GraphBuilder(input_shape=[1, 1, 4, 4])
+    sums = builder.add_node(
+        "Conv", "image", builder.add_constant(np.ones((1, 1, 3, 3))), strides=[2, 2], auto_pad="SAME_UPPER"
+    )
+    output = builder.add_node("MatMul", builder.add_node("Flatten", sums), builder.add_constant(np.eye(4)))
+    assert evaluate_onnx(builder.save_model(tmp_path / "model.onnx", output), np.ones((1, 16)))[1].tolist() == [
+        [9, 6, 6, 4]
+    ]
+
+
+def test_outputs_keep_their_own_activations(compile_model, compute_logits, get_refusal, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    stem = builder.add_stem()
+    logits = builder.add_classifier(stem)
+    scores = [builder.add_node("Softmax", logits), builder.add_node("Sigmoid", builder.add_classifier(stem))]
+    path = builder.save_model(tmp_path / "model.onnx", logits, *scores)
+    assert "--output-activation" in get_refusal(path, "--output-activation", "none")
+    compile_model(path, "--labels", "a,b,c,d,e,f")
+    expected = compute_float_logits(path, unseen_scans)
+    assert abs(compute_logits(unseen_scans, "scores") - expected[:, 3:]).max() <= TOLERANCE
+    assert abs(compute_logits(unseen_scans)[:, :3] - expected[:, :3]).max() <= 3 * TOLERANCE
+
+
+def test_inner_sigmoid_and_tensor_product_say_what_to_do(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    stem = builder.add_stem()
+    inner = builder.add_convolution(builder.add_node("Sigmoid", stem), 8, 8, 1, 1)
+    product = builder.add_node("Mul", stem, stem)
+    output = builder.add_classifier(builder.add_node("Add", inner, product))
+    message = get_refusal(builder.save_model(tmp_path / "model.onnx", output))
+    for expected in ("2 node(s)", inner, "only as the last operation", product, "use an architecture without it"):
+        assert expected in message
+
+
+def build_dense_block(layer_count):
+    builder = GraphBuilder()
+    features = [builder.add_stem()]
+    for index in range(layer_count + 1):
+        joined = builder.add_node("Concat", *features, axis=1)
+        tensor = builder.add_node("Relu", builder.add_normalization(joined, 8 + 4 * index))
+        if index == layer_count:
+            return builder, builder.add_classifier(tensor, 8 + 4 * index)
+        bottleneck = builder.add_node("Relu", builder.add_convolution(tensor, 16, 8 + 4 * index, 1, 1))
+        features.append(builder.add_convolution(bottleneck, 4, 16, 3, 3, pads=[1] * 4))
+
+
+def test_dense_layer_takes_eight_flights(compile_model, compute_logits, inspect_model, unseen_scans, tmp_path):
+    flight_counts = []
+    for layer_count in (2, 5):
+        builder, output = build_dense_block(layer_count)
+        path = builder.save_model(tmp_path / "model.onnx", output)
+        compile_model(path)
+        flight_counts.append(inspect_model()["flight_count"])
+        expected = compute_softmax(compute_float_logits(path, unseen_scans))
+        assert abs(compute_logits(unseen_scans, "scores") - expected).max() <= TOLERANCE
+    assert flight_counts[1] - flight_counts[0] == 3 * 8
+
+
+def test_weight_residuals_reach_a_tolerance_beyond_one_ring(
+    compile_model, compute_logits, inspect_model, unseen_scans, tmp_path
+):
+    builder = GraphBuilder()
+    features = builder.add_node("Flatten", builder.add_stem())
+    output = builder.add_node("Gemm", features, builder.add_weights(3, 8 * SIZE * SIZE), transB=1)
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    convolution_counts = []
+    for tolerance in (0.1, 0.002):
+        compile_model(path, "--output-activation", "none", "--tolerance", tolerance)
+        assert abs(compute_logits(unseen_scans) - compute_float_logits(path, unseen_scans)).max() <= tolerance
+        convolution_counts.append(sum(layer["operation"] == "convolution" for layer in inspect_model()["layers"]))
+    assert convolution_counts[0] == 2 < convolution_counts[1]
+
+
+def test_external_data(compile_model, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    output = builder.add_classifier(builder.add_stem())
+    models = []
+    for options in ({}, {"save_as_external_data": True, "location": "weights.data", "size_threshold": 0}):
+        path = builder.save_model(tmp_path / "model.onnx", output, **options)
+        compile_model(path)
+        models.append((tmp_path / "model.twm").read_bytes())
+        (tmp_path / "model.twm").unlink()
+    assert models[0] == models[1]
+
+    data = tmp_path / "weights.data"
+    data.write_bytes(data.read_bytes()[:-1])
+    assert f"{data} is truncated" in get_refusal(path)
+    data.unlink()
+    assert f"cannot read the external data file {data}" in get_refusal(path)
+    model = onnx.load(path, load_external_data=False)
+    for location in ("../weights.data", str(data)):
+        for initializer in model.graph.initializer:
+            initializer.external_data[0].value = location
+        path.write_bytes(model.SerializeToString())
+        assert "in or below the model's directory" in get_refusal(path)
+
+
+def build_huge_initializer(builder):
+    builder.initializers.append(TensorProto(name="huge", data_type=TensorProto.FLOAT, dims=[1 << 20, 1 << 20]))
+    return builder.add_node("Add", "image", "huge"), "more than"
+
+
+def build_huge_constant(builder):
+    return builder.add_node("ConstantOfShape", builder.add_integers([1 << 14, 1 << 14])), "far larger"
+
+
+def build_huge_tensor(builder):
+    tensor = builder.add_stem()
+    for _ in range(40):
+        tensor = builder.add_node("Concat", tensor, tensor, axis=1)
+    return tensor, "exceeds"
+
+
+def build_long_chain(builder):
+    tensor = builder.add_stem()
+    for _ in range(20000):
+        tensor = builder.add_node("Relu", tensor)
+    return builder.add_classifier(tensor), "above the limits"
+
+
+def build_cycle(builder):
+    return builder.add_node("Relu", builder.add_node("Relu", "relu_1")), "earlier node"
+
+
+def build_division_by_zero(builder):
+    return builder.add_node("Div", "image", builder.add_constant(0)), "NaN or infinity"
+
+
+@pytest.mark.parametrize(
+    "build_graph",
+    [
+        build_huge_initializer,
+        build_huge_constant,
+        build_huge_tensor,
+        build_long_chain,
+        build_cycle,
+        build_division_by_zero,
+    ],
+)
+def test_bad_graph_is_refused(build_graph, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    output, expected = build_graph(builder)
+    assert expected in get_refusal(builder.save_model(tmp_path / "model.onnx", output))
+
+
+def test_oversized_file_is_refused(get_refusal, tmp_path):
+    with (tmp_path / "model.onnx").open("wb") as file:
+        file.truncate(3 << 30)
+    assert "model.onnx" in get_refusal(tmp_path / "model.onnx")
+
+
+@pytest.mark.parametrize("uses_dynamo", [False, True])
+def test_pytorch_exporters(uses_dynamo, compile_model, compute_logits, unseen_scans, tmp_path):
+    torch = pytest.importorskip("torch")
+    pytest.importorskip("onnxscript")
+    nn, functional = torch.nn, torch.nn.functional
+
+    class Network(nn.Module):
+        def __init__(self):
+            super().__init__()
+            self.stem = nn.Sequential(nn.Conv2d(3, 6, 3, padding=1), nn.BatchNorm2d(6), nn.ReLU6())
+            self.branch = nn.Sequential(nn.Conv2d(6, 6, 3, groups=6), nn.LeakyReLU(0.1))
+            self.transition = nn.Sequential(
+                nn.BatchNorm2d(12), nn.ReLU(), nn.MaxPool2d(3, 2, ceil_mode=True), nn.AvgPool2d(3, 2, 1, True, False)
+            )
+            self.head = nn.Sequential(nn.Dropout(), nn.Linear(12 * 5 * 5, 3))
+            self.pooled_head = nn.Linear(12, 3, bias=False)
+
+        def forward(self, image):
+            stem = self.stem((image - torch.tensor([0.4, 0.5, 0.6]).view(1, 3, 1, 1)) / 0.25)
+            features = self.transition(torch.cat([stem, self.branch(functional.pad(stem, (2, 0, 1, 1)))], 1))
+            pooled = functional.adaptive_avg_pool2d(features, 1).flatten(1) + features.mean((2, 3))
+            return (self.head(features.view(features.size(0), -1)) + self.pooled_head(pooled)).softmax(1)
+
+    torch.manual_seed(0)
+    network = Network()
+    for _ in range(20):
+        network(torch.rand(4, 3, SIZE, SIZE))
+    path = tmp_path / "model.onnx"
+    if uses_dynamo:
+        options = {"dynamic_shapes": ({0: "batch"},)}
+    else:
+        options = {"input_names": ["image"], "dynamic_axes": {"image": {0: "batch"}}}
+    torch.onnx.export(network.eval(), (torch.rand(2, 3, SIZE, SIZE),), path, dynamo=uses_dynamo, **options)
+    compile_model(path)
+    assert abs(compute_logits(unseen_scans, "scores") - compute_float_logits(path, unseen_scans)).max() <= TOLERANCE

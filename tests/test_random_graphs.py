@@ -1,0 +1,163 @@
+"""Seeded random graphs against ONNX Runtime: in float32 before and after the rewrites, and as compiled models."""
+
+import json
+
+import numpy as np
+import pytest
+from compiler_fixtures import TOLERANCE, GraphBuilder, compute_float_logits, create_session, generate_scans
+from PIL import Image
+
+pytest_plugins = ["compiler_fixtures"]
+
+HEIGHT, WIDTH = 13, 10
+
+
+class RandomGraphBuilder(GraphBuilder):
+    """Applies random operations to recent tensors, so that tensors have several consumers."""
+
+    def __init__(self, seed):
+        channel_count, is_channels_last = (1, 3)[seed % 2], seed % 3 == 0
+        sizes = [HEIGHT, WIDTH, channel_count] if is_channels_last else [channel_count, HEIGHT, WIDTH]
+        super().__init__(channel_count, seed, [("batch", 1, 2, "batch", 1)[seed % 5], *sizes])
+        image = self.add_node("Transpose", "image", perm=[0, 3, 1, 2]) if is_channels_last else "image"
+        self.shapes = {image: (channel_count, HEIGHT, WIDTH)}
+
+    def draw_item(self, *items):
+        return items[self.generator.integers(len(items))]
+
+    def draw_window(self, shape, allows_dilation=True):
+        """Returns the attributes and the output's height and width."""
+        kernel = [self.draw_item(*range(1, min(3, size) + 1)) for size in shape[1:]]
+        strides = [self.draw_item(1, 1, 1, 2) for _ in kernel]
+        attributes = {"kernel_shape": kernel, "strides": strides}
+        if self.draw_item(False, False, True) and all(
+            size >= stride for size, stride in zip(kernel, strides, strict=True)
+        ):
+            sizes = [-(-size // stride) for size, stride in zip(shape[1:], strides, strict=True)]
+            return {**attributes, "auto_pad": self.draw_item("SAME_UPPER", "SAME_LOWER")}, sizes
+        dilations = [self.draw_item(1, 2) if allows_dilation and size >= 5 else 1 for size in shape[1:]]
+        pads = [self.draw_item(*range(size)) for size in kernel * 2]
+        sizes = [
+            (shape[1 + axis] + pads[axis] + pads[axis + 2] - (kernel[axis] - 1) * dilations[axis] - 1) // strides[axis]
+            + 1
+            for axis in range(2)
+        ]
+        return {**attributes, "dilations": dilations if allows_dilation else None, "pads": pads}, sizes
+
+    def add_random_convolution(self, tensor, shape):
+        group_count = self.draw_item(1, 1, *(count for count in (2, shape[0]) if shape[0] % count == 0))
+        channel_count = self.draw_item(1, 2) * group_count if group_count > 1 else self.draw_item(2, 4, 5)
+        attributes, sizes = self.draw_window(shape)
+        weight_shape = (channel_count, shape[0] // group_count, *attributes["kernel_shape"])
+        return self.add_convolution(tensor, *weight_shape, group=group_count, **attributes), (channel_count, *sizes)
+
+    def add_branch(self, tensor, shape):
+        size = self.draw_item(1, 3)
+        return self.add_convolution(tensor, shape[0], shape[0], size, size, pads=[size // 2] * 4), shape
+
+    def add_pool(self, tensor, shape):
+        attributes, sizes = self.draw_window(shape, allows_dilation=False)
+        if self.draw_item(False, True):
+            return self.add_node("MaxPool", tensor, **attributes), (shape[0], *sizes)
+        return self.add_node("AveragePool", tensor, count_include_pad=self.draw_item(0, 1), **attributes), (
+            shape[0],
+            *sizes,
+        )
+
+    def add_padding(self, tensor, shape):
+        top, left, bottom, right = (self.draw_item(0, 1, 2) for _ in range(4))
+        pads = self.add_integers([0, 0, top, left, 0, 0, bottom, right])
+        padded = self.add_node("Pad", tensor, pads, self.add_constant(self.draw_item(0, 0, 0.5)))
+        return padded, (shape[0], shape[1] + top + bottom, shape[2] + left + right)
+
+    def add_activation(self, tensor, shape):
+        operator = self.draw_item("Relu", "Relu", "Clip", "LeakyRelu", "PRelu")
+        operands = []
+        if operator == "Clip":
+            limits = self.draw_item((0, 6), (0, 0.4), (-0.3, 0.5), (-1, 0.2), (None, 0.3), (0.1, None))
+            operands = ["" if limit is None else self.add_constant(limit) for limit in limits]
+        elif operator == "PRelu":
+            operands = [self.add_constant(self.generator.uniform(-0.5, 0.5, (shape[0], 1, 1)))]
+        return self.add_node(operator, tensor, *operands), shape
+
+    def add_affine_map(self, tensor, shape):
+        operator = self.draw_item("BatchNormalization", "BatchNormalization", "Add", "Sub", "Mul", "Div")
+        if operator == "BatchNormalization":
+            return self.add_normalization(tensor, shape[0]), shape
+        size = self.draw_item((), (shape[0], 1, 1), *([shape] if operator in ("Add", "Sub") else []))
+        operands = [tensor, self.add_constant(self.generator.uniform(0.5, 1.5, size) * self.draw_item(-1, 1))]
+        return self.add_node(operator, *operands[:: 1 if operator == "Div" else self.draw_item(1, -1)]), shape
+
+    def add_sum(self, tensor, shape):
+        other = self.draw_item(*(name for name, other_shape in self.shapes.items() if other_shape == shape))
+        return self.add_node("Add" if other == tensor else self.draw_item("Add", "Add", "Sub"), tensor, other), shape
+
+    def add_concatenation(self, tensor, shape):
+        candidates = [name for name, other in self.shapes.items() if other[1:] == shape[1:] and other[0] <= 8]
+        parts = [*(self.draw_item(*candidates) for _ in range(self.draw_item(1, 2)) if candidates), tensor]
+        channel_count = sum(self.shapes[part][0] for part in parts)
+        return self.add_node("Concat", *parts, axis=self.draw_item(1, -3)), (channel_count, *shape[1:])
+
+    def add_head(self, tensor):
+        channel_count, height, width = self.shapes[tensor]
+        form = self.draw_item("pool", "mean", "flatten", "channels_last")
+        if form == "pool":
+            return self.add_classifier(tensor, channel_count)
+        if form == "mean":
+            return self.add_node("ReduceMean", tensor, axes=[-1, 2], keepdims=0)
+        if form == "channels_last":
+            tensor = self.add_node("Transpose", tensor, perm=[0, 2, 3, 1])
+        features = self.add_node("Reshape", tensor, self.add_integers([0, -1]))
+        return self.add_node("Gemm", features, self.add_weights(3, channel_count * height * width), transB=1)
+
+    def save_random_model(self, path):
+        operations = [self.add_random_convolution, self.add_branch, self.add_activation, self.add_affine_map] * 2
+        operations += [self.add_pool, self.add_padding, self.add_sum, self.add_concatenation, self.add_concatenation]
+        for _ in range(self.draw_item(6, 10, 14)):
+            names = list(self.shapes)
+            source = self.draw_item(*names[-1:] * 4, *names[-3:])
+            tensor, shape = self.draw_item(*operations)(source, self.shapes[source])
+            self.shapes[tensor] = shape
+        outputs = [self.add_head(tensor) for tensor in list(self.shapes)[-self.draw_item(1, 1, 2) :]]
+        return self.save_model(path, *outputs, opset=self.draw_item(11, 13, 17))
+
+
+@pytest.fixture(scope="module")
+def scans(tmp_path_factory):
+    paths = generate_scans(tmp_path_factory.mktemp("scans"), 64, 32, seed=3)
+    for path in paths:
+        Image.open(path).resize((WIDTH, HEIGHT)).save(path)
+    return paths
+
+
+@pytest.mark.parametrize("seed", range(300))
+def test_float_graph_matches_onnx_runtime(seed, evaluate_onnx, tmp_path):
+    builder = RandomGraphBuilder(seed)
+    path = builder.save_random_model(tmp_path / "model.onnx")
+    shape = [size if isinstance(size, int) else 3 for size in builder.input_shape]
+    batch = builder.generator.normal(size=shape).astype(np.float32)
+    expected = np.hstack(create_session(path).run(None, {"image": batch}))
+    actual = evaluate_onnx(path, batch.transpose(0, 2, 3, 1) if shape[1] in (1, 3) else batch)
+    assert not isinstance(actual, str), actual
+    np.testing.assert_allclose(actual, [expected] * 2, atol=1e-4 * max(1, abs(expected).max()))
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_compiled_model_matches_onnx_runtime(seed, scans, compile_model, compute_logits, tmp_path):
+    path = RandomGraphBuilder(seed).save_random_model(tmp_path / "model.onnx")
+    compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
+    assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
+
+
+def test_cluster_matches_reference(scans, compile_model, run_twinfer, start_cluster, tmp_path):
+    with start_cluster(round_trip_ms=0, bandwidth_mbit_s=0) as cluster:
+        for seed in range(24):
+            path = RandomGraphBuilder(seed).save_random_model(tmp_path / "model.onnx")
+            compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
+            model = (tmp_path / "model.twm").rename(tmp_path / f"{seed}.twm")
+            published = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json")
+            version = json.loads(published.stdout)["model_version"]
+            options = ["--cluster", cluster.file, "--model", "test", "--version", version]
+            actual = run_twinfer("infer", scans[seed], *options, "--json").stdout
+            expected = run_twinfer("reference", model, scans[seed], "--json").stdout
+            assert json.loads(actual)["logits_fixed_point"] == json.loads(expected)["logits_fixed_point"], seed
