@@ -24,6 +24,10 @@ The machine's 32 cores carried a load of 40 to 110, so differences under about 2
 Only the prefetch is clearly above the noise. Packing costs about 10% where everything is in the cache. It stays because
 the state is allocated, written and wiped for every scan, which this benchmark does not time.
 
+Running each instruction on two blocks at once, to share its dispatch, gave 9.2, 6.8 and 7.9 ns against 9.7, 7.8 and
+8.5 (medians of 7), and four blocks gave 9.5, 7.6 and 8.4. That is about 2 ms per scan and within the noise, so it was
+dropped. With AVX2, AES runs on 128-bit vectors and takes as long as the interpreter for the party with only a seed.
+
 A trap: GCC deletes a call to a non-inlined function that contains only `__builtin_prefetch`.
 
 ## Distance from the bounds
@@ -34,7 +38,7 @@ A trap: GCC deletes a call to a non-inlined function that contains only `__built
 | With corrections: about 55 bytes of memory traffic at 30 GB/s (assumed) | 1.8 ns | 3.4 ns in the cache, 5.9 ns outside |
 | Dealer: 47 bytes of AES | 1.6 ns | 3.7 ns in the cache, 4.3 ns outside |
 
-In the cache, about 45% of the time of the party with the corrections was in the bit instructions, one dispatch per
-64 bytes, and 14% in unpacking. An opcode for a whole look-up, and one program per role with the role's constants
+In the cache, about 45% of the time of the party with the corrections was in the bit instructions, and 14% in
+unpacking. An opcode for a whole look-up, and one program per role with the role's constants
 folded, might gain a quarter of the gates' time. In a profile of a loaded server the interpreter, AES and packing
 together had 13% of the samples, so that would be 3% of a server, and it was not built.

@@ -8,6 +8,7 @@
 
 #include "base/testing/seeded_random.h"
 #include "model/evaluator.h"
+#include "model/model_file.h"
 #include "model/testing/test_models.h"
 #include "protocol/scan_evaluation.h"
 #include "protocol/tensor_store.h"
@@ -177,6 +178,29 @@ TEST(PlanTest, ConvolutionsOfOneTensorShareOneOpening) {
   EXPECT_EQ(plan->cost.flight_count, 1U);
   EXPECT_EQ(plan->cost.peer_bytes, 16U * 16 * 4 * plan->program.outputs[0].ring_bits / 8);
   expect_exact_result(model, 1);
+}
+
+// A program is untrusted, so no legal width may exceed a limit of the gates or of a chunk.
+TEST(PlanTest, WidestLegalGatesHaveAPlan) {
+  for (const model::Conversion conversion : {model::Conversion::kTable, model::Conversion::kAdder}) {
+    for (const auto& [input_bits, shift] : {std::pair{31U, 1U}, {32U, 0U}, {32U, 14U}, {32U, 28U}}) {
+      for (uint32_t activation_bits = 1; shift + activation_bits + 3 <= input_bits; ++activation_bits) {
+        const model::Program program{
+            {{"input", model::Input{}, {}, {8, 8, 1}},
+             {"relu", model::Requantize{input_bits, shift, activation_bits}, {0}, {8, 8, 1}},
+             {"pool", model::MaxPool{model::testing::make_window(3, 2, 1), 0, activation_bits}, {1}, {4, 4, 1}}},
+            {{2, 32}},
+            conversion};
+        EXPECT_TRUE(create_plan(program).is_ok()) << input_bits << " " << shift << " " << activation_bits;
+      }
+    }
+  }
+}
+
+TEST(PlanTest, ModelFileKeepsTheConversion) {
+  model::CompiledModel model = model::testing::build_tiny_model(1);
+  model.manifest.program.conversion = model::Conversion::kAdder;
+  EXPECT_EQ(model::parse_model(*model::serialize_model(model))->manifest.program.conversion, model::Conversion::kAdder);
 }
 
 TEST(PlanTest, InvalidProgramIsRefused) { EXPECT_FALSE(create_plan({}).is_ok()); }
