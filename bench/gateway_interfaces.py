@@ -15,7 +15,7 @@ import subprocess
 import tempfile
 import time
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -109,10 +109,11 @@ def run_twinfer(binary: Path, *arguments: object) -> str:
 
 
 @contextlib.contextmanager
-def start_gateway(binary: Path, directory: Path, core_count: int) -> Iterator[tuple[str, int]]:
+def start_gateway(binary: Path, directory: Path, core_count: int, settings: Sequence[str] = ()) -> Iterator[tuple[str, int]]:
     """Yields the address and pid of a gateway that serves the model in `directory`."""
     cluster = ["--directory", directory / "cluster"]
     flags = ["--gateways", 1, "--gateway-cores", core_count, "--round-trip-ms", 0, "--bandwidth-mbit-s", 0]
+    flags += [f"--gateway-set={setting}" for setting in settings]
     cluster_file = run_twinfer(binary, "cluster", "up", *cluster, *flags).strip()
     try:
         run_twinfer(binary, "model", "publish", directory / "linear.twm", "--cluster", cluster_file, "--activate")

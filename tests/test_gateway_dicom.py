@@ -239,8 +239,8 @@ def test_report_that_the_pacs_refuses_holds_up_no_other(gateway, pacs, create_sc
     (refused, refused_path), (other, other_path) = create_scan(AccessionNumber="REFUSED"), create_scan()
     script = pacs.directory / "filter.lua"
     script.write_text(
-        'function ReceivedCStoreInstanceFilter(dicom) print("offered " .. dicom.AccessionNumber .. dicom.SOPInstanceUID)\n'
-        'return dicom.AccessionNumber == "REFUSED" and 0xa700 or 0 end'
+        'function ReceivedInstanceFilter(dicom) print("offered " .. dicom.AccessionNumber .. dicom.SOPInstanceUID)\n'
+        'if dicom.AccessionNumber == "REFUSED" then error("refused") end return true end'
     )
 
     def list_offered_uids():
@@ -299,7 +299,7 @@ def test_sample_files_with_the_filter_off(run_twinfer, start_cluster, compiled, 
         gateway = DicomGateway(run_twinfer, cluster, compiled[0])
         for entry in entries:
             path = shared_data / "dicom" / entry["file"]
-            statuses = gateway.store_files("--decompress-never", "--no-uid-checks", path, tool="dcmsend")
+            statuses = gateway.store_files("--read-file", "--decompress-never", "--no-uid-checks", path, tool="dcmsend")
             response = gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE)
             if entry["expected"] == "refuse":
                 assert statuses == ([] if "truncated" in entry["refusal_reason"] else [0xC000]), entry["file"]
