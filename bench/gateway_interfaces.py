@@ -109,7 +109,9 @@ def run_twinfer(binary: Path, *arguments: object) -> str:
 
 
 @contextlib.contextmanager
-def start_gateway(binary: Path, directory: Path, core_count: int, settings: Sequence[str] = ()) -> Iterator[tuple[str, int]]:
+def start_gateway(
+    binary: Path, directory: Path, core_count: int, settings: Sequence[str] = ()
+) -> Iterator[tuple[str, int]]:
     """Yields the address and pid of a gateway that serves the model in `directory`."""
     cluster = ["--directory", directory / "cluster"]
     flags = ["--gateways", 1, "--gateway-cores", core_count, "--round-trip-ms", 0, "--bandwidth-mbit-s", 0]

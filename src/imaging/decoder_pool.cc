@@ -13,6 +13,7 @@ namespace {
 
 // Ends a child that is still decoding after its parent has died. Above any DecoderPoolOptions::timeout in use.
 constexpr unsigned kOrphanTimeoutS = 600;
+constexpr size_t kTypicalHeaderByteCount = size_t{128} << 10;
 // Page faults on fresh buffers would take most of the time for an uncompressed file.
 constexpr int kRetainedHeapByteCount = 128 << 20;
 constexpr int kMaxHeapAllocationByteCount = 32 << 20;
@@ -62,8 +63,18 @@ Result<PixelTensor> DecoderPool::load_scan(const std::filesystem::path& path, co
 }
 
 Result<DicomAttributes> DecoderPool::read_dicom_attributes(std::string_view file_contents) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string payload, call_decoder(std::nullopt, file_contents));
-  return parse_dicom_attributes(payload);
+  const auto read_attributes = [&](std::string_view contents) -> Result<DicomAttributes> {
+    TWINFER_ASSIGN_OR_RETURN(const std::string payload, call_decoder(std::nullopt, contents));
+    return parse_dicom_attributes(payload);
+  };
+  // The start of the file is enough if it holds the last attribute, and saves copying the pixels to the child.
+  if (file_contents.size() > kTypicalHeaderByteCount) {
+    Result<DicomAttributes> attributes = read_attributes(file_contents.substr(0, kTypicalHeaderByteCount));
+    if (attributes.is_ok() && !attributes->photometric_interpretation.empty()) {
+      return attributes;
+    }
+  }
+  return read_attributes(file_contents);
 }
 
 Result<std::string> DecoderPool::call_decoder(const std::optional<Preprocessing>& preprocessing,

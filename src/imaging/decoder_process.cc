@@ -20,6 +20,9 @@ namespace {
 
 constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength;
 
+// The default of 208 kB would switch between the two processes over 100 times for one radiograph.
+constexpr int kSendBufferByteCount = 4 << 20;
+
 template <typename Transfer>
 bool transfer_bytes(int socket, short event, size_t byte_count, TimePoint deadline, Transfer transfer) {
   for (size_t offset = 0; offset < byte_count;) {
@@ -97,6 +100,7 @@ Status DecoderProcess::start_process() {
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
     return make_start_error(errno);
   }
+  setsockopt(sockets[0], SOL_SOCKET, SO_SNDBUF, &kSendBufferByteCount, sizeof(kSendBufferByteCount));
   std::vector<char*> arguments;
   arguments.reserve(options_.command.size() + 1);
   for (const std::string& argument : options_.command) {

@@ -17,6 +17,7 @@ struct DicomAttributes {
   std::string modality;
   std::string body_part;
   std::string view_position;
+  std::string photometric_interpretation;  // In a file, it comes after all the others.
   // The encoding of the values below, which are the file's own bytes.
   std::string character_set;
   std::string patient_name;

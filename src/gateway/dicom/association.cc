@@ -5,6 +5,7 @@
 #include <dcmtk/dcmdata/dcostrma.h>
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
+#include <sys/mman.h>
 
 #include "gateway/http/server.h"
 #include "imaging/dicom/dataset.h"
@@ -32,6 +33,9 @@ class InstanceBuffer final : public DcmConsumer {
   explicit InstanceBuffer(AssociationContext& context)
       : max_buffered_bytes_(context.config.max_buffered_bytes), body_(context.buffered_bytes) {
     body_.reserve_capacity(kInitialBufferByteCount);
+    // Without huge pages, the faults on a new buffer cost more than receiving the data.
+    char* start = const_cast<char*>(body_.get_contents().data());
+    madvise(start - reinterpret_cast<uintptr_t>(start) % getpagesize(), kInitialBufferByteCount, MADV_HUGEPAGE);
   }
 
   Result<std::string_view> get_contents() const {

@@ -21,7 +21,7 @@ class DicomListener {
 
  private:
   struct Connection {
-    explicit Connection(std::shared_ptr<DcmTransportLayer> tls_layer) : layer(std::move(tls_layer)) {}
+    explicit Connection(std::shared_ptr<DcmTLSTransportLayer> tls_layer) : layer(std::move(tls_layer)) {}
 
     SocketLayer layer;
     std::future<void> thread;
@@ -30,7 +30,7 @@ class DicomListener {
   void accept_connections(const std::stop_token& stop_token);
 
   AssociationContext context_;
-  std::shared_ptr<DcmTransportLayer> tls_layer_;
+  std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
   asio::io_context io_context_;
   asio::ip::tcp::acceptor acceptor_;
   std::list<Connection> connections_;

@@ -37,7 +37,7 @@ void sleep_until_stopped(const std::stop_token& stop_token, Duration timeout) {
 }  // namespace
 
 ReportSender::ReportSender(std::string ae_title, ReportDestination destination,
-                           std::shared_ptr<DcmTransportLayer> tls_layer, RequestService& service,
+                           std::shared_ptr<DcmTLSTransportLayer> tls_layer, RequestService& service,
                            prometheus::Registry& metrics)
     : ae_title_(std::move(ae_title)),
       destination_(std::move(destination)),

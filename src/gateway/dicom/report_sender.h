@@ -16,7 +16,7 @@ namespace twinfer::gateway {
 class ReportSender {
  public:
   // Starts the sending thread.
-  ReportSender(std::string ae_title, ReportDestination destination, std::shared_ptr<DcmTransportLayer> tls_layer,
+  ReportSender(std::string ae_title, ReportDestination destination, std::shared_ptr<DcmTLSTransportLayer> tls_layer,
                RequestService& service, prometheus::Registry& metrics);
   ~ReportSender();
 

@@ -1,7 +1,7 @@
 #include "gateway/dicom/socket_layer.h"
 
 #include <dcmtk/dcmnet/dcmtrans.h>
-#include <dcmtk/dcmtls/tlslayer.h>
+#include <dcmtk/dcmtls/tlstrans.h>
 #include <fcntl.h>
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
@@ -16,6 +16,21 @@ void enable_tcp_option(int socket, int option) {
   setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof(is_enabled));
 }
 
+// DCMTK peers write a PDU's header and body separately, with Nagle's algorithm on. The body then waits for the
+// acknowledgement of the header, which the kernel would delay by 40 ms.
+template <typename Connection>
+struct QuickAckConnection final : Connection {
+  using Connection::Connection;
+
+  ssize_t read(void* buffer, size_t byte_count) override {
+    const ssize_t result = Connection::read(buffer, byte_count);
+    if (result > 0) {
+      enable_tcp_option(this->getSocket(), TCP_QUICKACK);
+    }
+    return result;
+  }
+};
+
 Status check_file(const OFCondition& condition, const std::filesystem::path& path) {
   if (condition.bad()) {
     return make_error(ErrorCode::kInvalidArgument, "cannot use {} for DICOM TLS: {}", path.string(), condition.text());
@@ -25,12 +40,12 @@ Status check_file(const OFCondition& condition, const std::filesystem::path& pat
 
 }  // namespace
 
-Result<std::shared_ptr<DcmTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
-                                                            const std::string& peer_host) {
+Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
+                                                               const std::string& peer_host) {
   if (!files.is_enabled()) {
-    return std::shared_ptr<DcmTransportLayer>();
+    return std::shared_ptr<DcmTLSTransportLayer>();
   }
-  const auto layer = std::make_shared<DcmTLSTransportLayer>(role, nullptr, /*initializeOpenSSL=*/OFFalse);
+  auto layer = std::make_shared<DcmTLSTransportLayer>(role, nullptr, /*initializeOpenSSL=*/OFFalse);
   TWINFER_CHECK(layer->setTLSProfile(TSP_Profile_BCP195_ND).good() && layer->activateCipherSuites().good());
   if (files.credentials) {
     const auto& [certificate, key] = *files.credentials;
@@ -51,7 +66,7 @@ Result<std::shared_ptr<DcmTransportLayer>> create_tls_layer(const DicomTlsFiles&
       role == NET_REQUESTOR && X509_VERIFY_PARAM_set1_ip_asc(parameters, peer_host.c_str()) != 1) {
     TWINFER_CHECK(X509_VERIFY_PARAM_set1_host(parameters, peer_host.c_str(), 0) == 1);
   }
-  return std::shared_ptr<DcmTransportLayer>(layer);
+  return layer;
 }
 
 DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket, OFBool /*use_secure_layer*/) {
@@ -63,7 +78,12 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
   if (is_cancelled_) {
     shutdown(socket, SHUT_RD);
   }
-  return tls_layer_ ? tls_layer_->createConnection(socket, OFTrue) : new DcmTCPConnection(socket);
+  if (!tls_layer_) {
+    return new QuickAckConnection<DcmTCPConnection>(socket);
+  }
+  SSL* session = SSL_new(tls_layer_->getNativeHandle());
+  TWINFER_CHECK(session != nullptr && SSL_set_fd(session, socket) == 1);
+  return new QuickAckConnection<DcmTLSConnection>(socket, session);
 }
 
 OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {

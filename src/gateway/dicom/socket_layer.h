@@ -2,7 +2,7 @@
 #pragma once
 
 #include <dcmtk/dcmnet/assoc.h>
-#include <dcmtk/dcmnet/dcmlayer.h>
+#include <dcmtk/dcmtls/tlslayer.h>
 
 #include <atomic>
 #include <memory>
@@ -13,13 +13,13 @@
 namespace twinfer::gateway {
 
 // Null if `files` does not enable TLS. A requestor also checks that the peer's certificate names `peer_host`.
-Result<std::shared_ptr<DcmTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
-                                                            const std::string& peer_host = {});
+Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFiles& files, T_ASC_NetworkRole role,
+                                                               const std::string& peer_host = {});
 
 // Serves one association at a time.
 class SocketLayer final : public DcmTransportLayer {
  public:
-  explicit SocketLayer(std::shared_ptr<DcmTransportLayer> tls_layer) : tls_layer_(std::move(tls_layer)) {}
+  explicit SocketLayer(std::shared_ptr<DcmTLSTransportLayer> tls_layer) : tls_layer_(std::move(tls_layer)) {}
   ~SocketLayer() override { release_socket(); }
 
   DcmTransportConnection* createConnection(DcmNativeSocketType socket, OFBool /*use_secure_layer*/) override;
@@ -35,7 +35,7 @@ class SocketLayer final : public DcmTransportLayer {
   void cancel_reads();
 
  private:
-  const std::shared_ptr<DcmTransportLayer> tls_layer_;
+  const std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
   std::unique_lock<std::mutex> handover_lock_;
   std::mutex mutex_;
   int duplicate_socket_ = -1;  // DCMTK closes its descriptor at any time.

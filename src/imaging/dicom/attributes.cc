@@ -21,6 +21,7 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_Modality, &DicomAttributes::modality},
       {DCM_BodyPartExamined, &DicomAttributes::body_part},
       {DCM_ViewPosition, &DicomAttributes::view_position},
+      {DCM_PhotometricInterpretation, &DicomAttributes::photometric_interpretation},
       {DCM_SpecificCharacterSet, &DicomAttributes::character_set, true},
       {DCM_StudyInstanceUID, &DicomAttributes::study_instance_uid, true},
       {DCM_PatientName, &DicomAttributes::patient_name, true},
