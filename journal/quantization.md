@@ -62,3 +62,44 @@ the 310 test scans is 0.0032 (0.0047 with target 0.4).
 - Rounding against the input covariance (as in GPTQ) was not tried.
 - The demo model calibrated on generated images differs by up to 0.031 in probability, on real scans, from the same
   model calibrated on real scans. Real scans need real calibration images.
+
+# Pretrained models and 32-bit rings
+
+## Problem
+
+Five networks trained on the scans compiled at once. The two ImageNet ResNets did not. With every ring at 32 bits, the
+RMS logit error was 0.0078 for ResNet-18 and 0.011 for ResNet-50, against a target of 0.0033. A ring holds activation
+bits, weight bits and the gap between the proved and the real range, and these networks are far more sensitive.
+
+## Options
+
+RMS logit error on 48 calibration scans, with the most precise allocation unless the target is reached.
+
+| Change | ResNet-18 | ResNet-50 |
+|---|---|---|
+| None | 0.0078 | 0.011 |
+| Requantize after the global pool | 0.0070 | 0.0081 |
+| Smallest channel range from the channel's own input, fraction 0.5 | 0.0062 | not measured |
+| The same with fraction 0.25 | 0.0065 | not measured |
+| Fraction 0.5 and **weight residuals (chosen)** | 0.0028 | 0.0028 |
+
+- The first guess was that the 49-element pool before the classifier was the limit. It was only the largest of many
+  terms. The requantized pool remains as a second attempt, for pools so large that no residual fits.
+- Weight residuals: the rounding errors of a layer's weights, scaled by up to 64, form a second convolution of the same
+  opening. Its result is requantized and added. The protocol is unchanged. The allocator adds residuals to the noisiest
+  layers until the target is reachable, so other models pay nothing. 64-bit rings would need no further flights, but new
+  kernels and gates; they were not built.
+- A channel's smallest range was half the widest channel's. It is now half the largest magnitude of the channel's own
+  input, and 5% of the widest. That alone took the chest ResNet-18 from 20.7 and 77.1 MB to 19.3 and 70.9 MB (together
+  with the shared opening's cost, which the allocator now counts once).
+- ResNet-50 then missed the tolerance on a held-out scan (0.025), with under 0.0001% of the activations clamped. The
+  headroom is now per layer: the factor by which one calibration scan exceeds all others, from 1.5 to 4. With it and
+  the changes below, the chest ResNet-18 takes 18.8 and 74.0 MB.
+
+## Faults that the random graphs found
+
+- Each gradient sample followed one logit, so with more than 24 logits some branches had no measured effect and got 2
+  bits (RMS error 0.42 in one graph; the compiler refused the model). Samples now follow a sum of all logits with random
+  signs.
+- A ReLU that was inactive on every sample had the same effect on the layers before it, whose rounding errors then
+  activated it. The backward pass now gives an inactive ReLU a slope of 0.02.
