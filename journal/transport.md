@@ -35,4 +35,19 @@ A server that takes 1 GB/s needs at least two connections on separate I/O thread
 - Closing a socket with unread input resets it, which can discard a final refusal. A close sends the queue, shuts down
   the sending side and discards input for up to 2 s.
 - Finding a free port by binding and closing races between clusters. The launcher keeps each port bound, without
-  listening, until the nodes are ready. The port of a stopped node is not reserved.
+  listening, and passes the sockets to an idle process, so that the port of a stopped node also stays reserved.
+
+## First runs under the sanitizers
+
+AddressSanitizer stopped every node at once with `operator new` paired with `free`. Asio 1.22 decides whether
+`aligned_alloc` exists from a macro that only some standard headers define, so the answer depended on each file's order
+of includes. glibc happens to tolerate the mismatch; another allocator would not. The build now disables the detection.
+ThreadSanitizer found nothing. The shaper's two rate tests miss their 5% under both sanitizers on two shared cores.
+
+A shutdown sometimes took 2 s longer. Six runs on two cores did not reproduce it (0.07 to 0.10 s each). One cause was
+visible in the code: a stop that reached the HTTP server before its thread ran was repeated only after 2 s. The other is
+intended: a close waits 2 s for a peer that does not respond.
+
+A peer that stopped inside a message held that message's buffer indefinitely, since TCP keepalives still succeed. One
+timer per connection now closes it after 30 to 60 s without a byte. A timer per message would cost an operation on the
+hot path.

@@ -141,7 +141,7 @@ def test_plan_follows_the_link_the_rate_and_the_declared_cost(run_twinfer, write
     cost = json.loads(run_twinfer("model", "inspect", model, "--json", "--bandwidth-mbit-s", 1).stdout)
     plan = run_plan("--peak-rate", 100, "--scans-per-day", 1e6, "--price-per-gb", 2)
     assert plan["idle_latency_s"] == cost["predicted_latency_s"]
-    assert plan["pair_capacity_scans_per_s"] == pytest.approx(1e6 / 8 / cost["peer_bytes_per_scan"], rel=0.01)
+    assert plan["pair_capacity_scans_per_s"] == pytest.approx(0.9e6 / 8 / cost["peer_bytes_per_scan"], rel=0.01)
     assert plan["pair_rate_scans_per_s"] < plan["pair_capacity_scans_per_s"]
     assert (
         plan["min_pair_count"] - 1 < 100 / plan["pair_rate_scans_per_s"] <= plan["min_pair_count"] < plan["pair_count"]

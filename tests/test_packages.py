@@ -1,11 +1,16 @@
 """The relocatable archive, the Debian package and its systemd unit."""
 
+import json
 import os
 import re
 import subprocess
 
+import numpy as np
 import pytest
 from conftest import REPOSITORY
+from dicom_files import create_image_dataset, write_dataset
+from pydicom.uid import ImplicitVRLittleEndian
+from small_models import compile_linear_model
 
 
 def run_program(*command):
@@ -20,12 +25,26 @@ def packages(twinfer_binary, tmp_path_factory):
     ).stdout.split()
 
 
-def test_the_archive_takes_only_glibc_from_the_system(packages, tmp_path):
+def test_the_archive_takes_only_glibc_from_the_system(packages, run_twinfer, tmp_path, monkeypatch):
     run_program("tar", "-C", tmp_path, "--strip-components=1", "-xf", packages[0])
     libraries = re.findall(r"(\S+) => (\S+)", run_program("ldd", tmp_path / "bin/twinfer").stdout)
     system_libraries = {name for name, path in libraries if not path.startswith(os.fspath(tmp_path))}
-    assert system_libraries == {"libc.so.6", "libm.so.6"}
-    assert "protocol_version" in run_program(tmp_path / "bin/twinfer", "version").stdout
+    glibc_files = {os.path.basename(path) for path in run_program("dpkg-query", "--listfiles", "libc6").stdout.split()}
+    assert system_libraries == glibc_files & dict(libraries).keys()
+    assert json.loads(run_program(tmp_path / "bin/twinfer", "version", "--json").stdout)["max_protocol_version"] > 0
+
+    # A file with implicit value representations needs the data dictionary.
+    dataset = create_image_dataset(np.arange(4096, dtype=np.uint16).reshape(64, 64), 12)
+    dataset.file_meta.TransferSyntaxUID = ImplicitVRLittleEndian
+    arguments = [
+        "reference",
+        compile_linear_model(run_twinfer, tmp_path, "linear"),
+        write_dataset(dataset, tmp_path / "scan.dcm"),
+    ]
+    expected_output = run_twinfer(*arguments).stdout
+    monkeypatch.setenv("DCMDICTPATH", os.fspath(tmp_path / "absent.dic"))
+    assert run_twinfer(*arguments, check=False).returncode == 1
+    assert run_program(tmp_path / "bin/twinfer", *arguments).stdout == expected_output
 
 
 def test_the_debian_package_has_its_dependencies_and_a_valid_unit(packages, tmp_path):

@@ -3,9 +3,23 @@
 #include <sys/resource.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "cli/command.h"
 #include "ring/instruction_set.h"
+
+namespace {
+
+// DCMTK reads its data dictionary from a system directory, and the relocatable archive brings its own.
+void select_bundled_dicom_dictionary() {
+  std::error_code error;
+  const auto path = std::filesystem::read_symlink("/proc/self/exe", error).parent_path() / "../lib/twinfer/dicom.dic";
+  if (!error && std::filesystem::exists(path, error)) {
+    setenv("DCMDICTPATH", path.c_str(), 1);
+  }
+}
+
+}  // namespace
 
 int main(int argument_count, char** arguments) {
   using namespace twinfer::cli;
@@ -14,6 +28,7 @@ int main(int argument_count, char** arguments) {
   const rlimit no_core_dump{0, 0};
   TWINFER_CHECK(setrlimit(RLIMIT_CORE, &no_core_dump) == 0);
   std::signal(SIGPIPE, SIG_IGN);
+  select_bundled_dicom_dictionary();
   spdlog::set_default_logger(spdlog::stderr_color_mt("twinfer"));
 
   CLI::App application("Private inference on two servers that see neither the scan nor the weights.", "twinfer");

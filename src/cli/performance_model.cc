@@ -9,18 +9,19 @@ namespace twinfer::cli {
 namespace {
 
 // Core-seconds, fitted to the measurements in journal/capacity-model.md.
-constexpr double kServerSecondsPerMultiplication = 30e-12;
-constexpr double kServerSecondsPerByte = 1.2e-9;
+constexpr double kServerSecondsPerMultiplication = 35e-12;
+constexpr double kServerSecondsPerByte = 2.0e-9;
 constexpr double kServerSecondsPerFlight = 0.3e-3;
 constexpr double kDealerSecondsPerMultiplication = 15e-12;
-constexpr double kDealerSecondsPerByte = 1.5e-9;
-// The part of a server's work on a scan that is on the scan's critical path, and the cores over which it spreads.
-constexpr double kCriticalWorkShare = 0.5;
+constexpr double kDealerSecondsPerByte = 1.6e-9;
+// The share of a saturated link's time in which it carries payload.
+constexpr double kLinkEfficiency = 0.9;
+// One scan's work spreads over no more cores.
 constexpr size_t kMaxCoresPerScan = 4;
 // The mean use of max_running_scan_count at which bursts rarely wait for it.
 constexpr double kSlotUtilisation = 0.8;
 
-double get_transfer_s(double byte_count, double bandwidth_mbit_s) { return byte_count * 8 / (bandwidth_mbit_s * 1e6); }
+double get_transfer_s(double byte_count, double bandwidth_mbit_s) { return byte_count * 8 / (kLinkEfficiency * bandwidth_mbit_s * 1e6); }
 
 }  // namespace
 
@@ -62,7 +63,7 @@ double predict_evaluation_s(const protocol::Cost& cost, const Hardware& hardware
   protocol::Cost online_cost = cost;
   online_cost.weight_mask_bytes = 0;
   return cost.flight_count * hardware.round_trip_ms / 2e3 + get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s) +
-         kCriticalWorkShare * predict_server_cpu_s(online_cost, hardware) /
+         predict_server_cpu_s(online_cost, hardware) /
              std::min(hardware.server_core_count, kMaxCoresPerScan);
 }
 

@@ -1,6 +1,7 @@
 #include "cli/command.h"
 #include "cli/scan_output.h"
 #include "config/table_reader.h"
+#include "gateway/spool_format.h"
 #include "model/container.h"
 #include "server/audit.h"
 #include "server/sqlite_ledger.h"
@@ -20,7 +21,8 @@ void add_version_command(CLI::App& parent) {
                   {"configuration_format_version", config::kFormatVersion},
                   {"model_format_version", model::Format().version},
                   {"ledger_format_version", server::kLedgerFormatVersion},
-                  {"ledger_export_format_version", server::kLedgerExportFormatVersion}},
+                  {"ledger_export_format_version", server::kLedgerExportFormatVersion},
+                  {"spool_format_version", gateway::kSpoolFormatVersion}},
                  *prints_json);
     return Status();
   });

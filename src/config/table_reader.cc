@@ -106,7 +106,7 @@ void TableReader::read_integer(std::string_view key, size_t& value, size_t minim
   if (const toml::node* node = visit_key(key)) {
     const int64_t number = node->value_exact<int64_t>().value_or(-1);
     if (std::cmp_less(number, minimum) || std::cmp_greater(number, maximum)) {
-      report_error(key, fmt::format("expected an integer from {} to {}", minimum, maximum));
+      report_error(key, fmt::format("expected an integer from {} to {}, without quotes", minimum, maximum));
     } else {
       value = number;
     }

@@ -8,7 +8,6 @@ namespace {
 using server::SqliteDatabase;
 
 constexpr uint64_t kMagic = 0x54575350;  // "TWSP"
-constexpr uint64_t kFormatVersion = 1;
 
 constexpr const char* kSchema = R"(
   CREATE TABLE versions (id BLOB PRIMARY KEY, description BLOB NOT NULL);
@@ -28,15 +27,16 @@ Status create_or_check_schema(SqliteDatabase& database) {
   TWINFER_ASSIGN_OR_RETURN(const uint64_t table_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
   if (table_count == 0) {
     return database.run_script(
-        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", kSchema, kMagic, kFormatVersion));
+        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", kSchema, kMagic, kSpoolFormatVersion));
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t magic, database.query_integer("PRAGMA application_id"));
   if (magic != kMagic) {
     return make_error(ErrorCode::kDataLoss, "the file is not a twinfer spool");
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t version, database.query_integer("PRAGMA user_version"));
-  if (version != kFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version, kFormatVersion);
+  if (version != kSpoolFormatVersion) {
+    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version,
+                      kSpoolFormatVersion);
   }
   return {};
 }

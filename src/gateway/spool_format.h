@@ -7,6 +7,8 @@
 
 namespace twinfer::gateway {
 
+constexpr uint64_t kSpoolFormatVersion = 1;
+
 // Restricts `data_directory` to its owner. Fails if another process has the spool open.
 Result<server::SqliteDatabase> open_spool_database(const std::filesystem::path& data_directory);
 

@@ -26,7 +26,7 @@ Status validate_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxNameLength || name.starts_with('.') || name.starts_with('-') ||
       name.find_first_not_of(kNameCharacters) != std::string_view::npos) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "a name must have 1 to {} letters, digits, '-', '_' or '.', and not begin with '-' or '.'",
+                      "a name must have 1 to {} ASCII letters, digits, '-', '_' or '.', and not begin with '-' or '.'",
                       kMaxNameLength);
   }
   return {};
