@@ -21,7 +21,7 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 @pytest.fixture(scope="module")
 def cluster(start_cluster):
-    with start_cluster(round_trip_ms=4) as running_cluster:
+    with start_cluster(round_trip_ms=4, gateways=1) as running_cluster:
         yield running_cluster
 
 
@@ -50,7 +50,7 @@ def query(cluster, tmp_path_factory):
         flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", f"--web.listen-address={address}"]
         with subprocess.Popen(["prometheus", *flags], cwd=directory) as process:
             try:
-                wait_until(lambda: run_query("count(instance:twinfer_cpu_utilisation:rate1m)") == [4], timeout_s=60)
+                wait_until(lambda: run_query("count(instance:twinfer_cpu_utilisation:rate1m)") == [5], timeout_s=60)
                 yield run_query
             finally:
                 process.kill()
@@ -69,7 +69,7 @@ def test_the_rules_pass_their_unit_tests_and_each_alert_is_tested_and_documented
 
 
 def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
-    pages = "".join(fetch_metrics(node) for node in cluster.get_status()["nodes"])
+    pages = "".join(fetch_metrics(node) for node in cluster.get_status()["nodes"] if node["role"] != "gateway")
     sample_names = set(re.findall(r"(?m)^\w+", pages))
     assert (
         set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))

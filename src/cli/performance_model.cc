@@ -21,7 +21,9 @@ constexpr size_t kMaxCoresPerScan = 4;
 // The mean use of max_running_scan_count at which bursts rarely wait for it.
 constexpr double kSlotUtilisation = 0.8;
 
-double get_transfer_s(double byte_count, double bandwidth_mbit_s) { return byte_count * 8 / (kLinkEfficiency * bandwidth_mbit_s * 1e6); }
+double get_transfer_s(double byte_count, double bandwidth_mbit_s) {
+  return byte_count * 8 / (kLinkEfficiency * bandwidth_mbit_s * 1e6);
+}
 
 }  // namespace
 
@@ -63,8 +65,7 @@ double predict_evaluation_s(const protocol::Cost& cost, const Hardware& hardware
   protocol::Cost online_cost = cost;
   online_cost.weight_mask_bytes = 0;
   return cost.flight_count * hardware.round_trip_ms / 2e3 + get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s) +
-         predict_server_cpu_s(online_cost, hardware) /
-             std::min(hardware.server_core_count, kMaxCoresPerScan);
+         predict_server_cpu_s(online_cost, hardware) / std::min(hardware.server_core_count, kMaxCoresPerScan);
 }
 
 // Admission takes one round trip, and the scan and the result travel one way each.

@@ -1,0 +1,41 @@
+# The capacity model of `twinfer plan`
+
+**Problem.** A customer needs a count of pairs for a p99 target, and the link's limit overstates it: a pair that is
+full has an unbounded queue. `model inspect` had its own latency formula, with a compute rate as an input.
+
+## Queueing
+
+| Option | Outcome |
+|---|---|
+| A fixed utilisation, such as 75% | Rejected. The right value follows the slack under the target: 77% at 1 Gbit/s, 41% with one scan per weight mask |
+| Simulating the pipeline in the command | Rejected. It would need the same fitted constants, and puts the simulator in the product |
+| M/D/1 with Kingman's bound | Chosen. Earliest-deadline-first makes a pair nearly first-in, first-out at its bottleneck, and the bound solves for the rate in closed form |
+
+With the inputs of the design's queueing simulation (6.0 scans/s, 1.43 s idle) the bound gives 4.7 scans/s, as that
+simulation did. The simulation gave four pairs 22 scans/s, not 18.8, so the model is about 15% pessimistic for a fleet.
+
+## CPU
+
+Core-seconds per scan from `process_cpu_seconds_total`, on a 32-core Zen 5 machine with a load average above 100:
+
+| Load | Multiplications | Flights | MB through a server | Server | Both dealers |
+|---|---|---|---|---|---|
+| ResNet-18, 3 scans/s, 4 cores | 1,735 M | 81 | 77 | 0.240 | 0.143 |
+| The same, 32 worker threads | | | | 0.381 | 0.178 |
+| The same, one scan per weight mask, 4 cores | | | 155 | 0.437 | 0.205 |
+| Bundled model, 30 scans/s, 4 cores | 13 M | 35 | 2.7 | 0.018 | 0.006 |
+
+The guess before measuring was 1.2 ns per byte on a server; the fit is 2.0. Bytes, not multiplications, are about two
+thirds of a server's time. Surplus worker threads on a contended machine cost 60% more, which the model ignores.
+
+## The link
+
+The first version let a saturated link carry payload all the time. `bench/check_plan.py`, predicted / measured:
+
+| | p99 at the planned rate | Capacity |
+|---|---|---|
+| 300 Mbit/s, 5 s target | 5 / 6.69 s | 1.89 / 1.55 |
+| 1 Gbit/s, raised priority | 3 / 4.05 s | 6.31 / 5.23 |
+
+Other programs contended for the cores in both runs, and later runs reached 93% and 100% of the link. But an optimistic
+plan costs more than a pessimistic one, so links now count 90%. [Planning](../docs/planning.md) has the current errors.
