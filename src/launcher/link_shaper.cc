@@ -189,8 +189,10 @@ class ThreadedShaper final : public LinkShaper {
 
  private:
   // A larger buffer would be a queue that the sender cannot reorder. A smaller one stalls on loopback's 64 KiB packets.
-  static tcp::socket::receive_buffer_size get_receive_buffer_option() {
-    return tcp::socket::receive_buffer_size(128 << 10);
+  tcp::socket::receive_buffer_size get_receive_buffer_option() const {
+    constexpr size_t kMinBufferBytes = 64 << 10;
+    return tcp::socket::receive_buffer_size(
+        static_cast<int>(std::max(kMinBufferBytes, 2 * forward_channel_.get_segment_bytes())));
   }
 
   void accept_next(tcp::acceptor& acceptor, uint16_t target_port) {

@@ -6,7 +6,7 @@ namespace twinfer::server {
 namespace {
 
 // Frames beyond this wait in the engine, where an urgent one can still overtake them.
-constexpr size_t kConnectionQueueBytes = size_t{64} << 10;
+constexpr size_t kConnectionQueueBytes = size_t{16} << 10;
 constexpr size_t kMaxControlQueueBytes = size_t{64} << 20;
 
 }  // namespace
@@ -53,6 +53,7 @@ void PeerLink::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConne
 
 void PeerLink::attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection) {
   connection->set_receiver(*this);
+  connection->get_transport().minimize_kernel_queue();
   const TimePoint now = server_.loop.get_time();
   data_connections_[index] = {.connection = std::move(connection), .receive_time = now, .send_time = now};
   callbacks_.on_writable();

@@ -122,9 +122,12 @@ class Connection {
     send_serialized(header.SerializeAsString(), std::move(payload));
   }
   virtual void send_serialized(std::string header, Payload payload) = 0;
-  // Header and payload bytes of the messages that the kernel has not yet taken whole. The kernel holds few unsent
-  // bytes.
+  // Header and payload bytes of the messages that the kernel has not yet taken whole. The kernel holds about 1 MiB of
+  // unsent bytes.
   virtual size_t get_queued_byte_count() const = 0;
+  // For a sender that orders its messages by urgency: the kernel then holds about one packet, at the cost of more
+  // wake-ups.
+  virtual void minimize_kernel_queue() {}
 };
 
 class Listener {

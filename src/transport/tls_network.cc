@@ -95,6 +95,7 @@ class TlsConnection final : public Connection {
       stream.queue_message(std::move(header), std::move(payload));
     });
   }
+  void minimize_kernel_queue() override { post_to_stream(stream_, std::mem_fn(&TlsStream::minimize_kernel_queue)); }
   size_t get_queued_byte_count() const override { return mailbox_->get_queued_byte_count(); }
 
  private:

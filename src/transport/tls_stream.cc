@@ -18,6 +18,7 @@ static_assert(std::endian::native == std::endian::little);
 constexpr size_t kPrefixBytes = 8;
 // The bytes that one connection transfers before the other connections of its thread get their turn.
 constexpr size_t kTurnBytes = 512 << 10;
+constexpr size_t kMaxReadThresholdBytes = 512 << 10;
 constexpr uint8_t kAcceptedByte = 1;
 
 void set_socket_options(int descriptor) {
@@ -25,7 +26,7 @@ void set_socket_options(int descriptor) {
     int level, name, value;
   };
   for (const Option& option : {Option{IPPROTO_TCP, TCP_NODELAY, 1},
-                               {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 128 << 10},
+                               {IPPROTO_TCP, TCP_NOTSENT_LOWAT, 1 << 20},
                                {SOL_SOCKET, SO_KEEPALIVE, 1},
                                {IPPROTO_TCP, TCP_KEEPIDLE, 15},
                                {IPPROTO_TCP, TCP_KEEPINTVL, 5},
@@ -197,6 +198,11 @@ void TlsStream::schedule_stall_check() {
   });
 }
 
+void TlsStream::minimize_kernel_queue() {
+  constexpr int kUnsentBytes = 16 << 10;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes, sizeof(kUnsentBytes));
+}
+
 void TlsStream::start_reading(MessageLimits limits) {
   limits_ = std::move(limits);
   read_messages();
@@ -266,6 +272,7 @@ bool TlsStream::read_part(void* part, size_t size) {
     if (SSL_read_ex(session_.get(), static_cast<uint8_t*>(part) + part_offset_, size - part_offset_, &byte_count) !=
         1) {
       if (const int ssl_error = SSL_get_error(session_.get(), 0); ssl_error == SSL_ERROR_WANT_READ) {
+        set_read_threshold(size - part_offset_);
         wait_for_socket(tcp::socket::wait_read, &TlsStream::read_messages);
       } else {
         close_socket(context_->take_tls_error(ssl_error));
@@ -278,6 +285,16 @@ bool TlsStream::read_part(void* part, size_t size) {
   }
   part_offset_ = 0;
   return true;
+}
+
+// Waking the thread costs more than decrypting a packet, so it sleeps until most of a large part has arrived. OpenSSL
+// may already hold one incomplete record of it.
+void TlsStream::set_read_threshold(size_t missing_byte_count) {
+  const size_t pending_byte_count = missing_byte_count - std::min<size_t>(missing_byte_count, SSL3_RT_MAX_PACKET_SIZE);
+  const int threshold = static_cast<int>(std::clamp<size_t>(pending_byte_count, 1, kMaxReadThresholdBytes));
+  if (std::exchange(read_threshold_bytes_, threshold) != threshold) {
+    setsockopt(socket_.native_handle(), SOL_SOCKET, SO_RCVLOWAT, &threshold, sizeof(threshold));
+  }
 }
 
 void TlsStream::queue_message(std::string header, Payload payload) {
@@ -294,23 +311,31 @@ void TlsStream::write_messages() {
   const size_t message_count = outgoing_.size();
   size_t budget_bytes = kTurnBytes;
   while (!outgoing_.empty() && write_front_message(budget_bytes)) {
+    // The last message stays in the queue until the kernel has it, so that the sender does not add another too early.
+    if (outgoing_.size() == 1 && !flush_output()) {
+      break;
+    }
     mailbox_->remove_queued_bytes(outgoing_.front().written_byte_count - kPrefixBytes);
     outgoing_.pop_front();
   }
   if (has_write_failed_) {
     return;
   }
-  if (outgoing_.empty()) {
-    BIO* output = SSL_get_wbio(session_.get());
-    if (BIO_flush(output) != 1) {
-      handle_write_failure(BIO_should_retry(output) != 0);
-    } else if (phase_ == Phase::kClosing) {
-      shutdown(socket_.native_handle(), SHUT_WR);
-    }
+  if (outgoing_.empty() && flush_output() && phase_ == Phase::kClosing) {
+    shutdown(socket_.native_handle(), SHUT_WR);
   }
   if (outgoing_.size() < message_count) {
     mailbox_->post_sent_notification();
   }
+}
+
+bool TlsStream::flush_output() {
+  BIO* output = SSL_get_wbio(session_.get());
+  if (BIO_flush(output) != 1) {
+    handle_write_failure(BIO_should_retry(output) != 0);
+    return false;
+  }
+  return true;
 }
 
 // A blocked SSL_write_ex() is repeated with the same arguments, as OpenSSL requires.
@@ -354,6 +379,7 @@ void TlsStream::close_gracefully() {
   } else if (phase_ == Phase::kOpen) {
     phase_ = Phase::kClosing;
     start_timer(Connection::kLingerTimeout, "closing");
+    set_read_threshold(0);
     yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);
     yield_thread(tcp::socket::wait_read, &TlsStream::discard_input);
   }

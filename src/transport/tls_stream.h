@@ -42,6 +42,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void set_mailbox(std::shared_ptr<Mailbox> mailbox) { mailbox_ = std::move(mailbox); }
   void start_reading(MessageLimits limits);
   void read_messages();
+  void minimize_kernel_queue();
   void queue_message(std::string header, Payload payload);
   // Sends the queue, then waits for the peer's close, within Connection::kLingerTimeout.
   void close_gracefully();
@@ -74,10 +75,12 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Returns whether `part`, the next bytes of the input, is complete.
   bool read_part(void* part, size_t size);
   bool read_message();
+  void set_read_threshold(size_t missing_byte_count);
   // Returns whether the rest of a discarded payload has been read.
   bool skip_payload();
   void write_messages();
   bool write_front_message(size_t& budget_bytes);
+  bool flush_output();
   void handle_write_failure(bool is_retryable);
   void discard_input();
 
@@ -110,6 +113,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   size_t part_offset_ = 0;
   size_t skipped_byte_count_ = 0;  // What remains of a discarded payload.
   size_t read_budget_bytes_ = 0;
+  int read_threshold_bytes_ = 1;
   bool is_read_waiting_ = false;
   bool has_read_since_stall_check_ = false;
 
