@@ -34,6 +34,7 @@ class ServerService final : public launcher::NodeService {
 
   Status check_readiness() const override { return server_->check_readiness(); }
   void update_metrics() override { server_->update_metrics(); }
+  Status start_trace(const std::weak_ptr<pipeline::Trace>& trace) override { return server_->start_trace(trace); }
   void start_draining(Task on_drained) override { server_->start_draining(std::move(on_drained)); }
   void describe_load(wire::NodeStatus& status) const override {
     const wire::LoadReport report = server_->report_load();

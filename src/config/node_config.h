@@ -55,12 +55,12 @@ struct ServerConfig {
   std::filesystem::path data_directory;
 
   Overlaps overlaps;
-  size_t tile_element_count = 65536;
+  size_t tile_element_count = 32768;
   size_t max_batch_scan_count = 4;
   size_t scans_per_weight_mask = 4096;
   size_t peer_connection_count = 4;
   size_t pool_bundle_count = 16;
-  size_t max_running_scan_count = 64;
+  size_t max_running_scan_count = 256;
   size_t max_queued_scans_per_hospital = 64;
   // The leader admits no more scans than it can finish within this time.
   Duration latency_target = std::chrono::seconds(3);

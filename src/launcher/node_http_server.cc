@@ -4,10 +4,14 @@
 #include <httplib.h>
 #include <prometheus/text_serializer.h>
 
+#include <charconv>
+
 namespace twinfer::launcher {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr double kMaxTraceDurationS = 10;
 
 std::string format_status(const wire::NodeStatus& status) {
   google::protobuf::util::JsonPrintOptions options;
@@ -18,23 +22,50 @@ std::string format_status(const wire::NodeStatus& status) {
   return text;
 }
 
+template <typename Outcome>
+Outcome call_on_loop(EventLoop& loop, std::function<Outcome()> function) {
+  std::packaged_task<Outcome()> task(std::move(function));
+  std::future<Outcome> outcome = task.get_future();
+  loop.post(std::move(task));
+  if (outcome.wait_for(1s) != std::future_status::ready) {
+    return Error{ErrorCode::kUnavailable, "the event loop did not respond within 1 s"};
+  }
+  return outcome.get();
+}
+
+void send_body(const Result<std::string>& body, const char* content_type, httplib::Response& response) {
+  if (body.is_ok()) {
+    response.set_content(*body, content_type);
+    return;
+  }
+  response.status = body.get_error().code == ErrorCode::kInvalidArgument ? 400 : 503;
+  response.set_content(body.get_error().message, "text/plain");
+}
+
+Result<std::string> record_trace(EventLoop& loop, const NodeHttpServer::TraceStarter& start_trace,
+                                 const std::string& duration) {
+  double duration_s = 0;
+  const auto [end, error] = std::from_chars(duration.data(), duration.data() + duration.size(), duration_s);
+  if (end != duration.data() + duration.size() || !(duration_s > 0 && duration_s <= kMaxTraceDurationS)) {
+    return make_error(ErrorCode::kInvalidArgument, "expected duration_s above 0 and at most {}", kMaxTraceDurationS);
+  }
+  const auto trace = std::make_shared<pipeline::Trace>();
+  TWINFER_RETURN_IF_ERROR(
+      call_on_loop<Status>(loop, [start_trace, weak_trace = std::weak_ptr(trace)] { return start_trace(weak_trace); }));
+  std::this_thread::sleep_for(from_seconds(duration_s));
+  return trace->format_json();
+}
+
 }  // namespace
 
 NodeHttpServer::NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics,
-                               std::function<wire::NodeStatus()> update_status)
+                               std::function<wire::NodeStatus()> update_status, TraceStarter start_trace)
     : server_(std::make_unique<httplib::Server>()) {
   using GetBody = std::function<Result<std::string>(const wire::NodeStatus&)>;
   const auto add_route = [&](const char* path, const char* content_type, GetBody get_body) {
     server_->Get(path, [=, &loop](const httplib::Request&, httplib::Response& response) {
-      std::packaged_task<wire::NodeStatus()> task(update_status);
-      std::future<wire::NodeStatus> status = task.get_future();
-      loop.post(std::move(task));
-      const Result<std::string> body =
-          status.wait_for(1s) == std::future_status::ready
-              ? get_body(status.get())
-              : Error{ErrorCode::kUnavailable, "the event loop did not respond within 1 s"};
-      response.status = body.is_ok() ? 200 : 503;
-      response.set_content(body.is_ok() ? *body : body.get_error().message, body.is_ok() ? content_type : "text/plain");
+      const Result<wire::NodeStatus> status = call_on_loop<Result<wire::NodeStatus>>(loop, update_status);
+      send_body(status.is_ok() ? get_body(*status) : status.get_error(), content_type, response);
     });
   };
   add_route("/healthz", "text/plain", [](const wire::NodeStatus&) { return std::string("ok"); });
@@ -44,6 +75,10 @@ NodeHttpServer::NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics,
   add_route("/status", "application/json", format_status);
   add_route("/metrics", "text/plain; version=0.0.4",
             [&metrics](const wire::NodeStatus&) { return prometheus::TextSerializer().Serialize(metrics.Collect()); });
+  server_->Get("/trace", [&loop, start_trace = std::move(start_trace)](const httplib::Request& request,
+                                                                       httplib::Response& response) {
+    send_body(record_trace(loop, start_trace, request.get_param_value("duration_s")), "application/json", response);
+  });
   server_->new_task_queue = [] { return new httplib::ThreadPool(4); };
   server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1).set_payload_max_length(0);
   server_->set_socket_options([](int descriptor) {  // The default, SO_REUSEPORT, would let two nodes share the port.

@@ -1,4 +1,4 @@
-// A node's unauthenticated HTTP port, with /healthz, /readyz, /metrics and /status.
+// A node's unauthenticated HTTP port, with /healthz, /readyz, /metrics, /status and /trace.
 #pragma once
 
 #include <prometheus/registry.h>
@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "config/endpoint.h"
 #include "node_status.pb.h"
+#include "pipeline/trace.h"
 
 namespace httplib {
 class Server;
@@ -18,8 +19,11 @@ namespace twinfer::launcher {
 
 class NodeHttpServer {
  public:
-  // `update_status` runs on `loop`, and also brings `metrics` up to date.
-  NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics, std::function<wire::NodeStatus()> update_status);
+  using TraceStarter = std::function<Status(const std::weak_ptr<pipeline::Trace>&)>;
+
+  // Both functions run on `loop`. `update_status` also brings `metrics` up to date.
+  NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics, std::function<wire::NodeStatus()> update_status,
+                 TraceStarter start_trace);
   ~NodeHttpServer();
 
   Status start_listening(const config::Address& address);

@@ -54,7 +54,9 @@ class NodeProcess final : private transport::Network {
                                                            {config_.handshake_timeout, config_.max_connection_count}));
     adopt_configuration(credentials);
     TWINFER_ASSIGN_OR_RETURN(service_, create_service(resources_));
-    NodeHttpServer http_server(loop_, registry_, [this] { return update_status(); });
+    NodeHttpServer http_server(
+        loop_, registry_, [this] { return update_status(); },
+        [this](const auto& trace) { return service_->start_trace(trace); });
     TWINFER_RETURN_IF_ERROR(http_server.start_listening(config_.metrics_address));
     spdlog::info("listening at {}, metrics at {}", config_.listen_address.to_string(),
                  config_.metrics_address.to_string());

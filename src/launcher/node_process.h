@@ -10,6 +10,7 @@
 #include "base/event_loop.h"
 #include "config/node_config.h"
 #include "node_status.pb.h"
+#include "pipeline/trace.h"
 #include "transport/network.h"
 
 namespace twinfer::launcher {
@@ -38,6 +39,10 @@ class NodeService {
   virtual void describe_load(wire::NodeStatus&) const {}
   // Called after SIGHUP has loaded a valid cluster file. The network and the verifier already use it.
   virtual void apply_cluster(const config::ClusterConfig&) {}
+  // Called for /trace. Records into `trace` until it expires.
+  virtual Status start_trace(const std::weak_ptr<pipeline::Trace>& /*trace*/) {
+    return make_error(ErrorCode::kInvalidArgument, "only a server records traces");
+  }
   // Called at the first SIGTERM or SIGINT. The process exits after `on_drained`, or at a second signal.
   virtual void start_draining(Task on_drained) { on_drained(); }
 };

@@ -1,1 +1,2 @@
-twinfer_add_module(pipeline LIBRARIES twinfer_protocol TEST_LIBRARIES twinfer_protocol_testing)
+twinfer_add_module(pipeline LIBRARIES twinfer_protocol nlohmann_json::nlohmann_json
+                   TEST_LIBRARIES twinfer_protocol_testing)

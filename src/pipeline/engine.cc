@@ -249,6 +249,14 @@ class Engine::State {
     }
     while (failure_.is_ok() && submit_next_task()) {
     }
+    const bool is_congested = !link_.can_send_frame() || runner_.get_pending_task_count() >=
+                                                             kPendingIdleTasksPerThread * executor_.get_thread_count();
+    if (is_congested && !congestion_start_time_) {
+      congestion_start_time_ = loop_.get_time();
+    } else if (!is_congested && congestion_start_time_) {
+      congested_time_ += loop_.get_time() - *congestion_start_time_;
+      congestion_start_time_.reset();
+    }
   }
 
   Status route_frame(const FrameHeader& header, Buffer payload) {
@@ -293,6 +301,8 @@ class Engine::State {
   std::deque<FrameHeader> grants_;  // Bounded, because the partner cannot proceed without them.
   Scheduler scheduler_;
   Counters counters_;
+  Duration congested_time_{};  // Before `congestion_start_time_`.
+  std::optional<TimePoint> congestion_start_time_;
   Callback<void(const TraceEvent&)> trace_hook_;
   Status failure_;
   TaskRunner runner_;
@@ -407,6 +417,20 @@ Status Engine::receive_frame(Bytes header, Buffer payload) {
 void Engine::resume_sending() { state_->dispatch_work(); }
 
 const Counters& Engine::get_counters() const { return state_->counters_; }
+
+Duration Engine::get_congested_time() const {
+  const TimePoint now = state_->loop_.get_time();
+  return state_->congested_time_ + (now - state_->congestion_start_time_.value_or(now));
+}
+
+std::optional<MemoryBound> Engine::get_memory_bound(const ScanId& id) const {
+  const ScheduledFlow* scan = state_->find_flow(id);
+  if (scan == nullptr) {
+    return std::nullopt;
+  }
+  const uint32_t complete_count = scan->graph->required_stage_counts[scan->progress.get_exchanged_stage_index()];
+  return state_->get_weight_mask(*scan->weight_mask).model->scan_memory_bounds[complete_count];
+}
 
 void Engine::set_trace_hook(Callback<void(const TraceEvent&)> hook) { state_->trace_hook_ = std::move(hook); }
 

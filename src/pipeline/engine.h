@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <thread>
@@ -18,6 +19,12 @@ namespace twinfer::pipeline {
 
 struct TileGraph;
 
+// The most memory that a scan can still need at either party.
+struct MemoryBound {
+  size_t working_bytes = 0;
+  size_t correction_bytes = 0;  // At the party that holds them.
+};
+
 // A model and its tile graphs. Create one per model version and share it between sessions. Immutable.
 struct TiledModel {
   std::shared_ptr<const protocol::PartyModel> model;
@@ -25,6 +32,8 @@ struct TiledModel {
   // Upper bounds for admission, including both directions' messages. A scan's bound excludes its bundle.
   size_t scan_memory_bytes = 0;
   size_t weight_mask_memory_bytes = 0;
+  // Indexed by the number of the plan's first stages that both parties have completed. Not increasing.
+  std::vector<MemoryBound> scan_memory_bounds;
 
   std::shared_ptr<const TileGraph> scan_graph;
   std::shared_ptr<const TileGraph> weight_graph;
@@ -105,6 +114,10 @@ class Engine {
   void resume_sending();
 
   const Counters& get_counters() const;
+  // The total time in which the link took no frame, or tasks waited for every worker.
+  Duration get_congested_time() const;
+  // Empty unless the scan's batch is announced and incomplete.
+  std::optional<MemoryBound> get_memory_bound(const ScanId& id) const;
   // `hook` runs on the loop's thread and must not call the engine.
   void set_trace_hook(Callback<void(const TraceEvent&)> hook);
 

@@ -74,7 +74,9 @@ void Flow::complete_task(const TileNode& task, OutgoingMessage message) {
     outgoing_[task.outgoing_message] = std::move(message);
   }
   if (task.incoming_message != kNoMessage) {
-    consumed_bytes_ += graph_.messages[task.incoming_message].byte_count;
+    const TileMessage& consumed = graph_.messages[task.incoming_message];
+    consumed_bytes_ += consumed.byte_count;
+    exchanged_stage_index_ = std::max(exchanged_stage_index_, consumed.stage_index);
   }
   complete_node(task);
 }

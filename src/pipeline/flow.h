@@ -25,6 +25,8 @@ class Flow {
   const TileGraph& get_graph() const { return graph_; }
   bool is_complete() const { return incomplete_node_count_ == 0; }
   size_t get_buffered_bytes() const;
+  // The latest stage of which a task has consumed the partner's message. Both parties have started it.
+  uint32_t get_exchanged_stage_index() const { return exchanged_stage_index_; }
 
   // Reports the external event of the start node or of a weight layer node.
   void signal_event(NodeIndex node_index);
@@ -66,6 +68,7 @@ class Flow {
   uint32_t received_grant_count_ = 0;
   uint32_t sent_grant_count_ = 0;
   size_t consumed_bytes_ = 0;
+  uint32_t exchanged_stage_index_ = 0;
 };
 
 }  // namespace twinfer::pipeline

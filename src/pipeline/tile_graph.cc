@@ -1,6 +1,7 @@
 #include "pipeline/tile_graph.h"
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <span>
 
@@ -13,6 +14,9 @@ namespace {
 using protocol::Stage;
 using ring::divide_rounding_up;
 using NodeList = std::vector<NodeIndex>;
+
+// A scan's first tile runs at most this many flights ahead of its last, which bounds its live buffers.
+constexpr uint32_t kMaxFlightSkew = 6;
 
 // Splits units into tiles of nearly equal size.
 class Tiling {
@@ -125,6 +129,20 @@ std::vector<uint32_t> get_due_depths(const protocol::Plan& plan) {
   return due_depths;
 }
 
+std::vector<uint32_t> get_required_stage_counts(const std::vector<uint32_t>& due_depths) {
+  std::vector<uint32_t> later_min_depths(due_depths.size());
+  std::inclusive_scan(due_depths.rbegin(), due_depths.rend(), later_min_depths.rbegin(), std::ranges::min);
+  std::vector<uint32_t> counts;
+  uint32_t count = 0;
+  for (const uint32_t depth : later_min_depths) {
+    while (due_depths[count] + kMaxFlightSkew <= depth) {
+      ++count;
+    }
+    counts.push_back(count);
+  }
+  return counts;
+}
+
 class ScanGraphBuilder {
  public:
   ScanGraphBuilder(const protocol::Plan& plan, const Options& options) : plan_(plan), options_(options) {}
@@ -134,7 +152,10 @@ class ScanGraphBuilder {
       graph_.weight_layer_nodes.push_back(add_external_event(graph_));
     }
     graph_.start_node = add_external_event(graph_, options_.early_send ? NodeList{} : graph_.weight_layer_nodes);
-    for (const uint32_t due_depth : get_due_depths(plan_)) {
+    const std::vector<uint32_t> due_depths = get_due_depths(plan_);
+    graph_.required_stage_counts = get_required_stage_counts(due_depths);
+    prefix_barriers_.push_back(graph_.start_node);
+    for (const uint32_t due_depth : due_depths) {
       add_stage(stages_.size(), due_depth);
     }
     graph_.credit = create_credit_rule(graph_, options_.scan_credit_percent, 0);
@@ -160,6 +181,15 @@ class ScanGraphBuilder {
     return *group.barrier;
   }
 
+  // An event that follows the start and the first `stage_count` stages.
+  NodeIndex get_prefix_barrier(uint32_t stage_count) {
+    while (prefix_barriers_.size() <= stage_count) {
+      const NodeIndex stage_barrier = get_barrier(stages_[prefix_barriers_.size() - 1].tasks);
+      prefix_barriers_.push_back(add_node(graph_, {}, NodeList{prefix_barriers_.back(), stage_barrier}));
+    }
+    return prefix_barriers_[stage_count];
+  }
+
   void append_tiles(NodeGroup& group, ring::Range tiles, NodeList& predecessors) {
     if (!options_.tiling || tiles.get_size() == group.nodes.size()) {
       predecessors.push_back(get_barrier(group));
@@ -181,7 +211,7 @@ class ScanGraphBuilder {
 
   NodeList get_predecessors(uint32_t stage_index, uint32_t tile_index, ring::Range units) {
     const Stage& stage = plan_.stages[stage_index];
-    NodeList predecessors{graph_.start_node};
+    NodeList predecessors{get_prefix_barrier(graph_.required_stage_counts[stage_index])};
     bool depends_on_previous_stage = false;
     for (const protocol::Dependency& dependency : stage.dependencies) {
       StageNodes& source = stages_[dependency.stage];
@@ -231,6 +261,7 @@ class ScanGraphBuilder {
       std::ranges::max_element(plan_.stages, {}, &Stage::message_bytes_per_unit)->message_bytes_per_unit;
   TileGraph graph_;
   std::vector<StageNodes> stages_;
+  NodeList prefix_barriers_;
 };
 
 void add_weight_layer(TileGraph& graph, const protocol::WeightLayer& layer, uint32_t layer_index, uint32_t due_depth,

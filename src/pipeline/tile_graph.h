@@ -73,6 +73,8 @@ struct TileGraph {
   NodeIndex start_node = 0;                   // Precedes every task.
   std::vector<NodeIndex> weight_layer_nodes;  // In a scan graph, the event that a layer's F is open.
   CreditRule credit;
+  // In a scan graph, a stage's tasks start after this many of the plan's first stages are complete. Not decreasing.
+  std::vector<uint32_t> required_stage_counts;
 };
 
 TileGraph create_scan_graph(const protocol::Plan& plan, const Options& options);

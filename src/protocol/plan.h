@@ -65,6 +65,14 @@ struct Cost {
   size_t multiplication_count = 0;  // Of one plaintext evaluation.
 };
 
+// A buffer of a ScanEvaluation. It exists only while a stage from `first_stage` to `last_stage` has started and one of
+// them is incomplete.
+struct ScanBuffer {
+  size_t byte_count = 0;
+  StageIndex first_stage = UINT32_MAX;
+  StageIndex last_stage = 0;
+};
+
 struct Layout;
 
 // Immutable and thread-safe.
@@ -79,7 +87,7 @@ struct Plan {
   std::vector<size_t> chunk_byte_counts;
 
   // Upper bounds on memory, for admission.
-  size_t scan_memory_bytes = 0;     // One ScanEvaluation, without its bundle and messages.
+  std::vector<ScanBuffer> scan_buffers;
   size_t weights_memory_bytes = 0;  // One OpenedWeights or DealerWeightMask.
 
   std::shared_ptr<const Layout> layout;  // Private to this module.

@@ -73,7 +73,8 @@ void AttemptQueue::match_entry(EntryIterator entry) {
 
 std::unique_ptr<Attempt> AttemptQueue::pop_attempt(const std::function<bool(const AttemptRequest&)>& is_admissible) {
   const std::optional<AttemptId> attempt_id =
-      fair_queue_.pop_attempt([&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request()); });
+      fair_queue_.pop_attempt([&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request()); },
+                              [this](AttemptId id) { return is_overdue_(entries_.at(id).attempt->get_request()); });
   return attempt_id ? erase_entry(entries_.find(*attempt_id)) : nullptr;
 }
 

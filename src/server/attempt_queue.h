@@ -15,8 +15,9 @@ class AttemptQueue {
  public:
   static constexpr Duration kMatchTimeout = std::chrono::seconds(5);
 
-  AttemptQueue(const SessionContext& session, Callback<void(const AttemptRequest&)> on_matched)
-      : session_(session), on_matched_(std::move(on_matched)) {}
+  AttemptQueue(const SessionContext& session, Callback<void(const AttemptRequest&)> on_matched,
+               Callback<bool(const AttemptRequest&)> is_overdue)
+      : session_(session), on_matched_(std::move(on_matched)), is_overdue_(std::move(is_overdue)) {}
 
   void add_attempt(std::unique_ptr<Attempt> attempt);
   Status handle_announcement(const wire::PeerAnnouncement& announcement);
@@ -51,6 +52,7 @@ class AttemptQueue {
 
   const SessionContext& session_;
   Callback<void(const AttemptRequest&)> on_matched_;
+  Callback<bool(const AttemptRequest&)> is_overdue_;  // See FairQueue::pop_attempt().
   std::map<AttemptId, Entry> entries_;
   FairQueue fair_queue_;
   std::map<ModelVersionId, size_t> matched_counts_;

@@ -14,6 +14,7 @@ constexpr double kSlowdownFactor = 1.5;
 // The share of the limit that must be in use for the limit to grow.
 constexpr double kSaturationShare = 0.8;
 constexpr double kGain = 0.2;
+constexpr double kGrowthFactor = 1.15;
 
 }  // namespace
 
@@ -25,10 +26,10 @@ ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target,
       update_time_(loop.get_time()) {}
 
 // On a pair that is overloaded from its first scan, `minimum` includes the load, so it must not lift the target.
-Duration ConcurrencyLimiter::Latency::get_lowest_target(Duration latency_target) const {
-  return from_seconds(
-      std::max(std::min(kSlowdownFactor * to_seconds(minimum), kEvaluationShare * to_seconds(latency_target)),
-               kSlowdownFactor * to_seconds(unloaded_minimum.value_or(Duration::zero()))));
+double ConcurrencyLimiter::Latency::get_target_s(Duration latency_target) const {
+  const double share_s = kEvaluationShare * to_seconds(latency_target);
+  return std::max({share_s - to_seconds(get_margin()), std::min(kSlowdownFactor * to_seconds(minimum), share_s),
+                   kSlowdownFactor * to_seconds(unloaded_minimum.value_or(Duration::zero()))});
 }
 
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
@@ -39,12 +40,14 @@ Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) con
 ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
   advance_time();
   running_count_ += scan_count;
+  start_times_.insert(update_time_);
   return {version_id, scan_count, update_time_, scan_seconds_};
 }
 
 void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   advance_time();
   running_count_ -= ticket.scan_count;
+  start_times_.erase(start_times_.find(ticket.start_time));
   if (ticket.start_time < interruption_time_) {
     return;
   }
@@ -63,13 +66,24 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   }
 
   // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
-  const double target_s = std::max(kEvaluationShare * to_seconds(latency_target_) - to_seconds(latency.get_margin()),
-                                   to_seconds(latency.get_lowest_target(latency_target_)));
+  const double target_s = latency.get_target_s(latency_target_);
   const double fitting_count = mean_running_count * target_s / elapsed_s;
   // A fast batch on a pair that is not full says nothing about the limit.
   const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());
   if (elapsed_s > target_s ? fitting_count < limit_ : is_saturated && fitting_count > limit_) {
     limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
+  }
+}
+
+void ConcurrencyLimiter::raise_limit_if_reached(ModelVersionId version_id) {
+  if (running_count_ < get_limit()) {
+    return;
+  }
+  const auto entry = latencies_.find(version_id);
+  const Latency latency = entry == latencies_.end() ? Latency{} : entry->second;
+  const Duration age = loop_.get_time() - *start_times_.begin();
+  if (to_seconds(std::max(age, latency.mean)) <= latency.get_target_s(latency_target_)) {
+    limit_ = std::min(max_limit_, std::max(limit_ + 1, limit_ * kGrowthFactor));
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/event_loop.h"
 #include "base/ids.h"
@@ -30,6 +31,9 @@ class ConcurrencyLimiter {
   void finish_batch(const Ticket& ticket);
   // The pair is not ready, so the latency of the running batches says nothing about its capacity.
   void record_interruption() { interruption_time_ = loop_.get_time(); }
+  // For a waiting scan of `version_id` while the link and the workers have spare capacity. Does nothing while scans are
+  // late, because the partner is then the bottleneck.
+  void raise_limit_if_reached(ModelVersionId version_id);
 
  private:
   struct Latency {
@@ -39,7 +43,7 @@ class ConcurrencyLimiter {
     std::optional<Duration> unloaded_minimum;  // Of the batches that ran nearly alone.
 
     Duration get_margin() const { return 3 * deviation; }
-    Duration get_lowest_target(Duration latency_target) const;
+    double get_target_s(Duration latency_target) const;
   };
 
   void advance_time();
@@ -52,6 +56,7 @@ class ConcurrencyLimiter {
   double scan_seconds_ = 0;  // The integral of running_count_ over time.
   TimePoint update_time_;
   TimePoint interruption_time_ = TimePoint::min();
+  std::multiset<TimePoint> start_times_;  // Of the running batches.
   std::map<ModelVersionId, Latency> latencies_;
 };
 

@@ -6,6 +6,7 @@
 #include "config/node_config.h"
 #include "dealer/bundle_source.h"
 #include "pipeline/options.h"
+#include "pipeline/trace.h"
 #include "server/ledger_writer.h"
 #include "server/metrics.h"
 #include "server/models/store.h"
@@ -25,6 +26,7 @@ struct ServerContext {
   dealer::BundleSource& bundle_source;
   LedgerWriter& ledger_writer;
   Metrics& metrics;
+  std::weak_ptr<pipeline::Trace> trace;  // Gets the engine's events until it expires.
 
   bool is_leader() const { return config.location.party == Party::kLeader; }
   const config::Endpoint& get_partner_endpoint() const {

@@ -7,6 +7,11 @@ using namespace std::chrono_literals;
 
 // An attempt may wait this long even if it cannot finish in time.
 constexpr Duration kMinQueueTime = 100ms;
+// An attempt keeps its position in the queue for at least this long.
+constexpr Duration kMinOverdueTime = 500ms;
+// Longer than the time from an admission to the scan's first large flight.
+constexpr Duration kCongestionSampleInterval = 100ms;
+constexpr double kMaxCongestedShare = 0.4;
 // A model's deadline on the workers and the link grows with its depth, so a deep model delays no shallow one.
 constexpr Duration kDeadlinePerFlight = 30ms;
 // A hospital floods the pair if its attempts within one latency target exceed both this and the limit on running scans.
@@ -22,10 +27,13 @@ Leader::Leader(SessionContext session, size_t follower_memory_bytes)
       memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
       pool_(session_, memory_),
       arrivals_(session_.server.config.latency_target),
-      queue_(session_, [this](const AttemptRequest& request) {
-        pool_.record_demand(request.version_id);
-        arrivals_.record_arrival(request.hospital_name, session_.server.loop.get_time());
-      }) {}
+      queue_(
+          session_,
+          [this](const AttemptRequest& request) {
+            pool_.record_demand(request.version_id);
+            arrivals_.record_arrival(request.hospital_name, session_.server.loop.get_time());
+          },
+          [this](const AttemptRequest& request) { return is_overdue(request); }) {}
 
 Status Leader::handle_message(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
@@ -54,6 +62,8 @@ Status Leader::update_state(const Status& readiness) {
     return {};
   }
   queue_.refuse_stale_attempts();
+  release_unused_memory();
+  use_spare_capacity();
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_expedited_scans());
   TWINFER_RETURN_IF_ERROR(admit_scans());
@@ -118,19 +128,56 @@ Status Leader::admit_expedited_scans() {
     }
     TakenBundle bundle = pool_.find_pool(attempt->get_request().version_id)->take_bundle();
     Batch batch;
-    std::vector<MemoryBudget::Reservation> reservations;
+    std::vector<ScanReservation> reservations;
     add_scan(std::move(attempt), std::move(bundle), batch, reservations);
     TWINFER_RETURN_IF_ERROR(propose_batch(std::move(batch), std::move(reservations), /*is_expedited=*/true));
   }
   return {};
 }
 
+void Leader::release_unused_memory() {
+  for (auto& [batch_id, batch] : running_batches_) {
+    for (uint32_t index = 0; index < batch.reservations.size(); ++index) {
+      if (const auto bound = session_.engine.get_memory_bound({batch_id, index})) {
+        batch.reservations[index].corrections.shrink_to(bound->correction_bytes);
+        batch.reservations[index].working_memory.shrink_to(bound->working_bytes);
+      }
+    }
+  }
+}
+
+// Latency reports a wrong limit only after a whole scan. An idle link and idle workers report a low one at once.
+void Leader::use_spare_capacity() {
+  const TimePoint now = session_.server.loop.get_time();
+  if (now - sample_time_ < kCongestionSampleInterval) {
+    return;
+  }
+  const Duration congested_time = session_.engine.get_congested_time();
+  const Duration increase = congested_time - std::exchange(sampled_congested_time_, congested_time);
+  if (increase > kMaxCongestedShare * (now - std::exchange(sample_time_, now)) ||
+      !session_.server.pipeline_options.interleaving) {
+    return;
+  }
+  for (const auto& [version_id, count] : queue_.get_matched_counts()) {
+    if (const VersionPool* pool = pool_.find_pool(version_id)) {
+      get_limiter(*pool).raise_limit_if_reached(version_id);
+    }
+  }
+}
+
 // Consecutive attempts under one weight mask share a batch. No attempt waits for a batch to fill.
 Status Leader::admit_scans() {
   const size_t max_scan_count = std::min(session_.server.config.max_batch_scan_count, kMaxBatchScanCount);
   Batch batch;
-  std::vector<MemoryBudget::Reservation> reservations;
-  while (session_.batch_runner.get_scan_count() + batch.scans.size() < session_.server.config.max_running_scan_count) {
+  std::vector<ScanReservation> reservations;
+  // Without interleaving one batch computes and the next is ready. Later attempts wait, and so fill a batch.
+  const auto has_room = [&] {
+    return session_.batch_runner.get_scan_count() + batch.scans.size() <
+               session_.server.config.max_running_scan_count &&
+           (session_.server.pipeline_options.interleaving ||
+            (running_batches_.size() < 2 && batch.scans.size() < max_scan_count));
+  };
+  while (has_room()) {
     std::unique_ptr<Attempt> attempt =
         queue_.pop_attempt([&](const AttemptRequest& request) { return is_admissible(request.version_id, batch); });
     if (attempt == nullptr) {
@@ -147,15 +194,15 @@ Status Leader::admit_scans() {
 }
 
 void Leader::add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
-                      std::vector<MemoryBudget::Reservation>& reservations) {
+                      std::vector<ScanReservation>& reservations) {
   const VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
   batch.weight_mask_id = bundle.weight_mask_id;
   batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
-  reservations.push_back(std::move(bundle.reservation));
-  reservations.push_back(memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes));
+  reservations.push_back(
+      {std::move(bundle.reservation), memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes)});
 }
 
-Status Leader::propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations, bool is_expedited) {
+Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservations, bool is_expedited) {
   LedgerRecord record;
   record.kind = RecordKind::kBatch;
   record.version_id = batch.scans.front().attempt->get_request().version_id;
@@ -194,6 +241,13 @@ void Leader::finish_batch(BatchId batch_id) {
   batch.limiter->finish_batch(batch.ticket);
   pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
   session_.request_update();
+}
+
+bool Leader::is_overdue(const AttemptRequest& request) {
+  const VersionPool* pool = pool_.find_pool(request.version_id);
+  const Duration slack =
+      session_.server.config.latency_target - get_limiter(*pool).get_expected_latency(request.version_id);
+  return session_.server.loop.get_time() - request.arrival_time > std::max(slack, kMinOverdueTime);
 }
 
 Status Leader::check_deadline(Attempt& attempt) {

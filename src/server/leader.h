@@ -21,11 +21,15 @@ class Leader final : public SessionRole {
   void report_load(wire::LoadReport& report) const override;
 
  private:
+  struct ScanReservation {
+    MemoryBudget::Reservation corrections;
+    MemoryBudget::Reservation working_memory;
+  };
   struct RunningBatch {
     WeightMaskId weight_mask_id;
     ConcurrencyLimiter* limiter = nullptr;
     ConcurrencyLimiter::Ticket ticket;
-    std::vector<MemoryBudget::Reservation> reservations;
+    std::vector<ScanReservation> reservations;
     bool is_expedited = false;
   };
 
@@ -34,14 +38,18 @@ class Leader final : public SessionRole {
   const VersionPool* find_ready_pool(ModelVersionId version_id);
   // Whether there is a ready bundle, memory and a slot for one more scan beside those of the unproposed `batch`.
   bool is_admissible(ModelVersionId version_id, const Batch& batch);
+  void release_unused_memory();
+  void use_spare_capacity();
   // While a hospital floods the pair, the attempts of the others need no slot, and overtake its running scans.
   bool can_expedite(const AttemptRequest& request);
   Status admit_expedited_scans();
   Status admit_scans();
   void add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
-                std::vector<MemoryBudget::Reservation>& reservations);
-  Status propose_batch(Batch batch, std::vector<MemoryBudget::Reservation> reservations, bool is_expedited = false);
+                std::vector<ScanReservation>& reservations);
+  Status propose_batch(Batch batch, std::vector<ScanReservation> reservations, bool is_expedited = false);
   void finish_batch(BatchId batch_id);
+  // Whether an admissible attempt has waited too long to finish within the latency target.
+  bool is_overdue(const AttemptRequest& request);
   Status check_deadline(Attempt& attempt);
 
   SessionContext session_;
@@ -54,6 +62,8 @@ class Leader final : public SessionRole {
   std::map<std::string, ConcurrencyLimiter> limiters_;
   std::map<BatchId, RunningBatch> running_batches_;
   uint64_t next_batch_id_ = 0;
+  TimePoint sample_time_;
+  Duration sampled_congested_time_{};
 };
 
 }  // namespace twinfer::server

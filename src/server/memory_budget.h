@@ -32,6 +32,15 @@ class MemoryBudget {
       }
     }
 
+    // Returns each party's bytes above `byte_count`.
+    void shrink_to(size_t byte_count) {
+      for (size_t party_index = 0; party_index < bytes_.size(); ++party_index) {
+        const size_t excess_bytes = bytes_[party_index] - std::min(bytes_[party_index], byte_count);
+        bytes_[party_index] -= excess_bytes;
+        budget_->reserved_[party_index] -= excess_bytes;
+      }
+    }
+
    private:
     friend class MemoryBudget;
     Reservation(MemoryBudget& budget, PartyBytes bytes) : budget_(&budget), bytes_(bytes) {}

@@ -66,6 +66,14 @@ Server::Server(config::ServerConfig config, const ServerResources& resources)
                            .on_join = on_join});
 }
 
+Status Server::start_trace(std::weak_ptr<pipeline::Trace> trace) {
+  if (!context_.trace.expired()) {
+    return make_error(ErrorCode::kResourceExhausted, "another trace is being recorded");
+  }
+  context_.trace = std::move(trace);
+  return {};
+}
+
 void Server::accept_connection(std::unique_ptr<transport::Connection> connection) {
   const identity::Identity& peer = connection->get_peer();
   if (peer.role == identity::Role::kHospital) {

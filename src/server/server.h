@@ -36,6 +36,8 @@ class Server {
   Status check_readiness() const;
   wire::LoadReport report_load() const;
   void update_metrics();
+  // Records into `trace` until it expires. Fails while an earlier trace exists.
+  Status start_trace(std::weak_ptr<pipeline::Trace> trace);
   // Refuses new attempts. Calls `on_drained` once the accepted ones are answered, or have failed at the drain timeout.
   void start_draining(Task on_drained);
 

@@ -33,6 +33,11 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
   } else {
     role_ = std::make_unique<Follower>(std::move(context));
   }
+  engine_.set_trace_hook([&server](const pipeline::TraceEvent& event) {
+    if (const auto trace = server.trace.lock()) {
+      trace->add_event(event);
+    }
+  });
   spdlog::info("session {} started", id_.to_hex());
   server_.metrics.sessions.Increment();
   server_.loop.post(lifetime_.bind_callback([this] { run_periodic_update(); }));

@@ -45,7 +45,7 @@ PlanBuilder::PlanBuilder(model::Program program)
 void PlanBuilder::begin_node(model::TensorIndex node_index) { node_index_ = node_index; }
 
 BufferIndex PlanBuilder::add_party_buffer(size_t word_count) {
-  plan_->scan_memory_bytes += word_count * sizeof(uint32_t);
+  plan_->scan_buffers.push_back({word_count * sizeof(uint32_t)});
   return declare_buffer(layout_->party_buffers, word_count);
 }
 
@@ -60,13 +60,17 @@ StageIndex PlanBuilder::add_stage(Stage stage, StageAction action) {
     const uint32_t flight_count = dependency.stage == stage.received_stage ? 1 : 0;
     stage.flight_depth = std::max(stage.flight_depth, plan_->stages[dependency.stage].flight_depth + flight_count);
   }
+  const auto stage_index = static_cast<StageIndex>(plan_->stages.size());
   for (const BufferIndex buffer : action.buffers) {
     layout_->party_buffers[buffer].use_count += stage.unit_count;
+    ScanBuffer& lifetime = plan_->scan_buffers[buffer];
+    lifetime.first_stage = std::min(lifetime.first_stage, stage_index);
+    lifetime.last_stage = std::max(lifetime.last_stage, stage_index);
   }
   plan_->node_costs[node_index_].peer_bytes += stage.unit_count * stage.message_bytes_per_unit;
   plan_->stages.push_back(std::move(stage));
   layout_->stage_actions.push_back(std::move(action));
-  return static_cast<StageIndex>(plan_->stages.size() - 1);
+  return stage_index;
 }
 
 void PlanBuilder::add_dealer_action(DealerAction action) {
@@ -115,12 +119,14 @@ uint32_t PlanBuilder::add_weight_layer(unsigned ring_bits) {
 Tensor PlanBuilder::add_input() {
   const ring::Shape shape = get_program().nodes[0].shape;
   layout_->input_buffer = add_party_buffer(get_padded_element_count(shape));
+  plan_->scan_buffers[layout_->input_buffer].first_stage = 0;
   return {.shape = shape, .share_buffer = layout_->input_buffer};
 }
 
 void PlanBuilder::add_output(const Tensor& tensor) {
   TWINFER_CHECK(!tensor.offset_buffer);
   ++layout_->party_buffers[tensor.share_buffer].use_count;
+  plan_->scan_buffers[tensor.share_buffer].last_stage = UINT32_MAX;
   layout_->output_buffers.push_back(tensor.share_buffer);
 }
 
