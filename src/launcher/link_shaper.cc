@@ -1,5 +1,6 @@
 #include "launcher/link_shaper.h"
 
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -30,6 +31,12 @@ constexpr size_t kMinSegmentBytes = 4 << 10;
 constexpr size_t kMaxSegmentBytes = 256 << 10;
 // The equivalent of TCP's window: what one direction of a connection holds if its receiver stops reading.
 constexpr size_t kWindowBytes = 64 << 20;
+
+// A congestion control that paces, such as BBR, would delay segments that have already crossed the emulated link.
+void disable_pacing(int descriptor) {
+  constexpr std::string_view kAlgorithm = "reno";
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
+}
 
 // One direction of the emulated link.
 class Channel {
@@ -174,6 +181,7 @@ class ThreadedShaper final : public LinkShaper {
     const int enabled = 1;
     TWINFER_CHECK(setsockopt(acceptor.native_handle(), SOL_SOCKET, SO_REUSEPORT, &enabled, sizeof(enabled)) == 0);
     acceptor.set_option(get_receive_buffer_option());
+    disable_pacing(acceptor.native_handle());
     acceptor.bind({asio::ip::address_v4::loopback(), route.listen_port});
     acceptor.listen();
     accept_next(acceptor, route.target_port);
@@ -209,6 +217,7 @@ class ThreadedShaper final : public LinkShaper {
     try {
       tcp::socket target(context_, tcp::v4());
       target.set_option(get_receive_buffer_option());
+      disable_pacing(target.native_handle());
       target.connect({asio::ip::address_v4::loopback(), target_port});
       client.set_option(tcp::no_delay(true));
       target.set_option(tcp::no_delay(true));
