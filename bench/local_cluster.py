@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+DEFAULT_BINARY = Path(__file__).resolve().parent.parent / "build/release/bin/twinfer"
 MODEL_NAME = "bench"
 POOL_TIMEOUT_S = 60
 

@@ -1,5 +1,6 @@
 """Measures one row on a local cluster of its own."""
 
+import itertools
 import json
 import statistics
 import subprocess
@@ -12,7 +13,7 @@ from rows import Row
 Figures = dict[str, float | None]
 
 LATENCY_TARGET_S = 3
-IDLE_SCAN_COUNT = 7
+IDLE_SCAN_COUNT = 5
 SAMPLE_INTERVAL_S = 0.5
 # The share of a run in which queues fill. Rates, CPU time and bytes are taken after it.
 WARM_UP_SHARE = 0.2
@@ -25,7 +26,12 @@ def measure_idle_latency(cluster: Cluster, scans: list[Path]) -> Figures:
     for index in range(IDLE_SCAN_COUNT):
         latencies_s.append(cluster.classify_scan(scans[(index + 1) % len(scans)]))
         time.sleep(0.5)
-    return {"first_scan_s": first_latency_s, "idle_s": statistics.median(latencies_s), "idle_max_s": max(latencies_s)}
+    return {
+        "first_scan_s": first_latency_s,
+        "idle_s": statistics.median(latencies_s),
+        "idle_max_s": max(latencies_s),
+        "reference_s": cluster.program.time_command("reference", cluster.model, scans[0]),
+    }
 
 
 def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
@@ -40,7 +46,7 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
     scan_count = count_scans(start, end)
     steady = running[int(WARM_UP_SHARE * len(running)) :]
     # From one completion to another, so that a window holds whole batches.
-    completions = [last for first, last in zip(steady, steady[1:], strict=False) if count_scans(first, last) > 0]
+    completions = [last for first, last in itertools.pairwise(steady) if count_scans(first, last) > 0]
     first, last = completions[0], completions[-1]
     elapsed_s = last.time_s - first.time_s
     server_cpu_s = max(get_increase(first, last, group, "cpu_s") for group in ("leader", "follower"))

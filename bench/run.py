@@ -2,7 +2,7 @@
 """Measures rows of docs/performance.md. Rows run side by side on disjoint cores, as many as fit.
 
 Example:
-  bench/run --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'target/*'
+  bench/run.py --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'target/*'
 """
 
 import argparse
@@ -15,18 +15,18 @@ from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import replace
 from pathlib import Path
 
-from local_cluster import MODEL_NAME, Program
+from local_cluster import DEFAULT_BINARY, MODEL_NAME, Program
 from measurements import Figures, measure_row
 from rows import ROWS, Row
 
-REPOSITORY = Path(__file__).resolve().parent.parent
+Models = dict[tuple[str, ...], Path]  # By compile flags.
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.epilog = "Rows:\n  " + "\n  ".join(ROWS)
     parser.add_argument("rows", nargs="*", default=["*"], help="name patterns; PATTERN@RATE sets the offered scans/s")
-    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/release/bin/twinfer")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--model", type=Path, required=True, help=f"an ONNX file, or a .twm file named {MODEL_NAME}")
     parser.add_argument("--calibration", type=Path, help="scans for compiling an ONNX file (default: --scans)")
     parser.add_argument("--scans", type=Path, required=True, help="a directory of PNG files")
@@ -60,7 +60,9 @@ def report_figures(name: str, figures: Figures, output_path: Path | None) -> Non
             print(json.dumps({"row": name} | figures), file=output)
 
 
-def run_rows(arguments: argparse.Namespace, pending: list[tuple[str, Row]], model: Path, free_cores: list[int]) -> bool:
+def run_rows(
+    arguments: argparse.Namespace, pending: list[tuple[str, Row]], models: Models, free_cores: list[int]
+) -> bool:
     """Returns whether every row completed."""
     running: dict[Future[Figures], tuple[str, Program]] = {}
     has_succeeded = True
@@ -70,6 +72,7 @@ def run_rows(arguments: argparse.Namespace, pending: list[tuple[str, Row]], mode
                 name, row = pending.pop(0)
                 program = Program(arguments.binary, free_cores[: row.get_core_count()], row.environment)
                 free_cores = free_cores[row.get_core_count() :]
+                model = models[row.compile_flags]
                 future = executor.submit(measure_row, program, row, model, arguments.scans, arguments.seed)
                 running[future] = (name, program)
             for future in wait(running, return_when=FIRST_COMPLETED).done:
@@ -83,20 +86,29 @@ def run_rows(arguments: argparse.Namespace, pending: list[tuple[str, Row]], mode
     return has_succeeded
 
 
+def compile_model(arguments: argparse.Namespace, program: Program, flags: tuple[str, ...], output: Path) -> Path:
+    if arguments.model.suffix == ".twm":
+        if flags:
+            sys.exit(f"a row needs {' '.join(flags)}, so --model must be an ONNX file")
+        return Path(arguments.model)
+    compile_s = program.time_command(
+        *("model", "compile", arguments.model, "--name", MODEL_NAME, "--output", output, *flags),
+        *("--calibration", arguments.calibration or arguments.scans),
+    )
+    report_figures("compile", {"compile_s": compile_s}, arguments.output)
+    return output
+
+
 def run_benchmark() -> int:
     arguments = parse_arguments()
     cores = sorted(os.sched_getaffinity(0))
     rows = select_rows(arguments, len(cores))
     with tempfile.TemporaryDirectory(prefix="twinfer-bench-") as directory:
-        model = arguments.model
-        if model.suffix != ".twm":
-            model = Path(directory) / "model.twm"
-            compile_s = Program(arguments.binary, cores).time_command(
-                *("model", "compile", arguments.model, "--name", MODEL_NAME, "--output", model),
-                *("--calibration", arguments.calibration or arguments.scans),
-            )
-            report_figures("compile", {"compile_s": compile_s}, arguments.output)
-        return 0 if run_rows(arguments, rows, model, cores) else 1
+        models = {
+            flags: compile_model(arguments, Program(arguments.binary, cores), flags, Path(directory) / f"{index}.twm")
+            for index, flags in enumerate(sorted({row.compile_flags for _, row in rows}))
+        }
+        return 0 if run_rows(arguments, rows, models, cores) else 1
 
 
 if __name__ == "__main__":
