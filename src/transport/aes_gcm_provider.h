@@ -1,5 +1,5 @@
 // AES-128-GCM from the Intel Multi-Buffer Crypto library, as an OpenSSL provider for TLS records. OpenSSL 3.0 does not
-// use the VAES instructions. See journal/transport.md.
+// use the VAES instructions. See journal/link-queues-and-cpu.md.
 #pragma once
 
 namespace twinfer::transport {

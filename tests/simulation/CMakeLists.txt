@@ -16,6 +16,10 @@ target_link_libraries(simulation_test_objects PUBLIC twinfer_simulation GTest::g
 add_executable(simulation_test)
 target_link_libraries(simulation_test PRIVATE simulation_test_objects)
 
+add_executable(memory_bound_test memory_bound_test.cc)
+target_link_libraries(memory_bound_test PRIVATE twinfer_simulation twinfer_pipeline_testing GTest::gmock_main)
+add_test(NAME memory_bound_test COMMAND memory_bound_test)
+
 if(TWINFER_SANITIZERS)
   add_test(NAME simulation_test COMMAND simulation_test --gtest_filter=-*CrashAtEveryStep*:*ShortPause*)
   add_test(NAME simulation_seeds COMMAND simulate --seed-count 500 --threads 4)

@@ -217,13 +217,23 @@ TEST_F(SimulationTest, ActivationUnderLoadLosesNoRequest) {
   finish_simulation();
 }
 
-TEST_F(SimulationTest, ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDeadline) {
+TEST_F(SimulationTest, ScanThatBarelyFitsInMemorySucceedsWithinTheLimit) {
   scenario_.model_kind = ModelKind::kLargeResidual;
   scenario_.server.node.memory_limit_bytes = 2 << 20;
   start_simulation();
   simulation_->get_hospital(0).submit_scan(600s);
   simulation_->run_for(4s);
-  EXPECT_THAT(get_history()[0].error_message, ::testing::HasSubstr("the memory limit leaves 1.8 MiB"));
+  EXPECT_EQ(count_successes(), 1);
+  finish_simulation();
+}
+
+TEST_F(SimulationTest, ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDeadline) {
+  scenario_.model_kind = ModelKind::kLargeResidual;
+  scenario_.server.node.memory_limit_bytes = 1 << 20;
+  start_simulation();
+  simulation_->get_hospital(0).submit_scan(600s);
+  simulation_->run_for(4s);
+  EXPECT_THAT(get_history()[0].error_message, ::testing::HasSubstr("the memory limit leaves 0.9 MiB"));
 }
 
 TEST_F(SimulationTest, PauseDoesNotLowerTheRunningScanLimit) {
