@@ -19,6 +19,9 @@ before any byte is sent. The target is 10 s.
 The rule is general: an affine map of a concatenation or a sum copies the convolutions that are within four flights of
 the latest part. Copies may at most double the weights.
 
+Measured on an idle pair at 30 ms and 1 Gbit/s: 8.8 s, of which the flights are 7.5 s. The default memory limit and bundle
+timeout were enough for a bundle of 477 MB.
+
 ## Openings of a concatenation
 
 Each feature map is read by every later layer of its block. Opening each concatenation would send about 9.5 million

@@ -111,6 +111,17 @@ def test_dense_layer_takes_eight_flights(compile_model, compute_logits, inspect_
     assert flight_counts[1] - flight_counts[0] == 3 * 8
 
 
+def test_concatenation_opens_each_part_once(compile_model, inspect_model, tmp_path):
+    byte_counts = []
+    for copy_count in (1, 8):
+        builder = GraphBuilder()
+        joined = builder.add_node("Concat", *[builder.add_stem()] * copy_count, axis=1)
+        features = builder.add_node("Relu", builder.add_convolution(joined, 8, 8 * copy_count, 1, 1))
+        compile_model(builder.save_model(tmp_path / "model.onnx", builder.add_classifier(features)))
+        byte_counts.append(inspect_model()["peer_bytes_per_scan"])
+    assert byte_counts[1] < 1.25 * byte_counts[0]
+
+
 def test_weight_residuals_reach_a_tolerance_beyond_one_ring(
     compile_model, compute_logits, inspect_model, unseen_scans, tmp_path
 ):

@@ -73,7 +73,7 @@ def train_network(network: nn.Module, scans: Path, peak_learning_rate: float, du
     network.eval()
     images, targets = load_split(scans / "test", IMAGE_SIZE)
     with torch.no_grad():
-        predictions = torch.cat([compute_logits(network, batch).argmax(1) for batch in images.split(BATCH_SIZE)])
+        predictions = torch.cat([compute_logits(network, batch).argmax(1) for batch in torch.split(images, BATCH_SIZE)])
     print(f"{step_count} steps, test accuracy {(predictions == targets).float().mean():.1%}", file=sys.stderr)
 
 

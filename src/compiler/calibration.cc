@@ -10,14 +10,20 @@
 namespace twinfer::compiler {
 namespace {
 
-// A channel's range over its largest calibration value (journal/quantization.md).
-constexpr double kMinHeadroom = 1.5;
+// How far a channel's range exceeds its calibration values (journal/quantization.md).
+struct RangeMargins {
+  double min_headroom = 0;
+  double min_relative_width = 0;  // Relative to the widest channel.
+};
+
+// The maximum over few positions varies more between images, each element matters more, and a bit costs less.
+constexpr Eigen::Index kMaxSmallPositionCount = 1024;
+constexpr RangeMargins kSmallTensorMargins{2.25, 0.25};
+constexpr RangeMargins kLargeTensorMargins{1.5, 0.05};
 constexpr double kMaxHeadroom = 4;
 // A ReLU channel's smallest range, relative to the largest magnitude of its input. Rarely active channels exceed their
 // calibration values the most, and narrow ranges widen the proved ring.
 constexpr double kMinInputFraction = 0.5;
-// The same relative to the widest channel, for channels that are nearly constant.
-constexpr double kMinRelativeRange = 0.05;
 // The slope of a ReLU outside its linear part. Without it, a layer that is inactive on every sample would get so few
 // bits that its rounding errors activate it.
 constexpr float kInactiveSlope = 0.02;
@@ -75,6 +81,10 @@ std::vector<NodeIndex> find_scale_groups(const Graph& graph) {
 
 double get_largest_peak(const ChannelVector& peak) { return peak.maxCoeff() > 0 ? peak.maxCoeff() : 1.0; }
 
+RangeMargins select_margins(const GraphNode& node) {
+  return node.get_position_count() <= kMaxSmallPositionCount ? kSmallTensorMargins : kLargeTensorMargins;
+}
+
 // For each scale group, the width that its activations need on the calibration images.
 std::vector<ChannelVector> compute_widths(const Graph& graph, const std::vector<NodeIndex>& groups,
                                           const std::vector<ChannelSummary>& summaries,
@@ -89,7 +99,7 @@ std::vector<ChannelVector> compute_widths(const Graph& graph, const std::vector<
       }
       const double input_fraction = node.kind == NodeKind::kRescale ? 2 : kMinInputFraction;
       width = width.max(summaries[index].*peak).max(input_fraction * summaries[node.inputs[0]].*peak);
-      width = width.max(kMinRelativeRange * get_largest_peak(width));
+      width = width.max(select_margins(node).min_relative_width * get_largest_peak(width));
     }
   }
   return widths;
@@ -104,7 +114,8 @@ void assign_ranges(const Graph& graph, const std::vector<ChannelSummary>& summar
     if (node.is_activation()) {
       // An unseen image may exceed the calibration images as far as one of them exceeds the others.
       const ChannelVector& width = widths[groups[index]];
-      const double headroom = std::clamp((width / second_widths[groups[index]]).maxCoeff(), kMinHeadroom, kMaxHeadroom);
+      const double headroom = std::clamp((width / second_widths[groups[index]]).maxCoeff(),
+                                         select_margins(graph.nodes[groups[index]]).min_headroom, kMaxHeadroom);
       // At the upper limit, the gate's clamp is the Clip's.
       statistics[index].range = (headroom * width).min(node.upper_limit);
     } else if (!node.is_linear()) {

@@ -68,10 +68,11 @@ Result<Value> import_sum(const OnnxNode& node, Graph& graph) {
     return fold_binary(node, [](double left, double right) { return left + kSign * right; });
   }
   const bool is_left_constant = node.is_constant(0);
+  const float sign = kSign;
   TWINFER_ASSIGN_OR_RETURN(const ConstantOperand operands, read_operands(node, graph, is_left_constant ? 0 : 1));
-  const Matrix factors = Matrix::Constant(1, operands.constant.cols(), is_left_constant ? kSign : 1);
+  const Matrix factors = Matrix::Constant(1, operands.constant.cols(), is_left_constant ? sign : 1);
   return Value(operands.tensor.replace_node(graph.add_affine_map(node.name, operands.tensor.node, factors,
-                                                                 operands.constant * (is_left_constant ? 1 : kSign))));
+                                                                 operands.constant * (is_left_constant ? 1 : sign))));
 }
 
 Result<Value> scale_tensor(const OnnxNode& node, Graph& graph, const TensorValue& tensor, const Matrix& factors) {
