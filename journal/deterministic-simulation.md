@@ -1,0 +1,63 @@
+# Deterministic simulation, mutants and fuzzing
+
+## Problem
+
+The server, the client and the dealer were written in one pass and had only unit tests, each with one fault at a time.
+The promises must hold under any combination of faults, and a failure must be reproducible.
+
+## Design
+
+The production objects run unchanged on one thread. Each simulated process has its own loop, executors, randomness and
+network, which die with it.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the checker sees messages | In a decorator of each process's network, at the send call | The network's observer runs at delivery. A frame that leaves before the sync and arrives after it would pass |
+| What "both ledgers hold it" means | Each server has synced the record at some time | The current disk contents: an old disk is a legal fault after the send |
+| Single use | Ids, and a hash of every random string of 16 bytes or more. A quarter of the scans are equal | Ids alone miss a dealer that gives two ids the same seeds; the `reused_bundle` mutant does that |
+| Memory | The linker wraps the two allocation functions of `SecretArray`, and charges the running process | The leader's own reservations cannot show their omissions. Replacing `operator new` would hide errors from ASan |
+| Removing a protection | CMake copies one source with one replacement, and links it before the library | `#ifdef` leaves insecure branches in the product's sources. The cost: an edit to a mutated line fails `build_mutants` until the pattern is updated |
+| Cost of a seed | Tiny models, about 21 requests, and a run ends as soon as it has recovered: 25 ms of one core | A fixed simulated duration spends most of its time in idle timers |
+
+Random times rarely hit the few milliseconds between a sync and a send. So each fault has requests just before it and
+starts after a random number of the server's tasks, and a written test crashes after *every* task of two scans: 4,472
+crash points when it was written, with 3,060 failed attempts and no violation.
+
+## Defects
+
+| Found by | Defect | Fix | Regression |
+|---|---|---|---|
+| Reading | A hospital could make a server allocate 16 MiB on each of 64 connections, outside the memory limit | The transport asks for a reservation before it allocates a payload. Without one it delivers the header and discards the rest | `ReceiveBudgetTest`, `APayloadWithoutAReservationIsDiscarded` |
+| Reading | An oversized message closed the socket without a cause, and with it the gateway's other scans | Up to 16 MiB only the attempt is refused. Beyond, the connection gets the cause | `OversizedShareIsRefusedAndItsConnectionKeepsServing`, `TheSenderOfAnOversizedMessageGetsTheLastAnswer` |
+| Reading | Unread responses were limited to 16 MiB for each connection, so 1 GiB for each hospital | 4 MiB for each hospital | `HospitalThatReadsNothingLosesAConnection` |
+| Reading | The model store took 2 GiB of share files whatever the memory limit, and prepares all of them in memory | A sixth of the limit | None of its own |
+| A written scenario | Scans that ran across a pause of 4 s counted as slow. The limit on running scans fell from 12 to 5 just as the backlog arrived | The limiter ignores batches that overlap a time in which the pair was not ready | `PauseDoesNotLowerTheRunningScanLimit` |
+| Seed 9385 of 30,000 | A scan that can never fit in memory waited until its deadline, held a queue slot, and was told "need 1 MiB; the memory limit leaves 1 MiB" | Refused at once, with one decimal | `ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDeadline` |
+| Real processes | The follower refused an attempt whose proposal was in flight, and then computed on it | Only the leader refuses an announced attempt | A new invariant of every seed |
+
+The simulation had missed the last one in 6,000 seeds, because no invariant said it. With the invariant, 5 of the first
+34 seeds failed. The scenarios reach such states easily; the checker is the weak part.
+
+No seed has found a wrong result, a reuse or a lost request. That is less surprising than it looks: nothing survives a
+session, so most faults take one path, the session's destructor.
+
+## Wrong guesses, and changes to the test
+
+- **Recovery was first "every client has a result within 10 s".** About 1 seed in 1,000 failed. The first reaction was
+  to shorten the links of the deep models, without a diagnosis; that was reverted. The request histories then showed
+  pairs that served without a gap, at about 1 scan/s (no interleaving, or one scan at a time), behind a backlog of more
+  than 10 s. The check now has two parts: each pair must admit and finish a new scan within 10 s, and each client must
+  have a result of the latest version within 30 s. Deep models that run one scan at a time get a link with a tenth of
+  the delay. The second bound is looser than the first version's.
+- After seed 9385, scenarios with random graphs got twice the memory, since the refusal there is correct.
+- The long pause first expected every request to end with the session, after 5 s. Some end after 10 s, when the client
+  disconnects the paused server. The test now checks the server at 6 s and the client at 11 s, and the docs state it.
+- The first memory mutant removed the check at admission and survived. So did the second, which removed the whole
+  account: the limit on running scans kept the peak at 18 MB under a limit of 32 MiB. A test with a limit of 10 MiB
+  kills it.
+
+## Fuzzing the messages
+
+Messages hold random 16-byte ids, so bytes from a fuzzer would almost never pass the first look-up. The five message
+targets instead run a whole simulated pair, and the input is a list of edits to the messages in transit. That is slow,
+and every execution reaches the state machines. The model file's target appends the checksum for the same reason.
