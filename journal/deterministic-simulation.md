@@ -33,6 +33,7 @@ crash points when it was written, with 3,060 failed attempts and no violation.
 | Reading | The model store took 2 GiB of share files whatever the memory limit, and prepares all of them in memory | A sixth of the limit | None of its own |
 | A written scenario | Scans that ran across a pause of 4 s counted as slow. The limit on running scans fell from 12 to 5 just as the backlog arrived | The limiter ignores batches that overlap a time in which the pair was not ready | `PauseDoesNotLowerTheRunningScanLimit` |
 | Seed 9385 of 30,000 | A scan that can never fit in memory waited until its deadline, held a queue slot, and was told "need 1 MiB; the memory limit leaves 1 MiB" | Refused at once, with one decimal | `ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDeadline` |
+| Seed 81669 of 100,000 | Attempts that were queued for a version that was retired before the session had loaded it waited until their deadline, up to 600 s. They filled the queue, and the pair served nothing for 10 s | Refused at once | `QueuedAttemptOfARetiredVersionIsRefusedWithoutWaitingForItsDeadline` |
 | Real processes | The follower refused an attempt whose proposal was in flight, and then computed on it | Only the leader refuses an announced attempt | A new invariant of every seed |
 
 The simulation had missed the last one in 6,000 seeds, because no invariant said it. With the invariant, 5 of the first
@@ -55,6 +56,12 @@ session, so most faults take one path, the session's destructor.
 - The first memory mutant removed the check at admission and survived. So did the second, which removed the whole
   account: the limit on running scans kept the peak at 18 MB under a limit of 32 MiB. A test with a limit of 10 MiB
   kills it.
+
+## The long run
+
+100,000 seeds took 45 core-minutes: 230,494 faults, 2,168,205 requests, 1,608,668 exact results and 46.7 million frames.
+Recovery took 0.3 s in the median and 1.6 s at p99. One seed failed, 81669 above. That run preceded its fix, and the
+changes that release memory as scans advance.
 
 ## Fuzzing the messages
 

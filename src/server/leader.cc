@@ -252,7 +252,7 @@ bool Leader::is_overdue(const AttemptRequest& request) {
 
 Status Leader::check_deadline(Attempt& attempt) {
   const AttemptRequest& request = attempt.get_request();
-  TWINFER_RETURN_IF_ERROR(pool_.check_memory_limit(request.version_id));
+  TWINFER_RETURN_IF_ERROR(pool_.check_version(request.version_id));
   const VersionPool* pool = pool_.find_pool(request.version_id);
   const Duration latency =
       pool == nullptr ? Duration::zero() : get_limiter(*pool).get_expected_latency(request.version_id);

@@ -231,8 +231,11 @@ VersionPool* TriplePool::find_pool(ModelVersionId version_id) {
   return version == versions_.end() ? nullptr : version->second.pool.get();
 }
 
-Status TriplePool::check_memory_limit(ModelVersionId version_id) {
+Status TriplePool::check_version(ModelVersionId version_id) {
   const VersionPool* pool = find_pool(version_id);
+  if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
+  }
   if (pool != nullptr && model_bytes_ + pool->get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
     return make_error(ErrorCode::kResourceExhausted,
                       "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",

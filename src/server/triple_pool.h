@@ -23,8 +23,9 @@ class TriplePool {
 
   // Null unless both servers have loaded the version.
   VersionPool* find_pool(ModelVersionId version_id);
-  // Fails if the version is loaded, and not even one of its scans fits beside the stored models.
-  Status check_memory_limit(ModelVersionId version_id);
+  // Fails if no wait can help: the version was retired before the session loaded it, or not even one of its scans fits
+  // beside the stored models.
+  Status check_version(ModelVersionId version_id);
   // Why the version has no ready bundle.
   Error explain_shortage(ModelVersionId version_id) const;
   void report_load(wire::LoadReport& report) const;

@@ -236,6 +236,22 @@ TEST_F(SimulationTest, ScanThatCannotFitInMemoryIsRefusedWithoutWaitingForItsDea
   EXPECT_THAT(get_history()[0].error_message, ::testing::HasSubstr("the memory limit leaves 0.9 MiB"));
 }
 
+TEST_F(SimulationTest, QueuedAttemptOfARetiredVersionIsRefusedWithoutWaitingForItsDeadline) {
+  start_simulation();
+  // The new session cannot load the first version before its retirement.
+  simulation_->start_fault({.kind = FaultKind::kWorkerStall, .duration = 3s});
+  simulation_->start_fault({.kind = FaultKind::kConnectionReset});
+  simulation_->run_for(1s);
+  simulation_->get_hospital(0).submit_scan(600s);
+  simulation_->run_for(500ms);
+  ASSERT_EQ(get_load(0).queued_scan_count(), 1);
+  simulation_->get_vendor().release_version(true);
+  simulation_->run_for(4s);
+  EXPECT_EQ(get_load(0).queued_scan_count(), 0);
+  EXPECT_EQ(simulation_->get_hospital(0).get_open_request_count(), 0);
+  finish_simulation();
+}
+
 TEST_F(SimulationTest, PauseDoesNotLowerTheRunningScanLimit) {
   scenario_.model_kind = ModelKind::kResidual;
   scenario_.server.pool_bundle_count = 32;
