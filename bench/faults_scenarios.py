@@ -218,7 +218,9 @@ def run_schedules(settings: Settings, pair_count: int, load_share: float, schedu
                 load.sleep_until(5 + 16 * index + generator.uniform(0, 8))
                 print(json.dumps(injector.run_fault(**fault)), file=sys.stderr, flush=True)
 
-        list(executor.map(run_schedule, range(len(schedules))))
+        # A schedule that fails, or outlasts the load on a slow machine, must not discard the evidence.
+        futures = [executor.submit(run_schedule, index) for index in range(len(schedules))]
+        errors = [repr(error) for future in futures if (error := future.exception())]
         evidence = load.collect_evidence()
     (settings.directory / "faults.json").write_text(json.dumps(injector.records))
     recovery_s = {
@@ -231,7 +233,8 @@ def run_schedules(settings: Settings, pair_count: int, load_share: float, schedu
         "longest_readiness_s": round(max(record["readiness_s"] for record in injector.records), 1),
         "longest_recovery_s": recovery_s,
         "failed_over": summarize_requests(retried) | {"over_5_s": sum(line["latency_s"] > 5 for line in retried)},
-        "targets": {"recovery_within_10_s": max(recovery_s.values()) <= 10},
+        "schedule_errors": errors,
+        "targets": {"schedules_complete": not errors, "recovery_within_10_s": max(recovery_s.values()) <= 10},
     }
 
 

@@ -78,7 +78,7 @@ void WireRecorder::record_peer_message(const Direction& direction, const transpo
     }
     return;
   }
-  TWINFER_CHECK(message.payload.size() == 0);
+  TWINFER_CHECK(message.payload.empty());
   const auto control = message.parse_header<wire::PeerMessage>();
   if (control->has_proposal()) {
     write_event(direction, "proposal", describe_proposal(control->proposal()));
