@@ -52,8 +52,8 @@ void read_http_keys(config::TableReader table, GatewayConfig& gateway) {
   }
   table.read_mebibytes("max_body_mib", http.max_body_bytes);
   table.read_mebibytes("max_buffered_mib", http.max_buffered_bytes);
-  if (http.max_body_bytes > http.max_buffered_bytes) {
-    table.report_error("max_body_mib", "expected at most http.max_buffered_mib");
+  if (http.max_body_bytes > http.max_buffered_bytes / 2) {
+    table.report_error("max_body_mib", "expected at most half of http.max_buffered_mib");
   }
   table.read_integer("thread_count", http.thread_count, 8, 512);
   table.read_seconds("synchronous_timeout_s", gateway.synchronous_timeout);

@@ -5,6 +5,7 @@
 
 #include "gateway/http/listener.h"
 #include "gateway/http/multipart.h"
+#include "gateway/request.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -28,6 +29,11 @@ HttpResponse make_size_response(size_t max_body_bytes) {
 // Without either header the library would read until the client closes the connection.
 bool has_body(const httplib::Request& message) {
   return message.has_header("Content-Length") || message.has_header("Transfer-Encoding");
+}
+
+// Backfill may use half of a resource, so that it cannot cause the refusal of live scans.
+size_t get_limit(const httplib::Request& message, size_t live_limit) {
+  return message.get_param_value("priority") == get_name(Priority::kBackfill) ? live_limit / 2 : live_limit;
 }
 
 Status select_form_file(RequestBody& body, const std::string& content_type) {
@@ -171,7 +177,7 @@ HttpResponse HttpServer::handle_request(const httplib::Request& message, const h
   std::optional<HttpResponse> refusal = check_headers(message);
   const Route* route = refusal ? nullptr : find_route(request, refusal);
   // Some threads stay free for the health checks and the status page.
-  const size_t max_blocking_count = options_.thread_count - options_.thread_count / 8;
+  const size_t max_blocking_count = get_limit(message, options_.thread_count - options_.thread_count / 8);
   const size_t increment = message.method == "POST" || message.has_param("wait_s") ? 1 : 0;
   const absl::Cleanup decrement = [&] { blocking_request_count_ -= increment; };
   if ((blocking_request_count_ += increment) > max_blocking_count && increment > 0 && !refusal) {
@@ -206,11 +212,12 @@ const HttpServer::Route* HttpServer::find_route(HttpRequest& request, std::optio
 
 std::optional<HttpResponse> HttpServer::read_body(HttpRequest& request, const httplib::ContentReader& reader) const {
   std::optional<HttpResponse> refusal;
+  const size_t max_buffered_bytes = get_limit(request.message, options_.max_buffered_bytes);
   request.body.reserve_capacity(request.message.get_header_value<uint64_t>("Content-Length"));
   const bool is_complete = reader([&](const char* data, size_t size) {
     if (request.body.get_contents().size() + size > options_.max_body_bytes) {
       refusal = make_size_response(options_.max_body_bytes);
-    } else if (request.body.append_data({data, size}) > options_.max_buffered_bytes) {
+    } else if (request.body.append_data({data, size}) > max_buffered_bytes) {
       refusal = make_error_response(503, "concurrent uploads exceed the memory limit (http.max_buffered_mib)");
     }
     return !refusal;

@@ -64,7 +64,8 @@ function drawThroughput(history) {
   rates.forEach(([succeeded, total], index) => {
     for (const [className, low, high] of [["primary", 0, succeeded], ["failure", succeeded, total]]) {
       const box = { x: getX(index) - 0.38 * step, y: getY(high), width: 0.76 * step, height: getY(low) - getY(high) };
-      if (high > low) plot.append(createShape("rect", { class: className, rx: 1.5, ...box }));
+      const opacity = index === rates.length - 1 ? 0.35 : 1; // The last interval is incomplete.
+      if (high > low) plot.append(createShape("rect", { class: className, rx: 1.5, opacity, ...box }));
     }
   });
 }
