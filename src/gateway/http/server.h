@@ -15,7 +15,6 @@
 
 namespace httplib {
 struct Request;
-struct Response;
 class ContentReader;
 }  // namespace httplib
 
