@@ -16,8 +16,8 @@ machine:
 
 Storing files would cap the gateway at about 5 scans/s, and zeroing them costs as much as writing them. So the gateway
 decodes first and stores the model's input. That also means that an unreadable file is refused at once, that a file
-which crashes a decoder cannot return after a restart, and that no DICOM header reaches the disk. The cost: the model
-version must be known at acceptance, so a gateway that starts while every server is down refuses scans. One that has
+which crashes a decoder cannot return after a restart, and that most of a DICOM header never reaches the disk.
+The cost: the model version must be known at acceptance, so a gateway that starts while every server is down refuses scans. One that has
 already resolved the model keeps accepting through an outage.
 
 Packing to 8 bits gained no measurable time. It stays because the same 2 GiB then hold about 40,000 scans, not 10,000.
@@ -53,4 +53,5 @@ for two hours, or a clock step, would fail a whole queue that the pairs could ha
 - A real gateway is killed 20 times while six clients submit, poll and resubmit. Every accepted request must equal the
   reference, and every answer that a client saw must equal the final one.
 - SIGKILL does not test syncs, since the page cache survives it. `spool_power_loss_test.cc` recovers from only what SQLite
-  has synced. MUTATION It does not model torn writes or lost directory entries.
+  has synced. It fails with `synchronous = NORMAL`. It does not model
+  torn writes or lost directory entries.

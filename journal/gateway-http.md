@@ -1,0 +1,43 @@
+# The gateway's HTTP server
+
+**Problem.** Serve 12.5 MB uploads at 20 scans/s with cpp-httplib 0.11.4, on a loopback port that any web page can reach.
+
+## What the library does not do
+
+- **Bodies of refused requests.** On a kept-alive connection, a body that the handler did not read would be parsed as the
+  next request. A web page controls that body, so it could send a request without `Origin`. Each connection now carries
+  one request. That also keeps idle clients from holding threads, and costs one handshake per scan. The socket is drained
+  before it is closed, so that a client that is still sending sees the refusal.
+- **Limits.** It accepted 100 kB of headers, with no bound in sight. `HttpConnection` replaces its stream, and bounds
+  bytes and time. The body limit is applied after decompression.
+- **Backlog.** It listens with a backlog of 5, so `listen()` is called again.
+
+Boost.Beast has all of these, but would have been a second HTTP library.
+
+## Timing each interface
+
+`bench/gateway_interfaces.py`, 20 scans/s, three alternating runs of each build. The machine's load average was about
+100 on 32 cores, so wall times scatter by a factor of two, and the gateway's CPU time per scan is the usable figure.
+
+| Case | Before, CPU ms | After | Change |
+|---|---|---|---|
+| 12.5 MB as a form | 55 to 78 | 28 to 29 | The library searched for the boundary byte by byte, a third of the profile. The body is now read whole and split with `memmem`. Includes the next row's gain |
+| 12.5 MB, bare | 36 to 40 | 28 to 30 | Reads of 128 kB, in place of 4 kB after a `select` |
+| 12.5 MB with an idempotency key | 46 to 48 | 37 to 39 | The same |
+| JSON tensor, 1 MB | 28 to 29 | 11 to 12 | simdjson. nlohmann's lexer and `strtod` filled the profile |
+| Binary tensor, small PNG | 6 to 8 | 6 to 8 | None |
+
+The form was the worst gap: its median latency fell from 252 to 761 ms to 113 to 130 ms, level with a bare upload.
+
+**Failed: huge pages.** Page faults on the fresh body buffer were the largest named item left, so the buffer got
+`MADV_HUGEPAGE`. CPU time rose from 26 or 27 ms to 33, 50 and 52 ms, and the change was reverted. The cause was not
+established. Receiving straight into memory shared with a decoder would save the faults and two copies; it is not built.
+
+An idempotency key costs 9 ms per 12.5 MB, for the SHA-256 that detects a key reused for another scan. Without that check
+a client's bug would return another patient's result, so it stays. Hashing the small tensor would be cheaper, but a
+repeat would then need a decoder and the first request's model version.
+
+## Priority
+
+Ordering the queue is not enough, since backfill could still hold every thread, decoder, byte of upload memory or slot on
+the pairs. Each of these has a separate, lower limit for backfill.
