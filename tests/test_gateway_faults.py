@@ -153,7 +153,7 @@ def test_waiting_backfill_leaves_threads_for_live_scans_and_health(run_twinfer, 
             futures = []
             for query in ["?priority=backfill", "?priority=live"]:
                 path = "/v1/models/chest/infer" + query
-                futures += [pool.submit(gateway.send_request, path, scan.read_bytes()) for _ in range(7)]
+                futures.extend(pool.submit(gateway.send_request, path, scan.read_bytes()) for _ in range(7))
                 wait_until(lambda: len(gateway.send_request("/v1/status").json["recent_requests"]) == len(futures))
                 refusal = gateway.submit_scan(scan, query)
                 assert (refusal.status, "http.thread_count" in refusal.json["error"]) == (503, True)
