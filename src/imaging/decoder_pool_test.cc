@@ -13,7 +13,7 @@ Error decode_with_script(const std::string& script, Duration timeout = std::chro
   DecoderPool pool({.timeout = timeout,
                     .memory_limit_bytes = 64 << 20,
                     .command = {"/bin/bash", "-c", "printf x >&0; read -r -N 1; " + script}});
-  const Error first_error = pool.preprocess_image("file", {}).get_error();
+  Error first_error = pool.preprocess_image("file", {}).get_error();
   EXPECT_EQ(pool.preprocess_image("file", {}).get_error().message, first_error.message) << "no new child started";
   return first_error;
 }
