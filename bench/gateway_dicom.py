@@ -148,10 +148,10 @@ def measure_scan(port: int, scan: Scan, reports: Path, scores: list[float], rate
 def read_cpu_time_s(pid: int) -> float:
     """Returns the user and system time of the process and its decoder processes."""
     tick_count = 0
-    for path in Path("/proc").glob("[0-9]*/stat"):
+    for path in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError):
-            fields = path.read_text().rpartition(")")[2].split()
-            tick_count += int(fields[11]) + int(fields[12]) if str(pid) in (path.parent.name, fields[1]) else 0
+            fields = (path / "stat").read_text().rpartition(")")[2].split()
+            tick_count += int(fields[11]) + int(fields[12]) if str(pid) in (path.name, fields[1]) else 0
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
