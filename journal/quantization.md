@@ -101,6 +101,11 @@ RMS logit error on 48 calibration scans, with the most precise allocation unless
   14x14 or 7x7. Tensors of at most 1,024 positions now get a headroom of at least 2.25 and a smallest range of 25% of
   the widest. The errors fell to 0.0040 and 0.0049; the chest ResNet-18 takes 19.0 and 75 MB. These margins were chosen
   after looking at the test scans, so those two figures are not independent of them.
+- On 397 training scans, the other six models stayed at or below 0.0045, but ResNet-50 reached 0.0107: a few scans exceeded
+  its ranges by up to 1.4 times. A model that needs weight residuals now gets 1.5 times the headroom, which costs
+  ResNet-50 21 flights and 6% more bytes. On 396 further scans that decided nothing, the errors are 0.0042 (ResNet-18)
+  and 0.0045 (ResNet-50). Three rounds of this show that 96 calibration scans do not bound the tails of a network used
+  outside its training domain; a rarer scan can still miss the tolerance.
 
 ## Faults that the random graphs found
 

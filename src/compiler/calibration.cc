@@ -105,7 +105,8 @@ std::vector<ChannelVector> compute_widths(const Graph& graph, const std::vector<
   return widths;
 }
 
-void assign_ranges(const Graph& graph, const std::vector<ChannelSummary>& summaries, Statistics& statistics) {
+void assign_ranges(const Graph& graph, const std::vector<ChannelSummary>& summaries, double headroom_factor,
+                   Statistics& statistics) {
   const std::vector<NodeIndex> groups = find_scale_groups(graph);
   const auto widths = compute_widths(graph, groups, summaries, &ChannelSummary::peak);
   const auto second_widths = compute_widths(graph, groups, summaries, &ChannelSummary::second_peak);
@@ -117,7 +118,7 @@ void assign_ranges(const Graph& graph, const std::vector<ChannelSummary>& summar
       const double headroom = std::clamp((width / second_widths[groups[index]]).maxCoeff(),
                                          select_margins(graph.nodes[groups[index]]).min_headroom, kMaxHeadroom);
       // At the upper limit, the gate's clamp is the Clip's.
-      statistics[index].range = (headroom * width).min(node.upper_limit);
+      statistics[index].range = (headroom_factor * headroom * width).min(node.upper_limit);
     } else if (!node.is_linear()) {
       ChannelVector& range = statistics[index].range;
       range.resize(node.shape.channel_count);
@@ -198,7 +199,8 @@ void measure_noise_gains(const Graph& graph, std::span<const Matrix> inputs, Sta
 
 }  // namespace
 
-Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> inputs, double input_scale) {
+Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> inputs, double input_scale,
+                                   double headroom_factor) {
   std::vector<ChannelSummary> summaries = summarize_channels(graph, inputs);
   Statistics statistics(graph.nodes.size());
   for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
@@ -209,7 +211,7 @@ Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> i
     statistics[index].mean = summaries[index].mean;
   }
   statistics[0].range.setConstant(graph.nodes[0].shape.channel_count, std::ldexp(input_scale, kInputBits));
-  assign_ranges(graph, summaries, statistics);
+  assign_ranges(graph, summaries, headroom_factor, statistics);
   measure_noise_gains(graph, inputs, statistics);
   return statistics;
 }

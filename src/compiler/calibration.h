@@ -24,7 +24,9 @@ using Statistics = std::vector<NodeStatistics>;
 // The input counts as an activation with this many bits.
 inline constexpr int kInputBits = 8;
 
-// The result does not depend on the thread count. Fails if a value is not finite.
-Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> inputs, double input_scale);
+// `headroom_factor` multiplies the default headroom. The result does not depend on the thread count. Fails if a value
+// is not finite.
+Result<Statistics> calibrate_graph(const Graph& graph, std::span<const Matrix> inputs, double input_scale,
+                                   double headroom_factor = 1);
 
 }  // namespace twinfer::compiler

@@ -21,6 +21,8 @@ constexpr int kMaxTuningRoundCount = 5;
 // error, and a score without an activation by all of it, so either way the tolerance is six standard deviations.
 constexpr double kProbabilityErrorRatio = 0.33;
 constexpr double kLogitErrorRatio = 0.165;
+// A model so sensitive to rounding that it needs weight residuals is as sensitive to a clamped activation.
+constexpr double kSensitiveHeadroomFactor = 1.5;
 
 // The integers for black and white. The ONNX value 0 is the integer 0, as zero padding needs.
 struct InputEncoding {
@@ -237,6 +239,11 @@ class Compiler {
                                                    &model::OutputDescription::activation) > 0;
     const double target_error = tolerance_ * (has_raw_scores ? kLogitErrorRatio : kProbabilityErrorRatio);
     double budget = target_error * target_error;
+    TWINFER_RETURN_IF_ERROR(fit_rings(budget));
+    if (std::ranges::any_of(allocation_.precisions, &Precision::has_weight_residuals)) {
+      TWINFER_ASSIGN_OR_RETURN(statistics_, calibrate_graph(graph_, inputs, encoding_.scale, kSensitiveHeadroomFactor));
+      max_accumulator_bits_.assign(graph_.nodes.size(), kMaxAccumulatorBits);
+    }
     std::optional<model::CompiledModel> best_model;
     double error = 0;
     for (int round = 0; round < kMaxTuningRoundCount; ++round) {
