@@ -39,3 +39,8 @@ The first version let a saturated link carry payload all the time. `bench/check_
 
 Other programs contended for the cores in both runs, and later runs reached 93% and 100% of the link. But an optimistic
 plan costs more than a pessimistic one, so links now count 90%. [Planning](../docs/planning.md) has the current errors.
+
+After the changes to the send queues and the shaper (commit `36fc281`), the default run gave p99 3 / 4.79 s, capacity
+5.99 / 5.40 and CPU 0.234 / 0.193 on a server and 0.144 / 0.112 on the dealers. Two more loads at that rate gave 5.13 s
+with the planned memory limit and 5.04 s with the default, so memory is not the cause. The load average was above 100,
+as in the earlier runs. Contention and a regression were not separated, and the constants were not fitted again.
