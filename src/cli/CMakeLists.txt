@@ -1,5 +1,5 @@
 twinfer_add_module(cli LIBRARIES twinfer_client twinfer_compiler twinfer_dealer twinfer_gateway twinfer_launcher twinfer_server
-                   nlohmann_json::nlohmann_json TEST_LIBRARIES twinfer_model_testing)
+                   absl::strings nlohmann_json::nlohmann_json TEST_LIBRARIES twinfer_model_testing)
 add_executable(twinfer main.cc)
 target_link_libraries(twinfer PRIVATE twinfer_cli)
 # Where the archive of scripts/package keeps its libraries. Unlike DT_RUNPATH, DT_RPATH also covers their dependencies.

@@ -1,7 +1,12 @@
 // twinfer model compile
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
+
 #include <map>
 #include <memory>
 
+#include "base/file.h"
 #include "cli/command.h"
 #include "compiler/compiler.h"
 #include "model/model_file.h"
@@ -13,6 +18,7 @@ struct CompileArguments {
   std::string onnx_path;
   std::string calibration_directory;
   std::string output_path;
+  std::string labels_path;
   std::pair<double, double> input_range = {0, 1};
   std::string output_activation;
   std::string resize_mode = "stretch";
@@ -34,8 +40,28 @@ const std::map<std::string, imaging::Windowing> kWindowings = {{"file", imaging:
                                                                {"min-max", imaging::Windowing::kMinMax},
                                                                {"bit-depth", imaging::Windowing::kBitDepth}};
 
+Result<std::vector<std::string>> read_labels(const std::string& path) {
+  constexpr size_t kMaxFileBytes = 1 << 20;
+  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
+  if (text.find('\0') != std::string::npos) {
+    return make_error(ErrorCode::kInvalidArgument, "--labels-file {} is not UTF-8 text; convert it from UTF-16", path);
+  }
+  std::vector<std::string> labels =
+      absl::StrSplit(absl::StripPrefix(text, "\xef\xbb\xbf"), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
+  if (labels.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "--labels-file {} is empty, expected one label per line", path);
+  }
+  return labels;
+}
+
 Status run_compile(CompileArguments arguments) {
   compiler::CompileOptions& options = arguments.options;
+  if (!arguments.labels_path.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(options.labels, read_labels(arguments.labels_path));
+  }
+  for (std::string& label : options.labels) {
+    absl::StripAsciiWhitespace(&label);
+  }
   std::tie(options.black_value, options.white_value) = arguments.input_range;
   options.resize_mode = kResizeModes.at(arguments.resize_mode);
   options.windowing = kWindowings.at(arguments.windowing);
@@ -78,6 +104,8 @@ void add_compile_command(CLI::App& parent) {
   command.add_option("--labels", arguments->options.labels, "Comma-separated class names (default: class_0,...)")
       ->delimiter(',')
       ->allow_extra_args(false);
+  command.add_option("--labels-file", arguments->labels_path, "UTF-8 file with one class name per line")
+      ->excludes("--labels");
   command.add_option("--input-range", arguments->input_range, "MIN,MAX: the values of black and white (default: 0,1)")
       ->delimiter(',');
   command

@@ -37,6 +37,7 @@ int main(int argument_count, char** arguments) {
 
   CLI::App& model = *application.add_subcommand("model", "Compile, publish and manage models");
   model.require_subcommand(1);
+  model.footer("Example:\n  twinfer model publish chest.twm --cluster cluster.toml --activate");
   add_compile_command(model);
   add_audit_command(application);
   add_certificate_command(application);
@@ -57,6 +58,7 @@ int main(int argument_count, char** arguments) {
   add_load_command(application);
 
   application.footer(
+      "Example:\n  twinfer infer scan.png --cluster cluster.toml --model chest\n\n"
       "Environment:\n  TWINFER_INSTRUCTION_SET  The best instruction set to use: avx512 (default), avx2 or portable");
   try {
     if (const twinfer::Status status = twinfer::ring::restrict_instruction_set_from_environment(); !status.is_ok()) {
@@ -64,6 +66,11 @@ int main(int argument_count, char** arguments) {
     }
     application.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports a mistyped subcommand as a missing one, and lists none.
+    if (std::string_view(error.what()) == CLI::RequiredError::Subcommand(1).what()) {
+      fmt::print(stderr, "{}\nerror: expected one of the subcommands above\n", application.help());
+      return error.get_exit_code();
+    }
     return application.exit(error);
   } catch (const CommandFailure& failure) {
     fmt::print(stderr, "error: {}\n", failure.error.message);

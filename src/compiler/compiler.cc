@@ -148,7 +148,9 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
     manifest.labels.push_back(fmt::format("class_{}", index));
   }
   if (manifest.labels.size() != class_count) {
-    return make_error(ErrorCode::kInvalidArgument, "{} labels were given, but the model has {} outputs",
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} labels were given, but the model has {} outputs; --labels takes comma-separated names, and "
+                      "--labels-file a file with one per line",
                       manifest.labels.size(), class_count);
   }
   return manifest;

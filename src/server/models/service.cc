@@ -33,7 +33,9 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
     if (auto model = catalog.find_active_version(name)) {
       return model;
     }
-    return make_error(ErrorCode::kNotFound, "model '{}' has no active version on this server", name);
+    return make_error(ErrorCode::kNotFound,
+                      "model '{}' has no active version on this server; its vendor must publish and activate one",
+                      name);
   }
   TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(query.version_id()));
   if (auto model = catalog.find_version(version_id); model && model->version->manifest.name == name) {
