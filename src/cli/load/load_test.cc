@@ -31,6 +31,15 @@ TEST(WorkloadTest, SkipsOtherTraceLinesAndNamesAnInvalidOne) {
       ::testing::HasSubstr("line 5: hospital is -1"));
 }
 
+TEST(WorkloadTest, RefusesAMalformedRequestAndAcceptsIntegersWithADecimalPoint) {
+  const std::string line = R"({"time_s": 1, "hospital": 3.0, "scan_index": 7.0, "model": "a"})";
+  EXPECT_EQ(*parse_trace(line), (std::vector<ScheduledRequest>{{1, 3, 7, "a"}}));
+  EXPECT_THAT(parse_trace(line + "\n" + line + ",").get_error().message,
+              ::testing::HasSubstr("line 2 is not valid JSON"));
+  EXPECT_THAT(parse_trace(R"({"time_s": 1, "hospital": 3.5, "scan_index": 7, "model": "a"})").get_error().message,
+              ::testing::HasSubstr("hospital is 3.5"));
+}
+
 TEST(LoadReportTest, MissesRankLast) {
   std::vector<RequestRecord> records;
   for (int latency_s = 1; latency_s <= 99; ++latency_s) {

@@ -1,6 +1,9 @@
 #include "cli/load/workload.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <sstream>
@@ -8,9 +11,13 @@
 namespace twinfer::cli {
 namespace {
 
+constexpr std::array kRequestKeys = {"time_s", "hospital", "scan_index", "model"};
+
 Result<uint32_t> parse_index(const nlohmann::json& line, const char* key) {
   const nlohmann::json& value = line[key];
-  if (!value.is_number_unsigned() || value > UINT32_MAX) {
+  // Data frame libraries export integers as 3.0.
+  if (!value.is_number() || value.get<double>() < 0 || value.get<double>() > UINT32_MAX ||
+      value.get<double>() != std::floor(value.get<double>())) {
     return make_error(ErrorCode::kInvalidArgument, "{} is {}, expected an integer from 0 to {}", key, value.dump(),
                       UINT32_MAX);
   }
@@ -64,11 +71,20 @@ Result<std::vector<ScheduledRequest>> parse_trace(std::string_view text) {
   std::vector<ScheduledRequest> requests;
   std::istringstream lines{std::string(text)};
   size_t line_number = 0;
+  size_t skipped_line_count = 0;
+  size_t first_skipped_line_number = 0;
   for (std::string line_text; std::getline(lines, line_text);) {
     ++line_number;
     const auto line = nlohmann::json::parse(line_text, nullptr, /*allow_exceptions=*/false);
-    if (!std::ranges::all_of(std::array{"time_s", "hospital", "scan_index", "model"},
-                             [&](const char* key) { return line.contains(key); })) {
+    const auto has_key_text = [&](const char* key) { return line_text.find(key) != std::string::npos; };
+    if (line.is_discarded() && line_text.starts_with('{') && std::ranges::all_of(kRequestKeys, has_key_text)) {
+      return make_error(ErrorCode::kInvalidArgument, "trace line {} is not valid JSON, expected one object per line",
+                        line_number);
+    }
+    if (!std::ranges::all_of(kRequestKeys, [&](const char* key) { return line.contains(key); })) {
+      if (line_text.find_first_not_of(" \t\r") != std::string::npos && skipped_line_count++ == 0) {
+        first_skipped_line_number = line_number;
+      }
       continue;
     }
     Result<ScheduledRequest> request = parse_request(line);
@@ -81,7 +97,12 @@ Result<std::vector<ScheduledRequest>> parse_trace(std::string_view text) {
     requests.push_back(*std::move(request));
   }
   if (requests.empty()) {
-    return make_error(ErrorCode::kInvalidArgument, "the trace has no line with time_s, hospital, scan_index and model");
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the trace has no line that is a JSON object with time_s, hospital, scan_index and model");
+  }
+  if (skipped_line_count > 0) {
+    spdlog::warn("skipped {} trace lines that lack time_s, hospital, scan_index or model; the first is line {}",
+                 skipped_line_count, first_skipped_line_number);
   }
   std::ranges::stable_sort(requests, {}, &ScheduledRequest::time_s);
   return requests;

@@ -32,7 +32,7 @@ Result<std::vector<ScheduledRequest>> generate_workload(const std::string& model
                                                         double duration_s, uint64_t seed);
 
 // Parses JSON Lines, and sorts the requests by time. Skips each line that is not an object with the four keys of
-// ScheduledRequest. A line that has all four and an invalid value is an error.
+// ScheduledRequest. A line that has all four and an invalid value or invalid JSON is an error.
 Result<std::vector<ScheduledRequest>> parse_trace(std::string_view text);
 
 // Copies `scan`, the input of `program`, and sets every channel of pixel i to white if bit i of `scan_index` is set
