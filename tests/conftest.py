@@ -13,6 +13,9 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 
+# scripts/test unpacks Orthanc and Prometheus here.
+os.environ["PATH"] = os.pathsep.join([*map(str, REPOSITORY.glob("build/services/*/usr/*bin")), os.environ["PATH"]])
+
 
 def wait_until(condition, timeout_s=30):
     """Returns the first true result of `condition()`."""

@@ -4,7 +4,6 @@ import contextlib
 import http.client
 import io
 import json
-import shutil
 import socket
 import subprocess
 
@@ -63,8 +62,7 @@ class Orthanc:
         }
         path = self.directory / "orthanc.json"
         path.write_text(json.dumps(configuration))
-        executable = shutil.which("Orthanc") or "/usr/sbin/Orthanc"
-        return run_server([executable, path], self.http_port, self.directory / "orthanc.log")
+        return run_server(["Orthanc", path], self.http_port, self.directory / "orthanc.log")
 
     def send_request(self, path, body=None):
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=120)) as connection:
