@@ -17,4 +17,12 @@ Digest compute_digest(std::span<const Bytes> parts) {
   return digest;
 }
 
+Seed compute_seed(std::initializer_list<Bytes> parts) {
+  Digest digest = compute_digest(parts);
+  Seed seed;
+  std::copy_n(digest.begin(), seed.bytes.size(), seed.bytes.begin());
+  explicit_bzero(digest.data(), digest.size());
+  return seed;
+}
+
 }  // namespace twinfer::model

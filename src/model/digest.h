@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/buffer.h"
+#include "base/random.h"
 
 namespace twinfer::model {
 
@@ -17,6 +18,9 @@ Digest compute_digest(std::span<const Bytes> parts);
 inline Digest compute_digest(std::initializer_list<Bytes> parts) {
   return compute_digest(std::span(parts.begin(), parts.size()));
 }
+
+// The first 128 bits of that digest, as a PRG key.
+Seed compute_seed(std::initializer_list<Bytes> parts);
 
 inline Bytes view_as_bytes(std::string_view text) {
   return {reinterpret_cast<const uint8_t*>(text.data()), text.size()};

@@ -14,11 +14,7 @@ constexpr Format kShareFormat{"model share", "TWINSHAR"};
 constexpr size_t kBodyPrefixBytes = 1 + sizeof(Seed::bytes);
 
 Seed derive_seed(const Seed& seed, const Digest& model_checksum, std::string_view purpose) {
-  Digest digest = compute_digest({seed.bytes, model_checksum, view_as_bytes(purpose)});
-  Seed derived;
-  std::copy_n(digest.begin(), derived.bytes.size(), derived.bytes.begin());
-  explicit_bzero(digest.data(), digest.size());
-  return derived;
+  return compute_seed({seed.bytes, model_checksum, view_as_bytes(purpose)});
 }
 
 void split_values(const RingArray& values, const ring::Prg& prg, ring::StreamId stream, RingArray& leader_share,

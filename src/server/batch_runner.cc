@@ -1,5 +1,7 @@
 #include "server/batch_runner.h"
 
+#include "server/output_mask.h"
+
 namespace twinfer::server {
 
 Status BatchRunner::announce_batch(Batch batch) {
@@ -22,6 +24,7 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   }
   auto on_complete = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
     for (size_t index = 0; index < outputs.size(); ++index) {
+      mask_output_share(batch.plan->program, output_mask_key_, batch.scans[index].bundle_id, party_, outputs[index]);
       batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index]);
     }
     scan_count_ -= batch.scans.size();

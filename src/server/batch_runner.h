@@ -22,12 +22,14 @@ struct Batch {
   BatchId id{};
   uint64_t priority = 0;
   WeightMaskId weight_mask_id;
+  std::shared_ptr<const protocol::Plan> plan;
   std::vector<AdmittedScan> scans;
 };
 
 class BatchRunner {
  public:
-  explicit BatchRunner(pipeline::Engine& engine) : engine_(engine) {}
+  BatchRunner(pipeline::Engine& engine, Party party, const Seed& output_mask_key)
+      : engine_(engine), party_(party), output_mask_key_(output_mask_key) {}
 
   // Makes the partner's frames for `batch` valid. Sends nothing.
   Status announce_batch(Batch batch);
@@ -38,6 +40,8 @@ class BatchRunner {
 
  private:
   pipeline::Engine& engine_;
+  Party party_;
+  const Seed& output_mask_key_;
   std::map<BatchId, Batch> batches_;
   size_t scan_count_ = 0;
 };

@@ -157,6 +157,9 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
   const wire::PeerHello& leader_hello = server_.is_leader() ? own_hello : message.hello();
   const wire::PeerHello& follower_hello = server_.is_leader() ? message.hello() : own_hello;
   callbacks_.on_handshake({.session_id = derive_session_id(leader_hello, follower_hello),
+                           .output_mask_key = model::compute_seed({model::view_as_bytes("twinfer output mask 1"),
+                                                                   model::view_as_bytes(leader_hello.nonce()),
+                                                                   model::view_as_bytes(follower_hello.nonce())}),
                            .partner_memory_bytes = message.hello().memory_limit_bytes(),
                            .data_connection_count = leader_hello.data_connection_count(),
                            .control_connection = std::move(connection)});

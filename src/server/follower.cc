@@ -177,7 +177,11 @@ Status Follower::accept_batch(LedgerRecord record, const wire::PeerProposal& pro
                       mask->second.consumed_count, session_.server.config.scans_per_weight_mask);
   }
   const BatchId batch_id{proposal.batch_id()};
-  Batch batch{.id = batch_id, .priority = proposal.priority(), .weight_mask_id = record.weight_mask_id, .scans = {}};
+  Batch batch{.id = batch_id,
+              .priority = proposal.priority(),
+              .weight_mask_id = record.weight_mask_id,
+              .plan = mask->second.mask.model.served->plan,
+              .scans = {}};
   for (const ConsumedBundle& consumed : record.bundles) {
     TWINFER_ASSIGN_OR_RETURN(batch.scans.emplace_back(), take_scan(record, consumed));
   }

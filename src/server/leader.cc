@@ -197,6 +197,7 @@ void Leader::add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batc
                       std::vector<ScanReservation>& reservations) {
   const VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
   batch.weight_mask_id = bundle.weight_mask_id;
+  batch.plan = pool.get_model().served->plan;
   batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
   reservations.push_back(
       {std::move(bundle.reservation), memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes)});

@@ -20,13 +20,14 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
     : server_(server),
       on_ended_(std::move(on_ended)),
       id_(handshake.session_id),
+      output_mask_key_(handshake.output_mask_key),
       partner_memory_bytes_(handshake.partner_memory_bytes),
       link_(server, std::move(handshake), create_link_callbacks()),
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
       catch_up_(server.ledger_writer, link_, [this](const Error& error) { end_session(error); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
-      batch_runner_(engine_) {
+      batch_runner_(engine_, server.config.location.party, output_mask_key_) {
   SessionContext context{server, id_, link_, engine_, record_log_, batch_runner_, [this] { request_update(); }};
   if (server.is_leader()) {
     role_ = std::make_unique<Leader>(std::move(context), partner_memory_bytes_);

@@ -43,6 +43,7 @@ class Session {
   ServerContext& server_;
   Callback<void(const Error&)> on_ended_;
   SessionId id_;
+  Seed output_mask_key_;
   size_t partner_memory_bytes_;
   PeerLink link_;
   pipeline::Engine engine_;

@@ -1,0 +1,18 @@
+// A sharing of zero that hides each output share from everyone outside the pair.
+//
+// An output share is linear in the server's weight share and in F, with coefficients that the dealer knows. Without
+// this mask, a hospital and a dealer together could solve for the last layer's weights.
+#pragma once
+
+#include "base/ids.h"
+#include "base/random.h"
+#include "model/program.h"
+
+namespace twinfer::server {
+
+// Adds the bundle's mask to the leader's share, or subtracts it from the follower's, in each output's ring. Both
+// servers use the same `key`, which never leaves the pair.
+void mask_output_share(const model::Program& program, const Seed& key, BundleId bundle_id, Party party,
+                       std::span<uint32_t> share);
+
+}  // namespace twinfer::server
