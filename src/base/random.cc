@@ -1,7 +1,9 @@
 #include "base/random.h"
 
-#include <openssl/rand.h>
+#include <sys/random.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cmath>
 
 #include "base/check.h"
@@ -9,10 +11,15 @@
 namespace twinfer {
 namespace {
 
+// Keeps no state in this process, where a restored memory snapshot would repeat it.
 class SystemRandom final : public RandomSource {
  public:
   void fill_bytes(MutableBytes output) override {
-    TWINFER_CHECK(RAND_priv_bytes_ex(nullptr, output.data(), output.size(), 0) == 1);
+    while (!output.empty()) {
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(getrandom(output.data(), output.size(), 0));
+      TWINFER_CHECK(byte_count > 0);
+      output = output.subspan(static_cast<size_t>(byte_count));
+    }
   }
 };
 

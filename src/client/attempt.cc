@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "ring/prg.h"
+
 namespace twinfer::client {
 namespace {
 
@@ -19,7 +21,11 @@ uint32_t load_word(Bytes bytes, size_t index) {
 // Each share alone is uniform modulo 2^32.
 std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource& random) {
   std::array<Buffer, 2> shares = {Buffer(input.size_bytes()), Buffer(input.size_bytes())};
-  random.fill_bytes(shares[0]);
+  constexpr size_t kPrgByteMultiple = 64;
+  const MutableBytes mask = shares[0];
+  const size_t expanded_byte_count = mask.size() - mask.size() % kPrgByteMultiple;
+  ring::Prg(random.generate_seed()).fill_bytes({}, 0, mask.first(expanded_byte_count));
+  random.fill_bytes(mask.subspan(expanded_byte_count));
   for (size_t index = 0; index < input.size(); ++index) {
     const uint32_t difference = input[index] - load_word(shares[0], index);
     std::memcpy(shares[1].data() + index * sizeof(difference), &difference, sizeof(difference));
