@@ -57,13 +57,20 @@ def read_metrics(url: str) -> dict[str, float]:
 def read_process_counters(pid: int) -> dict[str, float]:
     process_directory = Path(f"/proc/{pid}")
     fields = (process_directory / "stat").read_text().rsplit(")", 1)[1].split()
-    text = (process_directory / "io").read_text() + (process_directory / "status").read_text()
+    text = (process_directory / "status").read_text()
     values = dict(line.split(":", 1) for line in text.splitlines())
     return {
         "cpu_s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
-        "written_bytes": int(values["wchar"]),
         "peak_resident_bytes": int(values["VmHWM"].split()[0]) * 1024,
     }
+
+
+def count_written_bytes(pid: int, metrics: dict[str, float]) -> float:
+    """Includes TLS for root only: nodes are not dumpable, so other users cannot read their I/O counters."""
+    try:
+        return int(Path(f"/proc/{pid}/io").read_text().split("wchar:")[1].split()[0])
+    except PermissionError:
+        return metrics["peer_sent_bytes_total"] + metrics["dealer_correction_bytes_total"]
 
 
 @dataclass(frozen=True)
@@ -95,7 +102,9 @@ class Cluster:
         groups = defaultdict(list)
         for node in self.nodes:
             group = ("leader", "follower")[node["party"]] if node["role"] == "server" else node["role"]
-            groups[group].append(read_metrics(node["metrics_url"]) | read_process_counters(node["pid"]))
+            counters = read_metrics(node["metrics_url"]) | read_process_counters(node["pid"])
+            counters["written_bytes"] = count_written_bytes(node["pid"], counters)
+            groups[group].append(counters)
         return Sample(time.monotonic(), groups)
 
     def wait_until_idle(self) -> None:

@@ -1,5 +1,6 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <csignal>
@@ -27,6 +28,7 @@ int main(int argument_count, char** arguments) {
   // Memory holds shares, seeds and scans, so no process writes a core dump.
   const rlimit no_core_dump{0, 0};
   TWINFER_CHECK(setrlimit(RLIMIT_CORE, &no_core_dump) == 0);
+  TWINFER_CHECK(prctl(PR_SET_DUMPABLE, 0) == 0);  // The kernel ignores the limit if core_pattern names a program.
   std::signal(SIGPIPE, SIG_IGN);
   select_bundled_dicom_dictionary();
   spdlog::set_default_logger(spdlog::stderr_color_mt("twinfer"));
