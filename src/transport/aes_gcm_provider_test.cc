@@ -72,6 +72,12 @@ TEST_F(AesGcmProviderTest, EqualsTheDefaultProvider) {
   }
 }
 
+// The gateway's TLS 1.2 fetches the cipher without a query, and this provider cannot process its records.
+TEST_F(AesGcmProviderTest, IsNotSelectedWithoutItsQuery) {
+  const auto cipher = identity::adopt_pointer(EVP_CIPHER_fetch(nullptr, "id-aes128-GCM", nullptr), EVP_CIPHER_free);
+  EXPECT_STREQ(OSSL_PROVIDER_get0_name(EVP_CIPHER_get0_provider(cipher.get())), "default");
+}
+
 TEST_F(AesGcmProviderTest, RejectsAnyChangedByte) {
   ByteVector ciphertext = apply_cipher(kDefaultQuery, true, generate_bytes(300)).value_or(ByteVector(kTagBytes));
   for (ByteVector* bytes : {&ciphertext, &header_, &nonce_, &key_}) {

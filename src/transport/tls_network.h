@@ -17,6 +17,8 @@ struct TlsOptions {
   // A connection that receives nothing inside a message closes after one to two times this duration.
   Duration message_stall_timeout = std::chrono::seconds(30);
   ProtocolVersions protocol_versions;
+  // The sender replaces its key after this many bytes. RFC 8446, section 5.5, allows AES-GCM 362 GiB per key.
+  size_t key_update_interval_bytes = size_t{32} << 30;
 };
 
 // The threads that encrypt, decrypt and call the kernel. The networks of many identities can share them. Destruction

@@ -127,6 +127,94 @@ TEST(TlsNetworkTest, ClosesAConnectionThatStallsInsideAMessageButNotAnIdleOne) {
   EXPECT_FALSE(idle_reason->has_value());
 }
 
+// A blocking client whose session the test drives itself.
+struct DirectClient {
+  explicit DirectClient(TlsFixture& fixture)
+      : tls(*TlsContext::create_context(
+            fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "direct"), fixture.trust_store,
+            {})),
+        verification{fixture.server_identity} {
+    socket.connect({asio::ip::address_v4::loopback(), fixture.listener->get_address().port});
+    session = tls->create_session(socket.native_handle(), verification);
+    uint8_t accepted_byte = 0;
+    TWINFER_CHECK(SSL_read(session.get(), &accepted_byte, 1) == 1);
+    TWINFER_CHECK(fixture.run_until([&] { return !fixture.accepted.empty(); }));
+  }
+
+  asio::io_context context;
+  tcp::socket socket{context};
+  std::shared_ptr<const TlsContext> tls;
+  PeerVerification verification;
+  TlsSession session{nullptr, nullptr};
+};
+
+TEST(TlsNetworkTest, ClosesTheConnectionAtAChangedOrRepeatedRecord) {
+  constexpr size_t kRecordBytes = 5 + 12 + 1 + 16;  // The header, one message, the content type and the tag.
+  // The message, the content type, and both ends of the tag. The last case changes nothing and repeats the record.
+  for (const size_t changed_offset : {size_t{13}, size_t{17}, size_t{18}, kRecordBytes - 1, kRecordBytes}) {
+    TlsFixture fixture;
+    DirectClient client(fixture);
+    size_t message_count = 0;
+    std::optional<Error> reason;
+    fixture.accepted[0]->start_receiving({.max_payload_bytes = 4}, {.on_message = [&](Message) { ++message_count; },
+                                                                    .on_closed = [&](Error error) { reason = error; }});
+    SSL_set0_wbio(client.session.get(), BIO_new(BIO_s_mem()));
+    const std::array<uint32_t, 3> sizes_and_payload = {0, 4, 0};
+    ASSERT_GT(SSL_write(client.session.get(), sizes_and_payload.data(), sizeof(sizes_and_payload)), 0);
+    std::array<uint8_t, kRecordBytes + 1> record{};
+    ASSERT_EQ(BIO_read(SSL_get_wbio(client.session.get()), record.data(), record.size()), kRecordBytes);
+    record[changed_offset] ^= 1;
+    const auto buffer = asio::buffer(record, kRecordBytes);
+    client.socket.send(std::array{buffer, buffer});
+    ASSERT_TRUE(fixture.run_until([&] { return reason.has_value(); }));
+    EXPECT_THAT(reason.value_or(Error()).message, ::testing::HasSubstr("bad record mac"));
+    EXPECT_EQ(message_count, changed_offset == kRecordBytes ? 1 : 0);
+  }
+}
+
+TEST(TlsNetworkTest, UpdatesTheSendingKeyAtEachInterval) {
+  TlsFixture fixture({.key_update_interval_bytes = 2000});
+  DirectClient client(fixture);
+  size_t update_count = 0;
+  SSL_set_msg_callback_arg(client.session.get(), &update_count);
+  SSL_set_msg_callback(client.session.get(), [](int, int, int type, const void* data, size_t, SSL*, void* count) {
+    if (type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(data) == SSL3_MT_KEY_UPDATE) {
+      ++*static_cast<size_t*>(count);
+    }
+  });
+  std::array<uint8_t, 1000> header{};
+  for (int index = 0; index < 7; ++index) {
+    fixture.accepted[0]->send_serialized(std::string(header.size(), 'x'), {});
+    ASSERT_EQ(SSL_read(client.session.get(), header.data(), 8), 8);
+    ASSERT_EQ(SSL_read(client.session.get(), header.data(), header.size()), header.size());
+  }
+  EXPECT_EQ(update_count, 3);
+}
+
+TEST(TlsNetworkTest, KeyUpdatesLoseNothingWhileBothDirectionsAreFull) {
+  constexpr size_t kMessageCount = 200;
+  constexpr size_t kPayloadBytes = 300'000;
+  TlsFixture fixture({.key_update_interval_bytes = 1});
+  const auto client = fixture.create_client(fixture.hospital_authority, {.key_update_interval_bytes = 1});
+  const auto connection = *fixture.connect_and_wait(*client, fixture.get_endpoint());
+  ASSERT_TRUE(fixture.run_until([&] { return !fixture.accepted.empty(); }));
+  const std::array ends = {connection.get(), fixture.accepted[0].get()};
+  for (size_t index = 0; index < kMessageCount; ++index) {
+    for (Connection* end : ends) {
+      end->send_serialized(std::to_string(index), Buffer::create_zeroed(kPayloadBytes));
+    }
+  }
+  std::array<size_t, 2> received_counts{};
+  for (const size_t side : {0, 1}) {
+    ends[side]->start_receiving(
+        {.max_payload_bytes = kPayloadBytes},
+        {.on_message = [&,
+                        side](Message message) { EXPECT_EQ(message.header, std::to_string(received_counts[side]++)); },
+         .on_closed = [](const Error& error) { ADD_FAILURE() << error.message; }});
+  }
+  EXPECT_TRUE(fixture.run_until([&] { return received_counts == std::array{kMessageCount, kMessageCount}; }));
+}
+
 TEST(TlsNetworkTest, ReportsAnAddressInUse) {
   const TlsFixture fixture;
   EXPECT_THAT(fixture.server_network->listen_at(fixture.listener->get_address(), nullptr).get_error().message,

@@ -311,12 +311,16 @@ void TlsStream::write_messages() {
   const size_t message_count = outgoing_.size();
   size_t budget_bytes = kTurnBytes;
   while (!outgoing_.empty() && write_front_message(budget_bytes)) {
+    const bool needs_key_update = bytes_since_key_update_ >= options_.key_update_interval_bytes;
     // The last message stays in the queue until the kernel has it, so that the sender does not add another too early.
-    if (outgoing_.size() == 1 && !flush_output()) {
+    if ((outgoing_.size() == 1 || needs_key_update) && !flush_output()) {
       break;
     }
     mailbox_->remove_queued_bytes(outgoing_.front().written_byte_count - kPrefixBytes);
     outgoing_.pop_front();
+    if (needs_key_update) {
+      update_sending_key();
+    }
   }
   if (has_write_failed_) {
     return;
@@ -338,6 +342,25 @@ bool TlsStream::flush_output() {
   return true;
 }
 
+// Requires an empty output buffer. OpenSSL reads nothing until it has flushed a KeyUpdate message, so two peers with
+// full sockets would deadlock. It therefore writes the message to memory.
+void TlsStream::update_sending_key() {
+  SSL* session = session_.get();
+  BIO* output = SSL_get_wbio(session);
+  BIO* memory = BIO_new(BIO_s_mem());
+  TWINFER_CHECK(memory != nullptr && BIO_up_ref(output) == 1);
+  SSL_set0_wbio(session, memory);
+  bool has_succeeded = SSL_key_update(session, SSL_KEY_UPDATE_NOT_REQUESTED) == 1 && SSL_do_handshake(session) == 1;
+  char* record = nullptr;
+  const auto record_size = static_cast<int>(BIO_get_mem_data(memory, &record));
+  has_succeeded = has_succeeded && BIO_write(output, record, record_size) == record_size;
+  SSL_set0_wbio(session, output);
+  bytes_since_key_update_ = 0;
+  if (!has_succeeded) {
+    handle_write_failure(false);
+  }
+}
+
 // A blocked SSL_write_ex() is repeated with the same arguments, as OpenSSL requires.
 bool TlsStream::write_front_message(size_t& budget_bytes) {
   OutgoingMessage& message = outgoing_.front();
@@ -356,6 +379,7 @@ bool TlsStream::write_front_message(size_t& budget_bytes) {
       return false;
     }
     message.written_byte_count += byte_count;
+    bytes_since_key_update_ += byte_count;
     budget_bytes -= std::min(budget_bytes, byte_count);
   }
   return true;

@@ -81,6 +81,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void write_messages();
   bool write_front_message(size_t& budget_bytes);
   bool flush_output();
+  void update_sending_key();
   void handle_write_failure(bool is_retryable);
   void discard_input();
 
@@ -118,6 +119,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool has_read_since_stall_check_ = false;
 
   std::deque<OutgoingMessage> outgoing_;
+  size_t bytes_since_key_update_ = 0;
   bool is_write_waiting_ = false;
   bool has_write_failed_ = false;
 };
