@@ -72,6 +72,7 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
     X509_STORE_CTX_set_flags(context.get(), verification_flags | X509_V_FLAG_PARTIAL_CHAIN);
     X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kSecurityLevel);
     if (X509_verify_cert(context.get()) == 1) {
+      ERR_clear_error();  // Of the CAs that were tried before.
       return &authority;
     }
     reason = X509_verify_cert_error_string(X509_STORE_CTX_get_error(context.get()));

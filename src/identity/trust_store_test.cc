@@ -1,6 +1,8 @@
 #include "identity/trust_store.h"
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
+#include <openssl/x509.h>
 
 #include "identity/credentials.h"
 
@@ -27,6 +29,18 @@ class TrustStoreTest : public ::testing::Test {
 TEST_F(TrustStoreTest, TheVerifyingAuthorityDecidesTheOrganisation) {
   EXPECT_EQ(describe_subject(first.issue_credentials(Role::kServer, "a")), "server a of first");
   EXPECT_EQ(describe_subject(second.issue_credentials(Role::kServer, "b")), "server b of second");
+}
+
+// SSL_get_error() would attribute a leftover error to the thread's next connection that has to wait for data.
+TEST_F(TrustStoreTest, LeavesNoOpenSslErrorAfterTryingAnotherAuthority) {
+  const CertificateChain chain = second.issue_credentials(Role::kServer, "b").get_chain();
+  X509* fields = chain.front().get();
+  X509_EXTENSION_free(X509_delete_ext(fields, X509_get_ext_by_NID(fields, NID_authority_key_identifier, -1)));
+  ASSERT_GT(X509_sign(fields, second.get_private_key().get(), nullptr), 0);
+  const CertificateChain parsed_chain = *parse_certificates(encode_certificates(chain));
+  ERR_clear_error();
+  EXPECT_TRUE(store.authenticate_chain(parsed_chain).is_ok());
+  EXPECT_EQ(ERR_peek_error(), 0);
 }
 
 TEST_F(TrustStoreTest, RefusesTheRolesAndNamesOfAnotherOrganisation) {
