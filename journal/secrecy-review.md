@@ -1,0 +1,89 @@
+# Secrecy review
+
+The code was read against `docs/security.md` by a reader that had written none of it, and its use of libraries against
+their contracts. This was a model's reading of about half an hour, not a proof or an audit.
+
+## Findings that were fixed
+
+### A hospital and a dealer together could recover the last layer's weights
+
+The trust model named three parties that must not collude, and the hospital was not among them. The cluster file lets one
+organisation certify both hospitals and dealers, which is a natural deployment. The output shares were randomized, but
+only with a value that the dealer knows. After removing it, party 0's share of one logit is
+
+    W_0 * (y - A) + F * A_0 + b_0 = (W_0 * y + b_0) - W_0 * A + F * A_0.
+
+The dealer knows `A` and `A_0`. If the hospital repeats one scan, `y` is constant, and each result is one linear equation
+in `W_0`, `F` and a constant. Then `W = F + B`. In a NumPy model of this formula with 512 inputs, Gaussian elimination
+modulo 2^32 on 1,044 results recovered 512 of 512 weights. With a fresh mask on the share it recovered 0. The attack was
+not run against a cluster. `scans_per_weight_mask = 1` does not help, since the dealer knows every `B`.
+
+| Option | Outcome |
+|---|---|
+| Add the hospital to the parties that must not collude | Rejected: a warning does not fix a leak |
+| One server sends the other a mask | A message per scan |
+| Derive the mask from the two hello nonces and the bundle id | Chosen: one hash and one key schedule per scan, and no message |
+
+The dealer learns the session id, which is a hash of the same nonces under another label. The masked share is reduced to
+its ring again: a 32-bit mask would reveal the carry of the two unmasked shares. A pair with one old server would return
+wrong logits, so the protocol version rose to 4.
+
+### Randomness came from a generator inside the process
+
+The docs said that one server restored from a memory snapshot reuses nothing. Seeds came from OpenSSL's DRBG, whose state
+is part of a snapshot. The bundle seeds were safe, because they hash both servers' nonces, and the leader's mask ids are
+unique in the ledger. A follower's seed for `B_1` had no such protection. Drawn again for another version, it gives the
+leader `W_1 - W_1'`, and so `W - W'`.
+
+The first idea was to hash the session id into the seed. That is not enough: after a restore, the same bytes may become a
+seed that were a public nonce before. `SystemRandom` now calls `getrandom` and keeps no state, and the docs name the
+remaining assumption about the kernel. The client expands its input mask from a seed, so that a scan does not take 600 kB
+from the kernel. This finding rests on the argument; no test restores a snapshot.
+
+### `RLIMIT_CORE` does not stop a piped core dump
+
+core(5) says that the limit is not enforced if `core_pattern` names a program, as with systemd-coredump and apport. `main`
+now also clears `PR_SET_DUMPABLE`, which covers the decoders because they run the same `main`. The test failed on the
+old binary. The cost: only root can attach a profiler or read `/proc/PID/io`, so for other users the benchmark takes its
+traffic from the nodes' metrics, without TLS overhead.
+
+### No TLS key update
+
+RFC 8446, section 5.5, allows AES-GCM 2^24.5 full records per key, or 362 GiB, and OpenSSL 3.0 does not update keys by
+itself. A connection at 1 Gbit/s passes that in 52 minutes, and sessions last indefinitely. The sender now updates its key
+every 32 GiB. A plain `SSL_key_update` would make `SSL_read` wait until the KeyUpdate message is flushed, so two peers
+with full sockets could wait for each other. The message is therefore written to a memory BIO and copied to the empty
+output buffer. A test updates after every message while both directions are full.
+
+### A successful verification could leave an OpenSSL error behind
+
+If two CAs have the same subject name and a certificate has no authority key id, the first CA fails with a signature error
+and the second succeeds. The error stayed in the thread's queue. `SSL_get_error` requires an empty queue, and would report
+the next `WANT_READ` on that thread as a fatal error. The test failed before the fix.
+
+## Checked without a finding
+
+| Area | What was checked |
+|---|---|
+| Openings | `open_inputs`, `open_bits`, `open_input` and `OpenedWeights` are the only writers of messages. Each adds the sender's own PRG stream to whole blocks, so padding is masked too |
+| Corrections | `deal_bits`, `deal_word` and `share_offset` each subtract a stream that only the seeded party has and that has no other use |
+| Counters | A block is (index, gate, stream). Gate and stream indices are allocated once. Bundles, weight masks, input masks, output masks and model sharing have separate keys |
+| Widths | `pack_bits` masks every value. The truncate gate keeps its high bits and the requantize gate its top bit as shares |
+| Stem and concatenations | The three-way gate opens two inputs and derives their difference locally. A concatenation reuses the parts' openings and opens nothing again |
+| Model sharing | The seed is bound to the model's checksum, and each share's public digest has a secret salt |
+| Ledger order | The leader syncs before it proposes, the follower before it accepts, and both start only then. Announcing sends nothing |
+| Roles | The dispatch in `Server`, `ModelService`, `Dealer` and `NodeProcess`; a reload cannot move a node to the other party |
+| AES-GCM provider | A message needs a new nonce, decryption needs a 16-byte tag set after that nonce, and the comparison takes constant time. New tests change and repeat records on a real connection, and check that the gateway's TLS does not select the provider |
+| SQLite | `synchronous = FULL` in WAL mode, and synced directories. The spool has `secure_delete`, keeps temporary data in memory and truncates its log |
+| DCMTK, GDCM | Logging is off, the decoders' output goes to `/dev/null`, and errors name attributes but no identifying values. Only GDCM's libjpeg builds are used |
+| Switches | The only `getenv` selects the instruction set. Seeded generators outside tests drive the load pattern and calibration |
+
+## Left as it is
+
+- The gateway's status page shows the scores of recent requests. It is the hospital's interface to its results, behind the
+  same authentication as the API.
+- Plain DICOM is allowed on any address, unlike plain HTTP.
+- The decoders have no sandbox, and OpenSSL's plaintext buffers are not wiped.
+- The ONNX importer follows symbolic links in external data paths, and has no upper limit on the opset. It runs on the
+  vendor's own files. The semantics of single operators were not compared with the ONNX specification.
+- The dealer's code and the engine's scheduling were read for secrecy only, and nothing was checked for timing channels.
