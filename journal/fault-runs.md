@@ -71,3 +71,10 @@ With taps, on a heavily shared machine: 8 pairs at K = 1 and 2.4 scans/s, 71 fau
 fingerprints and no violation. That run's schedule outlasted its load, so its logs were checked afterwards, without the
 ledger copies from the crashes and with the load generator's own comparison of results. The harness now keeps the evidence
 in that case.
+
+## The short test on a starved machine
+
+At a load average above 100 on 32 cores, the K = 1 test on 2 shared cores failed in two ways. Its faults outlasted its
+55 s of load, so no request could show a pair's recovery; the harness now submits scans itself in that case. And scans
+took up to 30 s, so some were refused or used up their 5 attempts, while the test expects all to succeed. That
+expectation is unchanged: the test needs 2 cores of its own. The checker found no violation in the runs that reached it.

@@ -144,6 +144,7 @@ class LoadRun:
         if not (line := self.process.stderr.readline()).startswith(b"submitting"):
             raise RuntimeError(f"twinfer load did not start: {line.decode()}")
         self.start_time_s = time.time()
+        cluster.load_end_time_s = self.start_time_s + self.trace[-1]["time_s"]
 
     def get_elapsed_s(self) -> float:
         return time.time() - self.start_time_s
