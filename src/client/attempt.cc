@@ -18,14 +18,18 @@ uint32_t load_word(Bytes bytes, size_t index) {
   return word;
 }
 
-// Each share alone is uniform modulo 2^32.
-std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource& random) {
-  std::array<Buffer, 2> shares = {Buffer(input.size_bytes()), Buffer(input.size_bytes())};
+// Expands a seed, because the kernel's generator is slower than AES.
+void fill_mask(RandomSource& random, MutableBytes mask) {
   constexpr size_t kPrgByteMultiple = 64;
-  const MutableBytes mask = shares[0];
   const size_t expanded_byte_count = mask.size() - mask.size() % kPrgByteMultiple;
   ring::Prg(random.generate_seed()).fill_bytes({}, 0, mask.first(expanded_byte_count));
   random.fill_bytes(mask.subspan(expanded_byte_count));
+}
+
+// Each share alone is uniform modulo 2^32.
+std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource& random) {
+  std::array<Buffer, 2> shares = {Buffer(input.size_bytes()), Buffer(input.size_bytes())};
+  fill_mask(random, shares[0]);
   for (size_t index = 0; index < input.size(); ++index) {
     const uint32_t difference = input[index] - load_word(shares[0], index);
     std::memcpy(shares[1].data() + index * sizeof(difference), &difference, sizeof(difference));

@@ -88,9 +88,9 @@ add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session_model
 # Planted bugs, which the random scenarios must find.
 add_mutant(reused_bundle seeds "single use" dealer/order.cc "sizeof(input)" "0")
 add_mutant(reused_share seeds "single use" client/attempt.cc
-           "random.fill_bytes(shares[0])" "std::ranges::fill(shares[0], 7)")
+           "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 7)")
 add_mutant(plaintext_share seeds "private" client/attempt.cc
-           "ring::Prg(random.generate_seed())" "ring::Prg(Seed())")
+           "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 0)")
 add_mutant(swapped_result seeds "exact" server/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
