@@ -26,7 +26,8 @@ not run against a cluster. `scans_per_weight_mask = 1` does not help, since the 
 
 The dealer learns the session id, which is a hash of the same nonces under another label. The masked share is reduced to
 its ring again: a 32-bit mask would reveal the carry of the two unmasked shares. A pair with one old server would return
-wrong logits, so the protocol version rose to 4.
+wrong logits, so the protocol version rose to 4. A test of a simulated pair plays the dealer, and predicts a share
+exactly if the mask is removed.
 
 ### Randomness came from a generator inside the process
 

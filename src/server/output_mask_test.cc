@@ -4,6 +4,10 @@
 
 #include <set>
 
+#include "dealer/order.h"
+#include "ring/prg.h"
+#include "server/testing/pair_fixture.h"
+
 namespace twinfer::server {
 namespace {
 
@@ -39,6 +43,45 @@ TEST(OutputMaskTest, IsFreshForEachKeyBundleAndElement) {
     masks.insert(share.begin() + kElementCount, share.end());
   }
   EXPECT_EQ(masks.size(), 3 * kElementCount);
+}
+
+using OutputMaskPairTest = testing::PairFixture;
+
+// For the identity model and zero input shares, the seeded party's unmasked share is the first stream of its bundle.
+TEST_F(OutputMaskPairTest, TheDealerCannotPredictAnOutputShare) {
+  model::Program& program = model_.manifest.program;
+  const size_t element_count = program.nodes[0].shape.get_element_count();
+  program.nodes.resize(1);
+  program.outputs = {{.tensor = 0, .ring_bits = 32}};
+  model_.parameters.resize(1);
+  model_.manifest.labels.clear();
+  for (size_t index = 0; index < element_count; ++index) {
+    model_.manifest.labels.push_back(std::to_string(index));
+  }
+  harness_.emplace();
+  std::map<std::string, Seed> seeds;  // By bundle id.
+  harness_->get_internet().set_message_observer([&](const auto& sender, const auto&, transport::Message& message) {
+    if (sender.role == identity::Role::kHospital) {
+      std::ranges::fill(message.payload, 0);
+    } else if (sender.role == identity::Role::kDealer) {
+      const wire::DealerResponse response = *message.parse_header<wire::DealerResponse>();
+      if (response.has_seed() && !response.seed().has_corrections()) {
+        seeds[response.bundle_id()] = *dealer::parse_seed(response.seed().seed());
+      }
+    }
+  });
+  version_id_ = harness_->publish_model(model_);
+  ASSERT_TRUE(harness_->wait_until_ready());
+  hospital_.emplace(*harness_, "hospital");
+  const AttemptId attempt_id = submit_scan();
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  const testing::AttemptHistory& history = hospital_->get_history(attempt_id);
+  ASSERT_TRUE(history.has_outputs());
+  EXPECT_THAT(history.get_logits(program), ::testing::Each(0));
+  std::vector<uint32_t> prediction(element_count);
+  ring::Prg(seeds.at(history.answers[0].final_update.output().bundle_id())).fill_words({}, 0, prediction);
+  EXPECT_NE(history.answers[0].output_share, prediction);
+  EXPECT_NE(history.answers[1].output_share, prediction);
 }
 
 }  // namespace
