@@ -72,6 +72,9 @@ fingerprints and no violation. That run's schedule outlasted its load, so its lo
 ledger copies from the crashes and with the load generator's own comparison of results. The harness now keeps the evidence
 in that case.
 
+Repeated after the tuning, with taps and on the same shared machine: 8 pairs at the default K and 7.2 scans/s, 71 faults,
+4,369 requests, 4.3 million fingerprints and no violation. 97.3% succeeded, and every pair was ready within 4.9 s.
+
 ## The short test on a starved machine
 
 At a load average above 100 on 32 cores, the K = 1 test on 2 shared cores failed in two ways. Its faults outlasted its
