@@ -42,8 +42,9 @@ def measure_fleet(program: Program, pair_count: int, arguments: argparse.Namespa
             samples = {
                 "cpu_ms_per_s": [1000 * (end_cpu_s[index] - start_cpu_s[index]) / elapsed_s for index in indices],
                 "peak_mib": [read_process_counters(pid)["peak_resident_bytes"] / 2**20 for pid in pids],
-                "descriptor_count": [len(os.listdir(f"/proc/{pid}/fd")) for pid in pids],
             }
+            if os.geteuid() == 0:  # Nodes are not dumpable, so only root can list their descriptors.
+                samples["descriptor_count"] = [len(os.listdir(f"/proc/{pid}/fd")) for pid in pids]
             for name, values in samples.items():
                 figures[f"{role}_{name}"] = {"mean": round(statistics.mean(values), 1), "max": round(max(values), 1)}
         print(json.dumps(figures), flush=True)
