@@ -60,11 +60,15 @@ session, so most faults take one path, the session's destructor.
 ## The long run
 
 100,000 seeds took 45 core-minutes: 230,494 faults, 2,168,205 requests, 1,608,668 exact results and 46.7 million frames.
-Recovery took 0.3 s in the median and 1.6 s at p99. One seed failed, 81669 above. That run preceded its fix, and the
-changes that release memory as scans advance.
+Recovery took 0.3 s in the median and 1.6 s at p99. One seed failed, 81669 above. A second run, after its fix and after
+the changes that release memory as scans advance, had no violation.
 
 ## Fuzzing the messages
 
 Messages hold random 16-byte ids, so bytes from a fuzzer would almost never pass the first look-up. The five message
 targets instead run a whole simulated pair, and the input is a list of edits to the messages in transit. That is slow,
 and every execution reaches the state machines. The model file's target appends the checksum for the same reason.
+
+The first runs, of 15 to 25 s for each target on a busy machine, found no defect. The message targets made only about
+200 executions each, so that says little about them. One heap overflow in the gates' interpreter came from object files
+that were compiled across an update of the sources, and went away with a rebuild.
