@@ -13,6 +13,8 @@ import pytest
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 
+pytest.register_assert_rewrite("compiler_fixtures")
+
 # scripts/test unpacks Orthanc and Prometheus here.
 os.environ["PATH"] = os.pathsep.join([*map(str, REPOSITORY.glob("build/services/*/usr/*bin")), os.environ["PATH"]])
 
