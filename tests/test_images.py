@@ -185,6 +185,8 @@ def test_a_bad_file_fails_alone(run_reference, tmp_path):
     (tmp_path / "nested").mkdir()
     for name in ["nested/valid.png", "nested/valid.jpg", ".hidden.png"]:
         generate_image(200, 200).save(tmp_path / name)
+    for name in ["Thumbs.db", "desktop.ini", "nested/DICOMDIR"]:
+        (tmp_path / name).write_text("metadata")
     png, jpeg = (tmp_path / "nested/valid.png").read_bytes(), (tmp_path / "nested/valid.jpg").read_bytes()
     size_offset = jpeg.index(b"\xff\xc0") + 5
     bad_files = {

@@ -36,12 +36,18 @@ PixelTensor convert_to_tensor(const Image& image, uint32_t channel_count) {
   return tensor;
 }
 
+// Hidden entries, what Windows and macOS archives add to a directory, and the index of a DICOM export.
+bool is_metadata_name(std::string_view name) {
+  return name.starts_with('.') || name == "Thumbs.db" || name == "desktop.ini" || name == "__MACOSX" ||
+         name == "DICOMDIR";
+}
+
 Result<std::vector<fs::path>> list_directory(const fs::path& directory) {
   std::vector<fs::path> files;
   try {
     const auto options = fs::directory_options::follow_directory_symlink;
     for (fs::recursive_directory_iterator entry(directory, options), end; entry != end; ++entry) {
-      if (entry->path().filename().string().starts_with('.')) {
+      if (is_metadata_name(entry->path().filename().string())) {
         entry.disable_recursion_pending();
       } else if (!entry->is_directory()) {
         files.push_back(entry->path());
