@@ -55,8 +55,7 @@ class ContentWriter {
 
   void add_text(const DSRCodedEntryValue& name, std::string text) {
     if (!is_utf8_) {
-      std::ranges::replace_if(
-          text, is_non_ascii, '?');
+      std::ranges::replace_if(text, is_non_ascii, '?');
     }
     check_condition(add_item(DSRTypes::VT_Text, name).setStringValue(text, /*check=*/OFFalse));
     tree_.goUp();
