@@ -86,3 +86,15 @@ a batch only when fewer than two are running, which gives the sequential compari
 Two dealers with 4 cores each supplied only 17.9 scans/s over shaped 10 Gbit/s links, and used half of their cores. Each
 had one connection to its server, and so one thread for 670 MB/s of TLS. The benchmark therefore uses four dealers with
 2 cores each.
+
+## What the final runs showed
+
+See [Performance](../docs/performance.md). The changes lowered p50 by 0.2 to 0.5 s and CPU time by 8 to 17% (seeds 2
+and 3), part of it from Winograd convolution and the smaller gates. Four dealers raised the fast link's limit only to 20
+scans/s, where the servers' CPU binds. The smaller tile works against that row: 65536 elements used 10% less CPU time
+there. Still open:
+
+- With one mask per scan, p50 was 3.8 s at 70% of the link's capacity. One suspect is the limit on running scans, which
+  falls when scans wait for F, although fewer scans do not help then. No trace was taken.
+- The newest-first rule did not make overload timely: 1.5 of 6.2 results per second were within 3 s.
+- The rows `batch/*` and `connections/8` exist and were not run.
