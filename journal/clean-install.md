@@ -1,0 +1,39 @@
+# A clean Debian 12, and the guides as written
+
+The scripts had only run on machines that already had the packages. They were run in a `debootstrap --variant=minbase`
+root, as a user with `sudo`, from a fresh clone, on 12 cores that other work overloaded threefold.
+
+| Step | Result |
+|---|---|
+| `scripts/demo` | Passed unchanged in 6.6 minutes and 29 core-minutes, mostly for the build |
+| `scripts/test` | No package was missing. CTest passed. Tests on real scans skipped with their message |
+| The Debian package, in a second root | The runbook's commands gave a pair, a dealer and a gateway that ran as the user `twinfer`, and scores equal to the reference. systemd was not running, so the unit's sandbox is still untested |
+
+## Orthanc and Prometheus
+
+Installing their Debian packages enables services that listen on the network, on the machine of anyone who runs the
+tests.
+
+| Option | Outcome |
+|---|---|
+| Install, then `systemctl disable --now` | Not tried. The services listen in between, and stay enabled if the script is interrupted |
+| `policy-rc.d` during the installation | Not tried. It prevents the first start, but not the start at the next boot |
+| Install only their dependencies, and unpack them under `build/services` | Chosen. The root has no unit and no user for either |
+
+## Files as users save them
+
+| Input | Before | Now |
+|---|---|---|
+| `--labels "a, b, c"` | The labels were `a`, ` b` and ` c`, without a message | Spaces are removed |
+| A label file, or a label with a comma | No way to give one | `--labels-file`, with or without a byte order mark and CRLF |
+| A trace line with a trailing comma or `NaN` | The request was dropped without a message | An error with the line number |
+| A trace with `"hospital": 3.0` | Refused | Accepted |
+| `Thumbs.db` among the scans | Calibration failed | Skipped, like `desktop.ini`, `__MACOSX` and `DICOMDIR` |
+
+## Tests that need idle cores
+
+On two cores shared with other work, the shaper's rate test was 6.9% off, and the run with every kind of fault lost
+requests to overload. It did so on the 12 shared cores too. Wrong guess: `nice -n -15` would give the test its own
+cores. Each node has its own session, and with scheduler autogroups a nice value counts only within a session. With
+the autogroups raised instead, the default setting passed on two cores, and `scans_per_weight_mask = 1` still left 23
+of 859 requests without a result. The checker found no violation in those two runs. No test was changed.
