@@ -6,7 +6,7 @@ root, as a user with `sudo`, from a fresh clone, on 12 cores that other work ove
 | Step | Result |
 |---|---|
 | `scripts/demo` | Passed unchanged in 6.6 minutes and 29 core-minutes, mostly for the build |
-| `scripts/test` | No package was missing. CTest passed. Tests on real scans skipped with their message |
+| `scripts/test` | No package was missing. CTest passed. Of the Python tests 922 passed, 8 skipped with a message, and 2 failed (see the last section) |
 | The Debian package, in a second root | The runbook's commands gave a pair, a dealer and a gateway that ran as the user `twinfer`, and scores equal to the reference. systemd was not running, so the unit's sandbox is still untested |
 
 ## Orthanc and Prometheus
