@@ -43,7 +43,7 @@ def draw_faults(nodes: list[dict[str, Any]], arguments: argparse.Namespace) -> l
 
 class Node:
     def __init__(self, binary: Path, role: str, config: Path) -> None:
-        self.command = [binary, role, "--config", config]
+        self.command = [str(binary), role, "--config", str(config)]
         self.data_directory = config.parent / tomllib.loads(config.read_text()).get("data_directory", "data")
         self.process = subprocess.Popen(self.command)
         self.snapshot_count = 0

@@ -33,7 +33,7 @@ is the next thing to try.
   queue in front of it in the kernel and the tunnel, where it has no say. We did not confirm this.
 - **A cut between the sites fails running scans**, instead of delaying them. The session ends after 5 s of silence and no
   other pair is reachable before the 10 s deadline.
-- **The silence before the idle scans was too short**, by our own arithmetic error: 43 to 52 s instead of a minute.
+- **The silence before the idle scans was not timed**: at least 42 s, where we meant a minute.
 - **Two machines disappeared** during the capacity runs. No request failed, and their logs went with them, so we cannot
   exclude that they ran out of memory. Earlier, no server had used more than a tenth of its machine's.
 - **Capacity does not grow evenly.** The 4 pairs carried less per pair than the 16, and 64 no more than 4. Choosing among
