@@ -150,13 +150,14 @@ void Client::advance_request(PendingRequest& pending) {
 
   const bool is_accepted = pending.attempt->is_accepted();
   const PairChannel& current_channel = pending.attempt->get_channel();
+  // A server cannot refuse an attempt that waits for its ledger record, and holds it until the session ends.
+  const bool is_blocked = current_channel.is_stalled() || (!is_accepted && current_channel.has_unready_report());
   const Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
   if (now >= pending.deadline - pending.request.deadline + timeout) {
     finish_request(pending,
                    make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s",
                               current_channel.get_pair().id, is_accepted ? "finish" : "accept", to_seconds(timeout)));
-  } else if (current_channel.is_stalled() && now < pending.deadline &&
-             pending.attempt_count < options_.max_attempt_count) {
+  } else if (is_blocked && now < pending.deadline && pending.attempt_count < options_.max_attempt_count) {
     // Without another pair the attempt stays open, since a short pause resumes.
     if (PairChannel* channel = select_pair(pending)) {
       close_attempt(pending);

@@ -131,6 +131,24 @@ TEST_F(ClientTest, FailsOverWithNewSharesAndTheSameVersionWhenAPartnerIsSilent) 
   EXPECT_TRUE(pairs_[first_index]->cancelled_attempt_ids.contains(first_id));
 }
 
+TEST_F(ClientTest, FailsOverWhenAPairBecomesUnreadyBeforeItAccepts) {
+  start_fleet(2);
+  pairs_[0]->drops_attempts = pairs_[1]->drops_attempts = true;
+  submit_scan();
+  loop_.run_for(100ms);
+  const size_t first_index = pairs_[0]->attempts.empty() ? 1 : 0;
+  pairs_[first_index]->is_ready = false;
+  pairs_[1 - first_index]->drops_attempts = false;
+  expect_failover(first_index, 1200ms);
+}
+
+TEST_F(ClientTest, KeepsAnAcceptedAttemptWhenItsPairBecomesUnready) {
+  const size_t first_index = start_first_attempt();
+  pairs_[first_index]->is_ready = false;
+  EXPECT_EQ(wait_for_responses(1s).status, RequestStatus::kSucceeded);
+  EXPECT_EQ(responses_[0].attempt_count, 1);
+}
+
 TEST_F(ClientTest, FailsOverWhenAServerDisconnects) {
   const size_t first_index = start_first_attempt();
   pairs_[first_index].reset();

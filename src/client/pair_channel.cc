@@ -61,6 +61,10 @@ bool PairChannel::is_stalled() const {
       links_, [&](const Link& link) { return !link.load || link.load->is_partner_silent() || is_silent(link); });
 }
 
+bool PairChannel::has_unready_report() const {
+  return std::ranges::any_of(links_, [](const Link& link) { return link.load && !link.load->is_ready(); });
+}
+
 bool PairChannel::has_failed() const { return links_[0].last_error || links_[1].last_error; }
 
 bool PairChannel::is_handshaking() const {

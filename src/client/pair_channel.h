@@ -48,6 +48,8 @@ class PairChannel {
   bool is_reachable(Party party) const;
   // A server or its partner is silent, so open attempts make no progress.
   bool is_stalled() const;
+  // A server reports that it admits no attempt, for example because its ledger cannot be written.
+  bool has_unready_report() const;
   // A server has refused or closed its connection, and has not answered since.
   bool has_failed() const;
   // Neither server has failed, and a first connection attempt is still running.

@@ -46,7 +46,7 @@ void FakePair::accept_connection(size_t party_index, std::unique_ptr<transport::
 
 void FakePair::send_load_report(transport::Connection& connection) const {
   wire::ClientResponse response;
-  response.mutable_load()->set_is_ready(!is_partner_silent);
+  response.mutable_load()->set_is_ready(is_ready && !is_partner_silent);
   response.mutable_load()->set_is_partner_silent(is_partner_silent);
   response.mutable_load()->set_running_scan_count(running_scan_count_ + background_scan_count);
   connection.send_message(response);

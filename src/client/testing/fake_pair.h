@@ -41,6 +41,7 @@ class FakePair {
   Duration service_time = std::chrono::seconds(1);
   uint64_t activation_sequence = 1;
   uint32_t background_scan_count = 0;
+  bool is_ready = true;
   bool is_partner_silent = false;
   bool drops_attempts = false;
   std::optional<wire::AttemptRefused> refusal;
