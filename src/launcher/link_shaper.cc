@@ -27,6 +27,7 @@ using Clock = std::chrono::steady_clock;
 constexpr double kSegmentDurationS = 250e-6;
 // The queue in front of the link. Beyond it, data waits in the sender, which can still reorder it.
 constexpr Duration kMaxQueueDelay = 1ms;
+constexpr Duration kMaxCatchUpTime = 100ms;
 constexpr size_t kMinSegmentBytes = 4 << 10;
 constexpr size_t kMaxSegmentBytes = 256 << 10;
 // The equivalent of TCP's window: what one direction of a connection holds if its receiver stops reading.
@@ -48,11 +49,13 @@ class Channel {
     return bytes_per_s_ > 0 ? std::clamp(byte_count, kMinSegmentBytes, kMaxSegmentBytes) : kMaxSegmentBytes;
   }
 
-  // Returns the time at which the last of `byte_count` bytes has entered the link.
-  TimePoint reserve_transmission(size_t byte_count) {
+  // Returns the time at which the last of `byte_count` bytes has entered the link. Bytes that have waited for the link
+  // may use the time that it lost while the shaper's threads did not run.
+  TimePoint reserve_transmission(size_t byte_count, bool is_backlogged) {
     const std::lock_guard lock(mutex_);
     const double duration_s = bytes_per_s_ > 0 ? static_cast<double>(byte_count) / bytes_per_s_ : 0;
-    idle_time_ = std::max(idle_time_, Clock::now()) + from_seconds(duration_s);
+    idle_time_ = std::max(idle_time_, Clock::now() - (is_backlogged ? kMaxCatchUpTime : Duration::zero())) +
+                 from_seconds(duration_s);
     return idle_time_;
   }
 
@@ -89,6 +92,7 @@ class Forwarder {
 
   void read_segments() {
     std::vector<char> buffer(channel_.get_segment_bytes());
+    bool is_backlogged = false;
     for (bool is_open = true; is_open;) {
       asio::error_code error;
       Segment segment{.data = {buffer.data(), source_.read_some(asio::buffer(buffer), error)}};
@@ -96,8 +100,9 @@ class Forwarder {
         continue;
       }
       is_open = !error;
-      const TimePoint transmission_time = channel_.reserve_transmission(segment.data.size());
-      segment.delivery_time = transmission_time + channel_.draw_delay();
+      const TimePoint transmission_time = channel_.reserve_transmission(segment.data.size(), is_backlogged);
+      is_backlogged = source_.available(error) > 0;
+      segment.delivery_time = std::max(transmission_time, Clock::now()) + channel_.draw_delay();
       std::unique_lock lock(mutex_);
       queued_byte_count_ += segment.data.size();
       segments_.push_back(std::move(segment));
