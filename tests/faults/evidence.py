@@ -121,30 +121,29 @@ class LoadRun:
     """
 
     def __init__(self, cluster: FaultCluster, inputs: Inputs, trace: list[Json], deadline_s: float = 10) -> None:
-        self.cluster, self.scan = cluster, inputs.scan
-        self.trace = sorted(trace, key=lambda request: request["time_s"])
-        self.history_path = cluster.directory / "history.jsonl"
-        trace_path = cluster.directory / "trace.jsonl"
-        trace_path.write_text("".join(json.dumps(request) + "\n" for request in self.trace))
-        command = [
-            cluster.binary,
-            "load",
-            "--cluster",
-            cluster.hospital_file,
-            "--scans",
-            self.scan,
-            "--verify",
-            *inputs.models,
-        ]
-        command += ["--trace", trace_path, "--history", self.history_path, "--deadline-s", deadline_s]
-        self.process = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
-        cluster.cleanup.enter_context(self.process)
-        cluster.cleanup.callback(self.process.kill)
-        assert self.process.stderr is not None
-        if not (line := self.process.stderr.readline()).startswith(b"submitting"):
-            raise RuntimeError(f"twinfer load did not start: {line.decode()}")
+        self.cluster, self.inputs, self.deadline_s = cluster, inputs, deadline_s
+        self.trace: list[Json] = []
+        self.processes: dict[Path, subprocess.Popen[bytes]] = {}  # By history path.
+        self.submit_trace(trace)
         self.start_time_s = time.time()
-        cluster.load_end_time_s = self.start_time_s + self.trace[-1]["time_s"]
+
+    def submit_trace(self, trace: list[Json]) -> None:
+        """Starts one more `twinfer load`. The times in `trace` and in its history are relative to this call."""
+        cluster, index = self.cluster, len(self.processes)
+        trace = sorted(trace, key=lambda request: request["time_s"])
+        self.trace += trace
+        trace_path, history_path = (cluster.directory / f"{name}{index}.jsonl" for name in ("trace", "history"))
+        trace_path.write_text("".join(json.dumps(request) + "\n" for request in trace))
+        command = [cluster.binary, "load", "--cluster", cluster.hospital_file, "--scans", self.inputs.scan]
+        command += ["--verify", *self.inputs.models]
+        command += ["--trace", trace_path, "--history", history_path, "--deadline-s", self.deadline_s]
+        process = subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        self.processes[history_path] = cluster.cleanup.enter_context(process)
+        cluster.cleanup.callback(process.kill)
+        assert process.stderr is not None
+        if not (line := process.stderr.readline()).startswith(b"submitting"):
+            raise RuntimeError(f"twinfer load did not start: {line.decode()}")
+        self.end_time_s = time.time() + trace[-1]["time_s"]
 
     def get_elapsed_s(self) -> float:
         return time.time() - self.start_time_s
@@ -155,8 +154,10 @@ class LoadRun:
     def collect_evidence(self) -> Evidence:
         """Waits for the load, and stops the cluster."""
         cluster = self.cluster
-        self.process.communicate(timeout=self.trace[-1]["time_s"] + 900)
-        history = read_json_lines(self.history_path.read_text())
+        history: list[Json] = []
+        for history_path, process in self.processes.items():
+            process.communicate(timeout=self.trace[-1]["time_s"] + 900)
+            history += read_json_lines(history_path.read_text())
         exited_nodes = [name for name in cluster.read_processes() if not cluster.is_running(name)]
         cluster.run_command("down")
         time.sleep(0.5)  # The taps flush every 0.1 s.
@@ -169,7 +170,7 @@ class LoadRun:
                 if line["status"] == "succeeded" and line["model_version"] == version
             ]
             if indices:
-                logits = compute_reference(cluster.binary, model, self.scan, indices)
+                logits = compute_reference(cluster.binary, model, self.inputs.scan, indices)
                 expected_logits |= {(version, index): values for index, values in zip(indices, logits, strict=True)}
         audit = subprocess.run(
             [cluster.binary, "audit", "--directory", cluster.directory, "--json"], stdout=subprocess.PIPE

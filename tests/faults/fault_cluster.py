@@ -54,7 +54,6 @@ class FaultCluster:
         self.model_files: dict[str, Path] = {}  # By model version.
         self.activations: list[Json] = []
         self.crash_ledgers: list[Json] = []  # The ledger's watermarks at each SIGKILL of a server.
-        self.load_end_time_s = float("inf")  # The time of the last submission.
         self.cleanup = contextlib.ExitStack()
         self.environment = os.environ | {
             "LD_PRELOAD": str(binary.parent / "libdisk_fault_shim.so"),

@@ -9,8 +9,8 @@ from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import bad_clients
-from evidence import MODEL_NAME, Inputs, read_ledger
-from fault_cluster import FaultCluster, Json, get_server_names, run_program, wait_until
+from evidence import Inputs, read_ledger
+from fault_cluster import FaultCluster, Json, get_server_names, wait_until
 
 SERVICE_TIMEOUT_S = 60
 
@@ -22,7 +22,6 @@ class Injector:
         self.cluster, self.models, self.share_bytes = cluster, inputs.models, inputs.share_bytes
         self.short_duration_s = 0.3 * session_timeout_s
         self.long_duration_s = 1.4 * session_timeout_s
-        self.scan = inputs.scan
         self.dealer_names = cluster.get_dealer_names()
         self.records: list[Json] = []
         for name in cluster.server_names:
@@ -137,9 +136,6 @@ class Injector:
         earlier_count = metrics["accepted_attempts_total"] - metrics["failed_attempts_total"]
 
         def has_new_result() -> bool:
-            if time.time() > cluster.load_end_time_s:  # On a slow machine the faults can outlast the load.
-                arguments = ["--cluster", cluster.hospital_file, "--model", MODEL_NAME]
-                run_program(cluster.binary, "infer", *[self.scan] * 2 * cluster.pair_count, *arguments)
             return cluster.read_metrics(leader).get("succeeded_attempts_total", 0) > earlier_count
 
         wait_until(has_new_result, SERVICE_TIMEOUT_S, f"pair {pair} has a new result")

@@ -5,7 +5,7 @@ import copy
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -47,7 +47,12 @@ def test_every_kind_of_fault_keeps_the_promises(twinfer_binary, inputs, tmp_path
                 injector.run_fault(kind, pair, (first_party + index) % 2)
 
         with ThreadPoolExecutor() as executor:
-            list(executor.map(run_faults, (0, 1)))
+            futures = [executor.submit(run_faults, pair) for pair in (0, 1)]
+            # If the faults outlast the trace, the load continues at the same rate, and its results are checked too.
+            while wait(futures, timeout=load.end_time_s - time.time()).not_done:
+                load.submit_trace(generate_trace(15, 15, seed=1 + len(load.processes)))
+            for future in futures:
+                future.result()
         evidence = load.collect_evidence()
     assert find_violations(evidence) == {}
     assert [line for line in evidence.history if line["status"] != "succeeded"] == []
