@@ -57,6 +57,21 @@ session, so most faults take one path, the session's destructor.
   account: the limit on running scans kept the peak at 18 MB under a limit of 32 MiB. A test with a limit of 10 MiB
   kills it.
 
+### Independent review of these changes
+
+The check is as strict as the promise, that a *pair* serves within 10 s, but weaker than its first version. The changes
+were undone in a scratch build, for seeds 0 to 9,999:
+
+| Undone | Failing seeds | Longest recovery of a pair |
+|---|---|---|
+| The faster links | 0 | 6.2 s |
+| The clients' 30 s, back to 10 s | 0 | 5.4 s |
+| Both, and the doubled memory | 6, all on the clients' bound | 6.2 s |
+
+So the pairs' bound depends on none of the changes. All 6 seeds use the residual model, and 5 run one scan at a time,
+which fits the backlog as the cause. Either of the first two changes is enough for these seeds, so one could be undone
+after a run of 100,000. Two gaps remain: the 10 s start when a seed's *last* fault ends, and a scan of any version counts.
+
 ## The long run
 
 100,000 seeds took 45 core-minutes: 230,494 faults, 2,168,205 requests, 1,608,668 exact results and 46.7 million frames.

@@ -52,9 +52,8 @@ at 4.05 scans/s and above 3 s from 4.5.
 ## Open
 
 - **Memory under overload.** Peaks per 30 s were 1,386, 1,438 and 1,476 MiB during the flood, and 1,771, 1,809 and
-  1,741 MiB once all hospitals overloaded the pair. Two earlier runs stayed within 1,287 to 1,375 MiB. The cause is not
-  known. One candidate is that the pool grows with the offered demand, retries included, and not with the admitted one.
-- **The 8-pair run.** I ran both mask settings at once on 32 cores, expecting 20 to be busy. Idle time was 0.7%, and the
+  1,741 MiB once all hospitals overloaded the pair. The independent check below found the cause. It is not fixed.
+- **The first 8-pair runs.** I ran both mask settings at once on 32 cores, expecting 20 to be busy. Idle time was 0.7%, and the
   default run served 12 of 21.6 scans/s. The promises held, but its success rate and latencies measure the machine. With
   2 pairs on 8 cores, 968 of 968 requests succeeded, and 5 of the 24 that failed over took more than 5 s (K = 1: 316 of
   318, and 14 of 22). So the 5 s target is in doubt: a scan that fails late starts again behind the other pair's queue.
@@ -78,6 +77,49 @@ Repeated after the tuning, with taps and on the same shared machine: 8 pairs at 
 ## The short test on a starved machine
 
 At a load average above 100 on 32 cores, the K = 1 test on 2 shared cores failed in two ways. Its faults outlasted its
-55 s of load, so no request could show a pair's recovery; the harness now submits scans itself in that case. And scans
+55 s of load, so no request could show a pair's recovery; the harness then submitted scans itself in that case (since replaced). And scans
 took up to 30 s, so some were refused or used up their 5 attempts, while the test expects all to succeed. That
 expectation is unchanged: the test needs 2 cores of its own. The checker found no violation in the runs that reached it.
+
+## The independent check, at protocol version 4
+
+By a reader who wrote none of the code, at the commit "Run the shaper's timing tests alone, and only without sanitizers",
+on a shared machine with 32 cores. It gave the default figures of `random` and `overload`, and `recovery` at K = 1. The
+other figures of `supply` and `random` come from 32 cores, and the rest from 8. `random` at K = 1 was not repeated.
+
+**Two starts of `random` were abandoned,** both with taps. In the first, `nice -n -15` did nothing: each node has its own
+session, and the kernel's autogroups share the CPU by session. With the autogroups at -15, the second still served only
+about 13 of 21.6 scans/s beside 11 cores of compilers. Its 1.8 million fingerprints (1,810 scans, 15 faults) hold no
+repeat. The third had no taps and fewer compilers beside it: 13,017 of 13,017 requests succeeded, with a p99 of 2.45 s
+and no violation in 72 faults.
+
+**Slow failovers came from disks, and not from the second pair's queue.** 15 of 181 failovers took 5.8 to 6.9 s. Each was
+submitted within 1.5 s after a disk became full or stalled, and so were the 2 slow ones of 7 in `recovery` at K = 1. The
+leader had proposed the attempt, so it could not refuse it, and the record could not be synced. The pair reported that it
+was unready, but the client left only silent pairs, so it waited 5 s for the session to end. It now also leaves an
+unready pair that has not accepted the attempt. With 16 such faults on 8 pairs (`run_schedules`, same rate), 3,320 of
+3,320 requests succeeded, and the longest of 47 failovers took 3.37 s. The whole `random` run was not repeated.
+
+**Memory under overload** follows the reservations, so it is no leak. Leader's peaks, during the flood and after it:
+
+| | Pool, bundles | Running scans | Reserved, MiB | Resident, MiB | Results/s |
+|---|---|---|---|---|---|
+| Default allocator | 21, 31 | 22, 30 | 1,680, 2,450 | 1,784, 2,482 | 6.5 |
+| `MALLOC_ARENA_MAX=1` | 20, 34 | 21, 28 | 1,546, 2,501 | 1,472, 2,148 | 6.2 |
+
+The first guess was the allocator, and one arena disproves it. The pool holds 1 s of demand, and `record_demand` counts
+every matched attempt. One flooding client soon has no retry tokens, but 39 clients have 32 each, so 13.5 requests/s
+count as about 30. The limit on running scans also swings up to 27. The allocator then keeps the peak. Bounding the
+pool's demand by the admitted rate is the likely fix; it was not tried. A run at normal priority beside `random` was
+starved of CPU (2 results/s), and is left out.
+
+**The resident set can exceed the limit by far.** In `random`, no leader's sampled reservations exceeded 2,064 MiB, but
+one reached 4,869 MiB resident. The steps followed the activations. In one sample, 3,008 of 3,500 MiB were in 80 heaps of
+glibc's thread arenas, which probably keep what other threads have freed. One arena saved 330 MiB above, at 4% fewer
+results in one run. That is too little evidence to change the default, so this is open.
+
+**The recovery probe was weaker than the test that it replaced.** Its condition was the same, but a fault after the end
+of the load hit an idle cluster and passed, and no check compared the probe's results. It is removed. The short test now
+starts more load at the same rate until its faults end, and checks those histories too; it passes with a first trace of
+12 s. Later traces have new clients, and nobody else has reviewed this change. Beside `random`, at a lower priority, one
+such run failed: the servers found each other silent, and the slow clients never got the expected refusal.
