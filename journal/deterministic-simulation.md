@@ -87,3 +87,9 @@ and every execution reaches the state machines. The model file's target appends 
 The first runs, of 15 to 25 s for each target on a busy machine, found no defect. The message targets made only about
 200 executions each, so that says little about them. One heap overflow in the gates' interpreter came from object files
 that were compiled across an update of the sources, and went away with a rebuild.
+
+## A longer fuzz run
+
+At 100 s per target instead of 20, the version description's target found that `activation_bits = 0` passed validation
+and aborted in the gate's constructor. A vendor's file could thus have stopped a server or a dealer. Validation now
+refuses it. The message targets still reach only about 15 inputs per second.

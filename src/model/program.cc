@@ -122,6 +122,7 @@ struct OperationValidator {
   Status operator()(const Requantize& requantize) const {
     TWINFER_RETURN_IF_ERROR(check_input_count(1));
     TWINFER_RETURN_IF_ERROR(check_input_shapes_equal_output());
+    TWINFER_RETURN_IF_ERROR(require_that(requantize.activation_bits >= 1, "activation_bits is 0, expected at least 1"));
     TWINFER_RETURN_IF_ERROR(
         require_that(is_within(requantize.input_bits, size_t{requantize.shift} + requantize.activation_bits + 3, 32),
                      "input_bits {} is outside [shift {} + activation_bits {} + 3, 32]", requantize.input_bits,

@@ -203,6 +203,12 @@ TEST(PlanTest, ModelFileKeepsTheConversion) {
   EXPECT_EQ(model::parse_model(*model::serialize_model(model))->manifest.program.conversion, model::Conversion::kAdder);
 }
 
+TEST(PlanTest, ZeroActivationBitsAreRefused) {
+  const model::Program program{{{"input", model::Input{}, {}, {}}, {"relu", model::Requantize{16, 4, 0}, {0}, {}}},
+                               {{1, 32}}};
+  EXPECT_FALSE(create_plan(program).is_ok());
+}
+
 TEST(PlanTest, InvalidProgramIsRefused) { EXPECT_FALSE(create_plan({}).is_ok()); }
 
 }  // namespace
