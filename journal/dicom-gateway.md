@@ -37,8 +37,12 @@ A horizontal resize with split 16-bit coefficients, which the compiler vectorise
 
 With the gateway alone on 4 cores at real-time priority, and a load of 40 to 60 elsewhere, five runs gave a p99 of 102 to
 133 ms to the response and 120 to 175 ms to the report. The second figure includes the pair and the receiver, which ran
-on the overloaded cores. With everything on the 4 cores, four runs gave 138 to 394 ms to the report. So the target is not
-shown end to end, and needs a run on a quiet machine. The profile has no single hot spot: 54% of the time is in the
+on the overloaded cores. With everything on the 4 cores, four runs gave 138 to 394 ms to the report. So those runs did not
+show the target end to end. The profile has no single hot spot: 54% of the time is in the
 decoder (resize 14%, finding the extremes and building the table 10%, table look-up 9%), and most of the rest is copying
 and page clearing. The next step is to receive into shared memory that the decoder maps, which removes two copies and the
 page clearing.
+
+On a machine that ran nothing else, at normal priority (commit 752157c), three runs of 30 s gave a p99 of 77, 70 and
+70 ms to the response, and 90, 91 and 83 ms to the report. The target is met. The medians and the CPU time hardly
+changed, so the overload had lengthened only the tail.

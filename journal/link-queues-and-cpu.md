@@ -98,3 +98,20 @@ there. Still open:
   falls when scans wait for F, although fewer scans do not help then. No trace was taken.
 - The newest-first rule did not make overload timely: 1.5 of 6.2 results per second were within 3 s.
 - The rows `batch/*` and `connections/8` exist and were not run.
+
+## The two rows at 20 scans/s, each alone on the machine
+
+We suspected that other load had caused these misses, and repeated both rows (commit 752157c, `--seed 1`, 180 s). Neither
+improved. These runs precede the shaper's recovery of lost link time ([Link shaper](link-shaper.md)).
+
+| | Served; within 3 s, scans/s | Misses | Server; dealer CPU per scan, s | Server cores idle | Pool, early; late | vCPU delay, s |
+|---|---|---|---|---|---|---|
+| Four pairs, earlier | 15.5 | | | | 3 | |
+| Four pairs | 15.7; 2.7 | 760 | 0.35; 0.20 | 33% | 6.3; 2.6 | 250 |
+| 10 Gbit/s, earlier | 19.8; 18.6 | 12 | | | | |
+| 10 Gbit/s | 18.8; 15.6 | 189 | 0.32; 0.22 | 24% | 16.8; 17.8 | 42 |
+
+With four pairs, the load average reached 49 while the servers' cores were a third idle and the pools drained. That points
+to the 5 cores that dealers, shapers and the load generator share. The row uses 21 of 32 cores; giving the dealers cores
+of their own is the next experiment. The host had other tenants, so the vCPU delay is a second possible cause. At
+10 Gbit/s the pool stayed level, and the offered rate is the pair's saturation rate, so no p99 of 3 s can be expected.
