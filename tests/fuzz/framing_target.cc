@@ -55,6 +55,11 @@ int send_plaintext(const transport::TlsContext& context, const transport::Endpoi
 
 void run_framing(std::string_view input) {
   std::signal(SIGPIPE, SIG_IGN);
+  // libFuzzer's periodic alarm must not interrupt the blocking handshake.
+  struct sigaction alarm_action = {};
+  TWINFER_CHECK(sigaction(SIGALRM, nullptr, &alarm_action) == 0);
+  alarm_action.sa_flags |= SA_RESTART;
+  TWINFER_CHECK(sigaction(SIGALRM, &alarm_action, nullptr) == 0);
   static transport::testing::TlsFixture fixture;
   static const auto context = *transport::TlsContext::create_context(
       fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "client"), fixture.trust_store, {});
