@@ -76,7 +76,7 @@ ROWS = {
     "target/one_pair": replace(IDLE, rate_scans_per_s=4.3),
     "target/slow_dealers": Row(rate_scans_per_s=2.5, dealer_bandwidth_mbit_s=1000),
     "target/four_pairs": Row(
-        pair_count=4, server_core_count=2, dealer_count=4, dealer_core_count=0, other_core_count=5, rate_scans_per_s=20
+        pair_count=4, server_core_count=2, dealer_count=4, dealer_core_count=2, other_core_count=6, rate_scans_per_s=20
     ),
     "target/fast_link": FAST_LINK,
     "target/fast_link_4_cores": replace(FAST_LINK, server_core_count=4, other_core_count=4),

@@ -17,3 +17,7 @@ full delay still follows. Failures fell from 13 to 3 of 20 at a load average of 
 sender being late. The tests now run alone.
 
 The figures in the manual precede this change. On a busy host their links may have been slower than stated, never faster.
+
+The exception is the row `target/four_pairs`, which was measured afterwards and went from 15.7 to 19.9 scans/s. Three
+things changed at once, so we cannot say what each gave: this fix, 8 cores for the dealers instead of a share of 5, and a
+faster, idle machine.
