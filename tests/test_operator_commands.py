@@ -148,4 +148,8 @@ def test_plan_follows_the_link_the_rate_and_the_declared_cost(run_twinfer, write
     )
     assert plan["transfer_cost_per_day"] == pytest.approx(2 * 2 * cost["peer_bytes_per_scan"] / 1e3, rel=0.01)
     assert run_plan("--peak-rate", 100, "--scans-per-weight-mask", 1)["peer_gb_per_day"] > plan["peer_gb_per_day"] / 5
+    shared_network_plan = run_plan("--peak-rate", 100, "--server-bandwidth-mbit-s", 1)
+    received_bytes = cost["peer_bytes_per_scan"] + cost["dealer_bytes_per_scan"] / 2
+    assert shared_network_plan["pair_capacity_scans_per_s"] == pytest.approx(0.9e6 / 8 / received_bytes, rel=0.01)
+    assert shared_network_plan["pair_rate_scans_per_s"] < shared_network_plan["pair_capacity_scans_per_s"]
     assert "no fleet meets" in run_twinfer("plan", model, "--peak-rate", 1, "--round-trip-ms", 2000, check=False).stderr

@@ -20,9 +20,24 @@ constexpr double kLinkEfficiency = 0.9;
 constexpr size_t kMaxCoresPerScan = 4;
 // The mean use of max_running_scan_count at which bursts rarely wait for it.
 constexpr double kSlotUtilisation = 0.8;
+// Near the capacity, the rest of the pool's slots are being refilled.
+constexpr double kUsablePoolShare = 0.5;
 
 double get_transfer_s(double byte_count, double bandwidth_mbit_s) {
   return byte_count * 8 / (kLinkEfficiency * bandwidth_mbit_s * 1e6);
+}
+
+// Weight masks are opened ahead of the scans that use them.
+protocol::Cost remove_weight_mask_cost(protocol::Cost cost) {
+  cost.weight_mask_bytes = 0;
+  return cost;
+}
+
+// The highest rate at which 99% of the arrivals at an M/D/1 queue wait at most `max_wait_s`. By Kingman's bound,
+// P(wait > t) <= exp(-decay * t), where rate * (exp(decay / capacity) - 1) = decay.
+double get_max_arrival_rate(double capacity_per_s, double max_wait_s) {
+  const double decay_per_s = std::log(100) / max_wait_s;
+  return decay_per_s / std::expm1(decay_per_s / capacity_per_s);
 }
 
 }  // namespace
@@ -35,6 +50,8 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--bandwidth-mbit-s", hardware.bandwidth_mbit_s, 0.1, 1e6, "Payload rate within a pair, each way");
   add_number("--dealer-bandwidth-mbit-s", hardware.dealer_bandwidth_mbit_s, 0.1, 1e6,
              "Payload rate that one dealer can send, and that one server can receive from dealers");
+  add_number("--server-bandwidth-mbit-s", hardware.server_bandwidth_mbit_s, 0.1, 1e6,
+             "Payload rate that one server can receive from its partner and its dealers together");
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 5");
@@ -60,12 +77,10 @@ double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware
          hardware.core_speed;
 }
 
-// Weight masks are opened ahead of the scans that use them, so an idle pair does not wait for one.
 double predict_evaluation_s(const protocol::Cost& cost, const Hardware& hardware) {
-  protocol::Cost online_cost = cost;
-  online_cost.weight_mask_bytes = 0;
   return cost.flight_count * hardware.round_trip_ms / 2e3 + get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s) +
-         predict_server_cpu_s(online_cost, hardware) / std::min(hardware.server_core_count, kMaxCoresPerScan);
+         predict_server_cpu_s(remove_weight_mask_cost(cost), hardware) /
+             std::min(hardware.server_core_count, kMaxCoresPerScan);
 }
 
 // Admission takes one round trip, and the scan and the result travel one way each.
@@ -74,7 +89,9 @@ double predict_idle_latency_s(const protocol::Cost& cost, const Hardware& hardwa
 }
 
 double predict_pair_capacity(const protocol::Cost& cost, const Hardware& hardware) {
-  return 1 / std::max({get_transfer_s(get_peer_bytes_per_scan(cost, hardware), hardware.bandwidth_mbit_s),
+  const double peer_bytes = get_peer_bytes_per_scan(cost, hardware);
+  return 1 / std::max({get_transfer_s(peer_bytes, hardware.bandwidth_mbit_s),
+                       get_transfer_s(peer_bytes + cost.dealer_bytes / 2.0, hardware.server_bandwidth_mbit_s),
                        get_transfer_s(cost.dealer_bytes / 2.0, hardware.dealer_bandwidth_mbit_s),
                        predict_server_cpu_s(cost, hardware) / hardware.server_core_count});
 }
@@ -84,18 +101,22 @@ double predict_dealer_capacity(const protocol::Cost& cost, const Hardware& hardw
                       predict_dealer_cpu_s(cost, hardware) / hardware.dealer_core_count);
 }
 
-// The pair is an M/D/1 queue with service time s. By Kingman's bound, P(wait > t) <= exp(-decay * t), where
-// rate * (exp(decay * s) - 1) = decay.
+// A pair is two queues. Scans wait for each other's online phase. They wait for bundles and weight masks only once the
+// backlog of those exceeds the pool.
 double predict_pair_rate(const protocol::Cost& cost, const Hardware& hardware, double latency_target_s) {
   const double max_wait_s = latency_target_s - predict_idle_latency_s(cost, hardware);
   if (max_wait_s <= 0) {
     return 0;
   }
-  const double decay_per_s = std::log(100) / max_wait_s;
-  const double rate_scans_per_s = decay_per_s / std::expm1(decay_per_s / predict_pair_capacity(cost, hardware));
-  // Each running scan holds a slot for at least the idle latency.
-  const double max_running_scan_count = config::ServerConfig().max_running_scan_count;
-  return std::min(rate_scans_per_s, kSlotUtilisation * max_running_scan_count / predict_idle_latency_s(cost, hardware));
+  const config::ServerConfig defaults;
+  protocol::Cost online_cost = remove_weight_mask_cost(cost);
+  online_cost.dealer_bytes = 0;
+  const double capacity = predict_pair_capacity(cost, hardware);
+  return std::min(
+      {get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+       get_max_arrival_rate(capacity, max_wait_s + kUsablePoolShare * defaults.pool_bundle_count / capacity),
+       // Each running scan holds a slot for at least the idle latency.
+       kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
 }
 
 }  // namespace twinfer::cli

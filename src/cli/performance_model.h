@@ -14,6 +14,7 @@ struct Hardware {
   size_t server_core_count = 8;
   size_t dealer_core_count = 8;
   double dealer_bandwidth_mbit_s = 10000;  // What one dealer sends, and what one server receives from all dealers.
+  double server_bandwidth_mbit_s = 25000;  // What one server receives from its partner and its dealers together.
   double core_speed = 1;                   // Relative to the core on which the constants were measured.
   size_t scans_per_weight_mask = 4096;
 };
