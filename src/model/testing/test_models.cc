@@ -138,14 +138,15 @@ CompiledModel build_tiny_model(uint64_t seed) {
   return std::move(builder).build_model("tiny", {logits});
 }
 
-CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t channel_count) {
+CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t channel_count,
+                                   const std::vector<uint32_t>& block_strides) {
   constexpr uint32_t kActivationBits = 10;
   ModelBuilder builder(seed, {image_size, image_size, 1});
   TensorIndex tensor =
       builder.add_requantize(builder.add_convolution(0, channel_count, make_window(7, 2, 3)), kActivationBits);
   tensor = builder.add_max_pool(tensor, make_window(3, 2, 1));
-  for (const uint32_t stride : {1, 2}) {
-    const uint32_t width = channel_count * stride;
+  for (const uint32_t stride : block_strides) {
+    const uint32_t width = builder.get_shape(tensor).channel_count * stride;
     TensorIndex branch = builder.add_convolution(tensor, width, make_window(3, stride, 1));
     branch = builder.add_convolution(builder.add_requantize(branch, kActivationBits), width, make_window(3, 1, 1));
     const TensorIndex shortcut = stride == 1 ? tensor : builder.add_convolution(tensor, width, make_window(1, stride));

@@ -46,8 +46,9 @@ ring::Window make_window(uint32_t size, uint32_t stride = 1, uint32_t padding = 
 // "tiny": 8x8x1 input, convolution, ReLU, and a fully connected layer with 3 logits.
 CompiledModel build_tiny_model(uint64_t seed);
 
-// "residual": ResNet's stem with max pool, an identity block, a downsampling block, global pooling and 3 logits.
-CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8);
+// "residual": ResNet's stem with max pool, one block per stride, global pooling and 3 logits.
+CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8,
+                                   const std::vector<uint32_t>& block_strides = {1, 2});
 
 // "random": a graph over all operations, with signed inputs and activations, consecutive linear layers, padding,
 // dilation, groups and several outputs. Every node reaches an output.
