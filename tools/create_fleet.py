@@ -6,8 +6,10 @@ for tests and benchmarks only. A second run keeps the existing credentials, so l
 
 Output:
   cluster.toml              also names the credentials in clients/, for `load`, `model publish` and `status`
-  nodes/NAME/node.toml      start with `twinfer server|dealer --config`; needs only its directory and cluster.toml
+  nodes/NAME/node.toml      start with `twinfer ROLE --config`; a server or dealer needs only its directory and
+                            cluster.toml
   nodes.json                name, role, host, port and metrics_port of each node
+  https.crt, token          with gateways: the certificate and the token of their HTTPS interface
   authorities/, clients/
 
 Example:
@@ -18,6 +20,7 @@ Example:
 import argparse
 import dataclasses
 import json
+import secrets
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -53,6 +56,10 @@ def get_credential_stem(member: Member) -> str:
     return f"nodes/{member.name}/node" if isinstance(member, Node) else f"clients/{member.name}"
 
 
+def get_certificate_role(member: Member) -> str:
+    return "hospital" if member.role == "gateway" else member.role
+
+
 def create_authority(options: argparse.Namespace, organisation: str) -> None:
     stem = options.output / "authorities" / organisation
     stem.parent.mkdir(parents=True, exist_ok=True)
@@ -66,7 +73,7 @@ def create_credentials(options: argparse.Namespace, member: Member) -> None:
     stem.parent.mkdir(parents=True, exist_ok=True)
     if Path(f"{stem}.crt").exists():
         return
-    subject = ["--role", member.role, "--name", member.name]
+    subject = ["--role", get_certificate_role(member), "--name", member.name]
     request = f"{stem}.csr"
     run_twinfer(
         options.twinfer, "certificate", "request", *subject, "--private-key", f"{stem}.key", "--output", request
@@ -100,6 +107,35 @@ def assign_dealers(options: argparse.Namespace) -> list[Node]:
     return dealers
 
 
+def assign_gateways(options: argparse.Namespace) -> list[Node]:
+    gateways = []
+    for index, host in enumerate(options.gateway_hosts):
+        port, hospital = options.gateway_base_port + 3 * index, f"hospital{index % options.hospitals}"
+        gateways.append(Node(f"gateway{index}", "gateway", hospital, 0, host, port, port + 1))
+    return gateways
+
+
+def create_https_credentials(options: argparse.Namespace) -> None:
+    """All gateways share one token and one self-signed certificate. Each run replaces both."""
+    (options.output / "token").write_text(secrets.token_hex(24) + "\n")
+    names = ",".join(f"{'IP' if host.replace('.', '').isdigit() else 'DNS'}:{host}" for host in options.gateway_hosts)
+    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc"]
+    command += ["-subj", "/CN=gateways", "-addext", f"subjectAltName={names}"]
+    command += ["-keyout", "https.key", "-out", "https.crt"]
+    subprocess.run(command, cwd=options.output, capture_output=True, check=True)
+
+
+def get_gateway_keys(options: argparse.Namespace, gateway: Node) -> dict[str, object]:
+    return {
+        "default_model": "chest",
+        "http.certificate": "../../https.crt",
+        "http.private_key": "../../https.key",
+        "http.token_file": "../../token",
+        "dicom.listen_address": f"{options.listen_host}:{gateway.port + 2}",
+        "dicom.calling_ae_titles": ["STORESCU"],
+    }
+
+
 def format_keys(node: Node) -> list[str]:
     return [f'name = "{node.name}"', f'organisation = "{node.organisation}"', f'address = "{node.host}:{node.port}"']
 
@@ -122,7 +158,7 @@ def format_cluster_file(output: Path, servers: list[Node], dealers: list[Node], 
 
 
 def write_node_file(options: argparse.Namespace, node: Node) -> None:
-    keys = {
+    keys: dict[str, object] = {
         "name": node.name,
         "cluster_file": "../../cluster.toml",
         "certificate": "node.crt",
@@ -130,10 +166,12 @@ def write_node_file(options: argparse.Namespace, node: Node) -> None:
         "listen_address": f"{options.listen_host}:{node.port}",
         "metrics_address": f"{options.metrics_host}:{node.metrics_port}",
     }
-    if node.role == "server":
+    if node.role == "gateway":
+        keys |= get_gateway_keys(options, node)
+    if node.role != "dealer":
         keys["data_directory"] = str(options.data_directory / node.name) if options.data_directory else "data"
     lines = ["format_version = 1", *(f"{key} = {json.dumps(value)}" for key, value in keys.items())]
-    lines += options.server_set if node.role == "server" else options.dealer_set
+    lines += getattr(options, f"{node.role}_set")
     path = options.output / "nodes" / node.name / "node.toml"
     path.write_text("\n".join(lines) + "\n")
     run_twinfer(options.twinfer, "config", "check", node.role, path)
@@ -159,17 +197,19 @@ def parse_arguments() -> argparse.Namespace:
     for party in (0, 1):
         parser.add_argument(f"--party{party}-hosts", type=parse_hosts, required=True, help="used in turn")
         parser.add_argument(f"--party{party}-dealer-hosts", type=parse_hosts, default=[], help="in that party's region")
+    parser.add_argument("--gateway-hosts", type=parse_hosts, default=[], help="one gateway on each")
     parser.add_argument("--pairs", type=parse_count, help="default: one per host of party 0")
     parser.add_argument("--dealers", type=parse_count, help="default: one per dealer host")
     parser.add_argument("--hospitals", type=parse_count, default=40)
     parser.add_argument("--server-base-port", type=int, default=7000, help="each server takes the next two ports")
     parser.add_argument("--dealer-base-port", type=int, default=12000, help="each dealer takes the next two ports")
+    parser.add_argument("--gateway-base-port", type=int, default=14000, help="three each: HTTPS, metrics and DICOM")
     parser.add_argument("--listen-host", default="0.0.0.0")
     parser.add_argument("--metrics-host", default="127.0.0.1")
     parser.add_argument(
         "--data-directory", type=Path, help="servers use its subdirectory NAME (default: beside node.toml)"
     )
-    for role in ("server", "dealer"):
+    for role in ("server", "dealer", "gateway"):
         parser.add_argument(f"--{role}-set", action="append", default=[], metavar="KEY=VALUE", help="TOML; repeatable")
     options = parser.parse_args()
     if not options.party0_dealer_hosts + options.party1_dealer_hosts:
@@ -182,13 +222,16 @@ def main() -> None:
     servers, dealers = assign_servers(options), assign_dealers(options)
     clients = [Member(role, role, role) for role in ("vendor", "monitor")]
     clients += [Member(f"hospital{index}", "hospital", f"hospital{index}") for index in range(options.hospitals)]
-    members = [*servers, *dealers, *clients]
+    nodes = servers + dealers + assign_gateways(options)
+    members = [*nodes, *clients]
     with ThreadPoolExecutor(8) as executor:
         list(executor.map(lambda name: create_authority(options, name), {member.organisation for member in members}))
         list(executor.map(lambda member: create_credentials(options, member), members))
         (options.output / "cluster.toml").write_text(format_cluster_file(options.output, servers, dealers, clients))
-        list(executor.map(lambda node: write_node_file(options, node), servers + dealers))
-    (options.output / "nodes.json").write_text(json.dumps(list(map(dataclasses.asdict, servers + dealers)), indent=2))
+        if options.gateway_hosts:
+            create_https_credentials(options)
+        list(executor.map(lambda node: write_node_file(options, node), nodes))
+    (options.output / "nodes.json").write_text(json.dumps(list(map(dataclasses.asdict, nodes)), indent=2))
     print(options.output / "cluster.toml")
 
 
