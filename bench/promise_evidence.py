@@ -1,0 +1,130 @@
+"""Reads the output of bench/promise_record.py and the servers' ledger exports, and computes the expected results."""
+
+import contextlib
+import dataclasses
+import json
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+sys.path[:0] = [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/faults")]
+
+from dicom_peers import parse_report  # type: ignore[import-not-found]  # noqa: E402
+from evidence import read_json_lines  # noqa: E402
+from fault_cluster import Json, run_program  # noqa: E402
+from promise_scans import ScanSource, get_instance_uid, get_study_attributes  # noqa: E402
+
+# An exchange has an HTTP status, a DIMSE status in hexadecimal, or None if there was no response.
+ACKNOWLEDGEMENT_STATUSES = (200, 202, 502, "0000")
+RETRY_STATUSES = (None, 503, 507, "A700")
+REPORT_WRITE_DURATION_S = 0.5
+
+
+def is_acknowledgement(exchange: Json) -> bool:
+    return exchange["operation"] == "submit" and exchange["status"] in ACKNOWLEDGEMENT_STATUSES
+
+
+@dataclasses.dataclass
+class Scan:
+    index: int
+    arrival_time_s: float
+    exchanges: list[Json]  # In the order of their times.
+    reports: list[Json]
+
+    def list_responses(self) -> list[Json]:
+        """Returns the exchanges and reports whose `body` describes a request."""
+        return [response for response in self.exchanges + self.reports if "request_id" in response["body"]]
+
+    def list_outcomes(self) -> list[Json]:
+        return [response for response in self.list_responses() if response["body"]["status"] != "pending"]
+
+    def list_results(self) -> list[Json]:
+        return [response for response in self.list_responses() if response["body"]["status"] == "succeeded"]
+
+    def list_acknowledgements(self) -> list[Json]:
+        return list(filter(is_acknowledgement, self.exchanges))
+
+
+@dataclasses.dataclass
+class Record:
+    scans: list[Scan]
+    unmatched_reports: list[Json]
+    activations: list[Json]
+    repetition_time_s: float
+
+
+@dataclasses.dataclass
+class Ledgers:
+    audit: Json
+    final_rows: dict[str, set[tuple[object, ...]]]  # By server name.
+    earlier_rows: dict[str, set[tuple[object, ...]]]
+
+
+def read_reports(record_directory: Path) -> list[Json]:
+    """Returns each received copy, with a `body` like an HTTP response. Skips files that may be incomplete."""
+    reports = []
+    for time_s, path in sorted((path.stat().st_mtime, path) for path in (record_directory / "reports").iterdir()):
+        if time_s <= time.time() < time_s + REPORT_WRITE_DURATION_S:
+            continue
+        dataset, items = parse_report(path.read_bytes())
+        body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
+        body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
+        body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
+        study = {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
+        source_uid = str(items["Source of Measurement"])
+        reports.append({"source_uid": source_uid, "study": study, "body": body, "end_time_s": time_s})
+    return reports
+
+
+def read_record(directory: Path) -> Record:
+    exchanges, reports = defaultdict(list), defaultdict(list)
+    for exchange in read_json_lines((directory / "exchanges.jsonl").read_text()):
+        exchanges[exchange["scan_index"]].append(exchange)
+    for report in read_reports(directory):
+        reports[report["source_uid"]].append(report)
+    scans = []
+    for arrival in read_json_lines((directory / "arrivals.jsonl").read_text()):
+        index = arrival["scan_index"]
+        scans.append(Scan(index, arrival["time_s"], exchanges[index], reports.pop(get_instance_uid(index), [])))
+    return Record(
+        scans,
+        [report for copies in reports.values() for report in copies],
+        read_json_lines((directory / "activations.jsonl").read_text()),
+        json.loads((directory / "repetition.json").read_text())["start_time_s"],
+    )
+
+
+def compute_references(
+    binary: Path, record: Record, source: ScanSource, model_directory: Path
+) -> dict[tuple[str, int], Json]:
+    """Returns the output of `twinfer reference` by model version and scan index, for the versions that answered."""
+    references: dict[tuple[str, int], Json] = {}
+    for version, model_file in {each["version"]: each["model_file"] for each in record.activations}.items():
+        with tempfile.TemporaryDirectory() as directory:
+            for scan in record.scans:
+                if any(result["body"]["model_version"] == version for result in scan.list_results()):
+                    Path(directory, str(scan.index)).write_bytes(source.encode_scan(scan.index))
+            if any(Path(directory).iterdir()):
+                output = run_program(binary, "reference", model_directory / model_file, directory, "--json")
+                references |= {(version, int(Path(line["scan"]).name)): line for line in read_json_lines(output)}
+    return references
+
+
+def read_ledgers(binary: Path, directory: Path) -> Ledgers:
+    """Reads each NAME.export from after the run, and each NAME.LABEL.export from during it, in or below `directory`."""
+    paths = sorted(directory.rglob("*.export"))
+    if not paths:
+        raise SystemExit(f"{directory} contains no ledger export")
+    audit = subprocess.run([binary, "audit", *paths, "--json"], stdout=subprocess.PIPE)
+    ledgers = Ledgers(json.loads(audit.stdout), {}, {})
+    for path in paths:
+        name, _, label = path.stem.partition(".")
+        rows = (ledgers.earlier_rows if label else ledgers.final_rows).setdefault(name, set())
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            rows.update(database.execute("SELECT * FROM bundle_uses"), database.execute("SELECT * FROM mask_uses"))
+    return ledgers
