@@ -1,19 +1,16 @@
 #include "base/buffer.h"
 
-#include <cstring>
-#include <new>
+#include "base/buffer_cache.h"
 
 namespace twinfer::internal {
-namespace {
-constexpr std::align_val_t kAlignment{64};
-}  // namespace
 
-void* allocate_secret(size_t byte_count) { return byte_count == 0 ? nullptr : ::operator new(byte_count, kAlignment); }
+void* allocate_secret(size_t byte_count) {
+  return byte_count == 0 ? nullptr : get_buffer_cache().allocate_block(byte_count);
+}
 
 void wipe_and_free(void* data, size_t byte_count) {
   if (data != nullptr) {
-    explicit_bzero(data, byte_count);
-    ::operator delete(data, kAlignment);
+    get_buffer_cache().wipe_and_free_block(data, byte_count);
   }
 }
 

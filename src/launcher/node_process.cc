@@ -6,6 +6,7 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/buffer_cache.h"
 #include "base/system_event_loop.h"
 #include "base/worker_pool.h"
 #include "launcher/node_http_server.h"
@@ -16,6 +17,8 @@
 
 namespace twinfer::launcher {
 namespace {
+
+constexpr Duration kBufferEvictionInterval = std::chrono::seconds(10);
 
 // A protobuf string must be UTF-8, but an error can quote a path of any bytes.
 std::string replace_invalid_utf8(const std::string& text) {
@@ -48,6 +51,10 @@ class NodeProcess final : private transport::Network {
         workers_(config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
 
   Status run_service(const NodeServiceFactory& create_service) {
+    // The last eighth is for the code, the sockets' buffers and small allocations.
+    get_buffer_cache().set_limits(
+        {.cached_bytes = config_.memory_limit_bytes / 4, .total_bytes = config_.memory_limit_bytes / 8 * 7});
+    evict_idle_buffers();
     TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config_));
     TWINFER_ASSIGN_OR_RETURN(network_,
                              transport::create_tls_network(loop_, io_threads_, credentials, config_.cluster.trust_store,
@@ -79,6 +86,11 @@ class NodeProcess final : private transport::Network {
   }
   void connect_to(const config::Endpoint& endpoint, transport::ConnectCallback on_done) override {
     network_->connect_to(endpoint, std::move(on_done));
+  }
+
+  void evict_idle_buffers() {
+    workers_.submit(0, [] { get_buffer_cache().evict_idle_blocks(); });
+    loop_.post_after(kBufferEvictionInterval, [this] { evict_idle_buffers(); });
   }
 
   void adopt_configuration(const identity::Credentials& credentials) {
