@@ -7,22 +7,19 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
-import time
 from collections import defaultdict
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-sys.path[:0] = [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/faults")]
+sys.path.insert(0, str(REPOSITORY / "tests/faults"))
 
-from dicom_peers import parse_report  # type: ignore[import-not-found]  # noqa: E402
 from evidence import read_json_lines  # noqa: E402
 from fault_cluster import Json, run_program  # noqa: E402
-from promise_scans import ScanSource, get_instance_uid, get_study_attributes  # noqa: E402
+from promise_scans import ScanSource, get_instance_uid  # noqa: E402
 
 # An exchange has an HTTP status, a DIMSE status in hexadecimal, or None if there was no response.
 ACKNOWLEDGEMENT_STATUSES = (200, 202, 502, "0000")
 RETRY_STATUSES = (None, 503, 507, "A700")
-REPORT_WRITE_DURATION_S = 0.5
 
 
 def is_acknowledgement(exchange: Json) -> bool:
@@ -65,27 +62,11 @@ class Ledgers:
     earlier_rows: dict[str, set[tuple[object, ...]]]
 
 
-def read_reports(record_directory: Path) -> list[Json]:
-    """Returns each received copy, with a `body` like an HTTP response. Skips files that may be incomplete."""
-    reports = []
-    for time_s, path in sorted((path.stat().st_mtime, path) for path in (record_directory / "reports").iterdir()):
-        if time_s <= time.time() < time_s + REPORT_WRITE_DURATION_S:
-            continue
-        dataset, items = parse_report(path.read_bytes())
-        body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
-        body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
-        body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
-        study = {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
-        source_uid = str(items["Source of Measurement"])
-        reports.append({"source_uid": source_uid, "study": study, "body": body, "end_time_s": time_s})
-    return reports
-
-
 def read_record(directory: Path) -> Record:
     exchanges, reports = defaultdict(list), defaultdict(list)
     for exchange in read_json_lines((directory / "exchanges.jsonl").read_text()):
         exchanges[exchange["scan_index"]].append(exchange)
-    for report in read_reports(directory):
+    for report in read_json_lines((directory / "reports.jsonl").read_text()):
         reports[report["source_uid"]].append(report)
     scans = []
     for arrival in read_json_lines((directory / "arrivals.jsonl").read_text()):

@@ -22,7 +22,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -30,11 +30,11 @@ from urllib.parse import urlsplit
 REPOSITORY = Path(__file__).resolve().parent.parent
 sys.path[:0] = [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/faults")]
 
-from dicom_peers import run_dcmtk, run_server  # type: ignore[import-not-found]  # noqa: E402
+from dicom_peers import parse_report, run_dcmtk, run_server  # type: ignore[import-not-found]  # noqa: E402
 from evidence import MODEL_NAME, generate_trace  # noqa: E402
 from fault_cluster import Json, run_program  # noqa: E402
-from promise_evidence import RETRY_STATUSES, is_acknowledgement, read_reports  # noqa: E402
-from promise_scans import INTERFACES, TEXT_PREFIX, ScanSource, get_instance_uid, get_interface  # noqa: E402
+from promise_evidence import RETRY_STATUSES, is_acknowledgement  # noqa: E402
+from promise_scans import INTERFACES, TEXT_PREFIX, ScanSource, get_instance_uid, get_interface, get_study_attributes  # noqa: E402
 
 RETRY_DELAY_S = 1
 POLL_WAIT_S = 10
@@ -43,6 +43,7 @@ SYNCHRONOUS_TIMEOUT_S = 55
 EXCHANGE_TIMEOUT_S = 15
 # One scan in this many is also submitted twice in a row, and later with other contents under its idempotency key.
 DUPLICATE_INTERVAL = 10
+REPORT_WRITE_DURATION_S = 0.5
 
 APPEND_LOCK = threading.Lock()
 
@@ -139,11 +140,39 @@ class ScanClient:
         self.submit_scan()
 
 
-def wait_for_reports(options: argparse.Namespace, clients: list[ScanClient]) -> None:
+def read_reports(directory: Path) -> list[Json]:
+    """Returns each received copy, with a `body` like an HTTP response. Skips files that may be incomplete."""
+    reports = []
+    for time_s, path in sorted((path.stat().st_mtime, path) for path in directory.iterdir()):
+        if time.time() < time_s + REPORT_WRITE_DURATION_S:
+            continue
+        dataset, items = parse_report(path.read_bytes())
+        body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
+        body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
+        body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
+        study = {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
+        source_uid = str(items["Source of Measurement"])
+        reports.append({"source_uid": source_uid, "study": study, "body": body, "end_time_s": time_s})
+    return reports
+
+
+def wait_for_reports(directory: Path, clients: list[ScanClient], timeout_s: float) -> None:
     uids = {get_instance_uid(each.scan_index) for each in clients if each.interface == "dicom" and each.acknowledgement}
-    deadline_s = time.time() + options.timeout_s
-    while uids - {report["source_uid"] for report in read_reports(options.record)} and time.time() < deadline_s:
+    deadline_s = time.time() + timeout_s
+    while uids - {report["source_uid"] for report in read_reports(directory)} and time.time() < deadline_s:
         time.sleep(RETRY_DELAY_S)
+
+
+@contextlib.contextmanager
+def run_pacs(port: int, record_directory: Path) -> Iterator[Path]:
+    """Yields the directory that receives the reports, and then adds them to the record."""
+    with tempfile.TemporaryDirectory() as directory:
+        command = ["storescp", "--fork", "--unique-filenames", "--output-directory", directory, port]
+        with run_server(command, port, record_directory / "storescp.txt"):
+            yield Path(directory)
+        time.sleep(REPORT_WRITE_DURATION_S)
+        lines = [json.dumps(report) + "\n" for report in read_reports(Path(directory))]
+        (record_directory / "reports.jsonl").write_text("".join(lines))
 
 
 def record_load(options: argparse.Namespace) -> None:
@@ -151,10 +180,7 @@ def record_load(options: argparse.Namespace) -> None:
     source = ScanSource(options.scans)
     trace = generate_trace(options.rate, options.duration_s, options.seed, hospitals=range(len(options.gateway)))
     clients = [ScanClient(options, source, index, request["hospital"]) for index, request in enumerate(trace)]
-    report_directory = options.record / "reports"
-    report_directory.mkdir()
-    pacs = ["storescp", "--fork", "--unique-filenames", "--output-directory", report_directory, options.pacs_port]
-    with run_server(pacs, options.pacs_port, options.record / "pacs.log"):
+    with run_pacs(options.pacs_port, options.record) as report_directory:
         with ThreadPoolExecutor(len(clients)) as executor:
             futures, start_time_s = [], time.time()
             for client, request in zip(clients, trace, strict=True):
@@ -165,7 +191,7 @@ def record_load(options: argparse.Namespace) -> None:
                 futures.append(executor.submit(client.run_request))
             for future in futures:
                 future.result()
-        wait_for_reports(options, clients)
+        wait_for_reports(report_directory, clients, options.timeout_s)
         # A repeated submission would hide the loss of a scan, so each outcome must precede this time.
         (options.record / "repetition.json").write_text(json.dumps({"start_time_s": time.time()}))
         with ThreadPoolExecutor(16) as executor:
