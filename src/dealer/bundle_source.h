@@ -43,6 +43,9 @@ class BundleSource {
   // arrive long before the other half, which may still fail. The caller sets the timeout and reserves the memory.
   virtual void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) = 0;
 
+  // Lets the supplier spread both halves of a requested bundle until `due_time`. Also valid after this server's half.
+  virtual void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) = 0;
+
   // Drops the callback and everything received. Does nothing for a finished request.
   virtual void cancel_bundle(BundleId bundle_id) = 0;
 };

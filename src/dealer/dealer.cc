@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "model/version.h"
 
@@ -16,6 +17,8 @@ constexpr size_t kMaxOrdersPerPair = 512;
 constexpr Duration kStallTimeout = 5s;
 constexpr Duration kUnusedMaskTimeout = 5min;
 constexpr Duration kTimeoutCheckInterval = 1s;
+// A started job holds memory, so a server cannot delay it for longer.
+constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
 constexpr size_t kExtraQueuedChunkCount = 2;
 
@@ -108,6 +111,8 @@ Status Dealer::handle_message(ServerKey key, const transport::Message& message) 
   if (request.has_order()) {
     TWINFER_ASSIGN_OR_RETURN(const Order order, parse_order(request.order()));
     TWINFER_RETURN_IF_ERROR(add_order(key, order, message.payload));
+  } else if (request.has_due_time()) {
+    TWINFER_RETURN_IF_ERROR(set_due_time(key.pair_id, request.due_time()));
   } else {
     TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(request.cancelled_bundle_id()));
     if (const auto job = find_job(key.pair_id, bundle_id); job != jobs_.end()) {
@@ -136,6 +141,14 @@ Status Dealer::add_order(ServerKey key, const Order& order, Bytes version_descri
     if (const Status status = compare_orders(*job->orders[0], *job->orders[1]); !status.is_ok()) {
       abandon_job(job, status.get_error());
     }
+  }
+  return {};
+}
+
+Status Dealer::set_due_time(uint32_t pair_id, const wire::BundleDueTime& message) {
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(message.bundle_id()));
+  if (const auto job = find_job(pair_id, bundle_id); job != jobs_.end()) {
+    job->due_time = loop_.get_time() + std::min<Duration>(message.remaining_ms() * 1ms, kMaxPacingDuration);
   }
   return {};
 }
@@ -193,7 +206,8 @@ void Dealer::schedule_jobs() {
     }
     PairLoad& load = loads[job->pair_id];
     const size_t queued_byte_count = servers_.at({job->pair_id, config_.region}).connection->get_queued_byte_count();
-    if (queued_byte_count / protocol::kMaxChunkBytes + load.running_count >= thread_count + kExtraQueuedChunkCount) {
+    if (queued_byte_count / protocol::kMaxChunkBytes + load.running_count >= thread_count + kExtraQueuedChunkCount ||
+        !is_next_chunk_due(job->pair_id)) {
       continue;
     }
     if (!job->generation) {
@@ -209,23 +223,28 @@ void Dealer::schedule_jobs() {
   }
 }
 
+bool Dealer::is_next_chunk_due(uint32_t pair_id) {
+  const Server& server = servers_.at({pair_id, config_.region});
+  std::vector<DeadlinePacer::Transfer> transfers;
+  for (const Job& job : jobs_) {
+    if (job.pair_id == pair_id && job.orders[0] && job.orders[1]) {
+      const size_t remaining_bytes = std::reduce(job.remaining_chunk_bytes.begin(), job.remaining_chunk_bytes.end());
+      transfers.push_back({job.chunk_count == 0 ? server.last_bundle_bytes : remaining_bytes, job.due_time});
+    }
+  }
+  return schedule_timer_.check_or_schedule(server.pacer.get_next_time(transfers));
+}
+
 bool Dealer::take_supply_token() {
   if (config_.supply_limit_bundles_per_s <= 0) {
     return true;
   }
-  const TimePoint time = loop_.get_time();
-  if (time >= next_start_time_) {
-    const Duration interval = from_seconds(1 / config_.supply_limit_bundles_per_s);
-    next_start_time_ = std::max(next_start_time_, time - interval / 2) + interval;
-    return true;
+  if (!schedule_timer_.check_or_schedule(next_start_time_)) {
+    return false;
   }
-  if (!std::exchange(is_waiting_for_token_, true)) {
-    loop_.post_after(next_start_time_ - time, lifetime_.bind_callback([this] {
-      is_waiting_for_token_ = false;
-      schedule_jobs();
-    }));
-  }
-  return false;
+  const Duration interval = from_seconds(1 / config_.supply_limit_bundles_per_s);
+  next_start_time_ = std::max(next_start_time_, loop_.get_time() - interval / 2) + interval;
+  return true;
 }
 
 void Dealer::start_job(Job& job) {
@@ -249,11 +268,17 @@ void Dealer::start_job(Job& job) {
 void Dealer::run_job(Job& job) {
   job.is_running = true;
   ++running_task_count_;
+  if (!job.remaining_chunk_bytes.empty()) {
+    servers_.at({job.pair_id, config_.region})
+        .pacer.record_transmission(loop_.get_time(), job.remaining_chunk_bytes.front());
+    job.remaining_chunk_bytes = job.remaining_chunk_bytes.subspan(1);
+  }
   auto generate_chunk = [generation = job.generation, cache = cache_, region = config_.region,
                          time = loop_.get_time()]() -> Result<Buffer> {
     if (!generation->generator) {
       TWINFER_ASSIGN_OR_RETURN(const Material material,
                                cache->load_material(generation->key, generation->version_description, time));
+      generation->plan = material.plan;
       generation->generator.emplace(material.plan, material.weight_mask,
                                     generation->seeds[get_party_index(get_partner(region))],
                                     generation->seeds[get_party_index(region)]);
@@ -279,6 +304,11 @@ void Dealer::send_chunk(uint64_t sequence_number, Result<Buffer> chunk) {
     return;
   }
   job->is_running = false;
+  if (job->chunk_count == 0) {
+    const protocol::Plan& plan = *job->generation->plan;
+    job->remaining_chunk_bytes = std::span(plan.chunk_byte_counts).subspan(1);
+    servers_.at({job->pair_id, config_.region}).last_bundle_bytes = plan.cost.dealer_bytes;
+  }
   counters_.correction_byte_count += chunk->size();
   wire::DealerResponse response;
   response.set_chunk_index(job->chunk_count++);

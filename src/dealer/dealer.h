@@ -7,6 +7,8 @@
 #include <memory>
 #include <optional>
 
+#include "base/deadline_pacer.h"
+#include "base/wakeup_timer.h"
 #include "config/node_config.h"
 #include "dealer/material_cache.h"
 #include "dealer/order.h"
@@ -42,12 +44,15 @@ class Dealer {
   struct Server {
     std::unique_ptr<transport::Connection> connection;
     TimePoint last_progress_time;
+    DeadlinePacer pacer;
+    size_t last_bundle_bytes = 0;  // The estimated size of a job whose plan is not loaded.
   };
   // The part of a job that worker tasks own, one task at a time.
   struct Generation {
     MaterialKey key;
     std::string version_description;
     std::array<Seed, 2> seeds;
+    std::shared_ptr<const protocol::Plan> plan;
     std::optional<protocol::BundleGenerator> generator;
   };
   struct Job {
@@ -58,7 +63,10 @@ class Dealer {
     std::string version_description;
     std::shared_ptr<Generation> generation;  // Null until the job starts.
     uint32_t chunk_count = 0;
+    // The sizes of the chunks that no task has started. Empty until the first chunk's task has loaded the plan.
+    std::span<const size_t> remaining_chunk_bytes;
     bool is_running = false;
+    TimePoint due_time;
   };
   using JobIterator = std::list<Job>::iterator;
 
@@ -67,11 +75,13 @@ class Dealer {
   void drop_server(ServerKey key, const Error& cause);
   Status handle_message(ServerKey key, const transport::Message& message);
   Status add_order(ServerKey key, const Order& order, Bytes version_description);
+  Status set_due_time(uint32_t pair_id, const wire::BundleDueTime& message);
   JobIterator find_job(uint32_t pair_id, BundleId bundle_id);
   JobIterator abandon_job(JobIterator job, const Error& cause);
   void send_response(const Job& job, Party party, wire::DealerResponse response, transport::Payload payload = {});
 
   void schedule_jobs();
+  bool is_next_chunk_due(uint32_t pair_id);
   bool take_supply_token();
   void start_job(Job& job);
   void run_job(Job& job);
@@ -90,7 +100,7 @@ class Dealer {
   uint64_t next_sequence_number_ = 0;
   size_t running_task_count_ = 0;
   TimePoint next_start_time_;
-  bool is_waiting_for_token_ = false;
+  WakeupTimer schedule_timer_{loop_, [this] { schedule_jobs(); }};
   DealerCounters counters_;
   Lifetime lifetime_;
 };

@@ -194,6 +194,31 @@ TEST_F(DealerTest, SupplyLimitPacesTheBundles) {
   EXPECT_NEAR(to_seconds(loop_.get_time() - start_time), 1.0, 0.1);
 }
 
+TEST_F(DealerTest, CorrectionsAreSpreadUntilTheDueTimeWithoutDelayingAnotherPair) {
+  const BundleRequest request = create_request();
+  Halves paced;
+  request_halves(0, request, paced);
+  servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time() + 4s);
+  EXPECT_FALSE(wait_for_halves(paced, 2s));
+  EXPECT_GE(2 * dealer_->get_counters().correction_byte_count, plan_->cost.dealer_bytes);
+  Halves unpaced;
+  request_halves(1, create_request(), unpaced);
+  EXPECT_TRUE(wait_for_halves(unpaced, 10ms));
+  EXPECT_FALSE(wait_for_halves(paced, 1s));
+  ASSERT_TRUE(wait_for_halves(paced, 1s));
+  EXPECT_TRUE(paced[1]->is_ok());
+}
+
+TEST_F(DealerTest, EarlierDueTimeExpeditesAPacedBundle) {
+  const BundleRequest request = create_request();
+  Halves halves;
+  request_halves(0, request, halves);
+  servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time() + 4s);
+  EXPECT_FALSE(wait_for_halves(halves, 100ms));
+  servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time());
+  EXPECT_TRUE(wait_for_halves(halves, 10ms));
+}
+
 TEST_F(DealerTest, HospitalIsDisconnected) {
   const auto network = internet_.create_network("hospital", {identity::Role::kHospital, "clinic", "leader0"});
   std::unique_ptr<transport::Connection> connection;

@@ -74,6 +74,17 @@ void RemoteBundleSource::request_bundle(BundleRequest request, Callback<void(Res
   }
 }
 
+void RemoteBundleSource::set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) {
+  const auto link = links_.find(supplier_name);
+  if (link != links_.end() && link->second->connection) {
+    wire::DealerRequest message;
+    message.mutable_due_time()->set_bundle_id(bundle_id.to_bytes());
+    message.mutable_due_time()->set_remaining_ms(
+        static_cast<uint32_t>(std::max(due_time - loop_.get_time(), Duration::zero()) / 1ms));
+    link->second->connection->send_message(message);
+  }
+}
+
 void RemoteBundleSource::cancel_bundle(BundleId bundle_id) {
   const auto bundle = pending_.extract(bundle_id);
   const auto link = bundle ? links_.find(bundle.mapped().request.supplier_name) : links_.end();

@@ -26,6 +26,7 @@ class RemoteBundleSource final : public BundleSource {
 
   std::vector<Supplier> get_suppliers() const override;
   void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) override;
+  void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) override;
   void cancel_bundle(BundleId bundle_id) override;
 
  private:

@@ -3,6 +3,8 @@
 #include <deque>
 #include <map>
 
+#include "base/deadline_pacer.h"
+#include "base/wakeup_timer.h"
 #include "pipeline/scheduler.h"
 #include "pipeline/task_runner.h"
 
@@ -64,6 +66,7 @@ class Engine::State {
         session_(session),
         options_(options),
         scheduler_(options.interleaving),
+        pacing_timer_(loop, [this] { dispatch_work(); }),
         runner_(loop, executor, [this](std::vector<TaskResult> results) { complete_tasks(std::move(results)); }) {}
 
  private:
@@ -191,25 +194,15 @@ class Engine::State {
     dispatch_work();
   }
 
-  void send_frame(const FrameHeader& header, Buffer payload) {
+  void send_frame(TrafficClass traffic_class, const FrameHeader& header, Buffer payload) {
     count_frame(counters_.sent, header.flow, payload.size());
     counters_.buffered_bytes -= payload.size();
-    link_.send_frame({encode_frame_header(header), std::move(payload)});
+    link_.send_frame(traffic_class, {encode_frame_header(header), std::move(payload)});
   }
 
-  // Returns false if no frame is ready.
-  bool send_next_frame() {
-    if (!grants_.empty()) {
-      send_frame(grants_.front(), {});
-      grants_.pop_front();
-      return true;
-    }
-    const auto selection = scheduler_.select_send();
-    if (!selection) {
-      return false;
-    }
-    ScheduledFlow& flow = *selection->flow;
-    const TileMessage& message = flow.graph->messages[selection->node->outgoing_message];
+  // May destroy `flow`.
+  void send_next_message(TrafficClass traffic_class, ScheduledFlow& flow) {
+    const TileMessage& message = flow.graph->messages[flow.progress.peek_send()->outgoing_message];
     Flow::OutgoingMessage outgoing = flow.progress.take_send();
     emit_trace_event({TraceEvent::Kind::kSentFrame,
                       {},
@@ -219,9 +212,46 @@ class Engine::State {
                       outgoing.ready_time,
                       loop_.get_time()},
                      flow, message.stage_index);
-    send_frame({session_, flow.id, false, message.gate_index, message.flight_index, message.tile_index},
+    send_frame(traffic_class, {session_, flow.id, false, message.gate_index, message.flight_index, message.tile_index},
                std::move(outgoing.payload));
     retire_flow_if_complete(flow);
+  }
+
+  // Returns false if no frame is ready.
+  bool send_foreground_frame() {
+    if (!grants_.empty()) {
+      send_frame(TrafficClass::kForeground, grants_.front(), {});
+      grants_.pop_front();
+      return true;
+    }
+    const auto selection = scheduler_.select_foreground_send();
+    if (selection) {
+      send_next_message(TrafficClass::kForeground, *selection->flow);
+    }
+    return selection.has_value();
+  }
+
+  // Returns false if no frame is ready and due.
+  bool send_background_frame() {
+    ScheduledFlow* selected = nullptr;
+    std::vector<DeadlinePacer::Transfer> transfers;
+    for (ScheduledFlow* flow : scheduler_.get_background_flows()) {
+      if (const size_t unsent_bytes = flow->progress.get_unsent_bytes(); unsent_bytes > 0) {
+        transfers.push_back({unsent_bytes, flow->due_time});
+      }
+      if (selected == nullptr && flow->progress.peek_send() != nullptr) {
+        selected = flow;
+      }
+    }
+    const bool is_partner_ahead = std::ranges::any_of(
+        scheduler_.get_background_flows(), [](const ScheduledFlow* flow) { return flow->progress.is_partner_ahead(); });
+    if (selected == nullptr ||
+        !(is_partner_ahead || pacing_timer_.check_or_schedule(pacer_.get_next_time(transfers)))) {
+      return false;
+    }
+    pacer_.record_transmission(loop_.get_time(),
+                               selected->graph->messages[selected->progress.peek_send()->outgoing_message].byte_count);
+    send_next_message(TrafficClass::kBackground, *selected);
     return true;
   }
 
@@ -245,12 +275,15 @@ class Engine::State {
 
   // Sends come first, because one may complete a batch and so make the next batch's tasks eligible.
   void dispatch_work() {
-    while (failure_.is_ok() && link_.can_send_frame() && send_next_frame()) {
+    while (failure_.is_ok() && link_.can_send_frame(TrafficClass::kForeground) && send_foreground_frame()) {
+    }
+    while (failure_.is_ok() && link_.can_send_frame(TrafficClass::kBackground) && send_background_frame()) {
     }
     while (failure_.is_ok() && submit_next_task()) {
     }
-    const bool is_congested = !link_.can_send_frame() || runner_.get_pending_task_count() >=
-                                                             kPendingIdleTasksPerThread * executor_.get_thread_count();
+    const bool is_congested =
+        !link_.can_send_frame(TrafficClass::kForeground) ||
+        runner_.get_pending_task_count() >= kPendingIdleTasksPerThread * executor_.get_thread_count();
     if (is_congested && !congestion_start_time_) {
       congestion_start_time_ = loop_.get_time();
     } else if (!is_congested && congestion_start_time_) {
@@ -300,6 +333,8 @@ class Engine::State {
   std::map<BatchId, Batch> batches_;
   std::deque<FrameHeader> grants_;  // Bounded, because the partner cannot proceed without them.
   Scheduler scheduler_;
+  DeadlinePacer pacer_;
+  WakeupTimer pacing_timer_;
   Counters counters_;
   Duration congested_time_{};  // Before `congestion_start_time_`.
   std::optional<TimePoint> congestion_start_time_;
@@ -325,18 +360,26 @@ Status Engine::announce_weight_mask(const WeightMaskId& id, std::shared_ptr<cons
   return {};
 }
 
-Status Engine::open_weight_mask(const WeightMaskId& id, Task on_opened) {
+Status Engine::open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoint due_time) {
   WeightMask* mask = state_->find_weight_mask(id);
   if (mask == nullptr || mask->is_started) {
     return make_error(ErrorCode::kFailedPrecondition, "weight mask {} is not announced, or already open", id.to_hex());
   }
   mask->is_started = true;
+  mask->flow.due_time = due_time;
   mask->on_opened = std::move(on_opened);
   mask->flow.progress.signal_event(mask->flow.graph->start_node);
   state_->scheduler_.add_weight_mask(mask->flow);
   state_->retire_flow_if_complete(mask->flow);
   state_->dispatch_work();
   return {};
+}
+
+void Engine::expedite_weight_mask(const WeightMaskId& id, TimePoint due_time) {
+  if (WeightMask* mask = state_->find_weight_mask(id); mask != nullptr && due_time < mask->flow.due_time) {
+    mask->flow.due_time = due_time;
+    state_->dispatch_work();
+  }
 }
 
 void Engine::release_weight_mask(const WeightMaskId& id) {

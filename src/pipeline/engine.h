@@ -95,8 +95,11 @@ class Engine {
   // `model` has the engine's options. Fails if `id` is in use.
   Status announce_weight_mask(const WeightMaskId& id, std::shared_ptr<const TiledModel> model,
                               const Seed& own_mask_seed, ring::WeightUse use);
-  // Starts to exchange F. `on_opened` may be empty. Batches need not wait for it.
-  Status open_weight_mask(const WeightMaskId& id, Task on_opened);
+  // Starts to exchange F. `on_opened` may be empty. Batches need not wait for it. Until one of them starts, the frames
+  // are paced to end at `due_time`, or follow the partner's if those are faster.
+  Status open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoint due_time = {});
+  // Does nothing unless `due_time` is earlier than the mask's.
+  void expedite_weight_mask(const WeightMaskId& id, TimePoint due_time);
   // No later batch may name `id`. The mask is freed once its exchange, if started, and its batches are complete.
   void release_weight_mask(const WeightMaskId& id);
 
@@ -114,7 +117,7 @@ class Engine {
   void resume_sending();
 
   const Counters& get_counters() const;
-  // The total time in which the link took no frame, or tasks waited for every worker.
+  // The total time in which the link took no foreground frame, or tasks waited for every worker.
   Duration get_congested_time() const;
   // Empty unless the scan's batch is announced and incomplete.
   std::optional<MemoryBound> get_memory_bound(const ScanId& id) const;

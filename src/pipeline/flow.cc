@@ -19,6 +19,10 @@ size_t Flow::get_buffered_bytes() const {
   return byte_count;
 }
 
+size_t Flow::get_unsent_bytes() const {
+  return graph_.messages.empty() ? 0 : graph_.messages.back().end_offset - sent_bytes_;
+}
+
 void Flow::signal_event(NodeIndex node_index) {
   TWINFER_CHECK(predecessor_counts_[node_index] > 0);
   if (--predecessor_counts_[node_index] > 0) {
@@ -84,6 +88,7 @@ void Flow::complete_task(const TileNode& task, OutgoingMessage message) {
 Flow::OutgoingMessage Flow::take_send() {
   const TileNode& send = *peek_send();
   sends_.pop();
+  sent_bytes_ += graph_.messages[send.outgoing_message].byte_count;
   complete_node(send);
   return std::move(outgoing_[send.outgoing_message]);
 }
@@ -106,6 +111,7 @@ Result<const TileMessage*> Flow::receive_message(const FrameHeader& header, Buff
     return make_error(ErrorCode::kProtocolViolation, "frame exceeds the granted credit");
   }
   is_message_received_[index] = true;
+  received_bytes_ += message.byte_count;
   incoming_[index] = std::move(payload);
   signal_event(message.receive_node);
   return &message;

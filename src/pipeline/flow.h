@@ -25,6 +25,8 @@ class Flow {
   const TileGraph& get_graph() const { return graph_; }
   bool is_complete() const { return incomplete_node_count_ == 0; }
   size_t get_buffered_bytes() const;
+  size_t get_unsent_bytes() const;
+  bool is_partner_ahead() const { return received_bytes_ > sent_bytes_; }
   // The latest stage of which a task has consumed the partner's message. Both parties have started it.
   uint32_t get_exchanged_stage_index() const { return exchanged_stage_index_; }
 
@@ -67,6 +69,8 @@ class Flow {
   std::vector<bool> is_grant_received_;
   uint32_t received_grant_count_ = 0;
   uint32_t sent_grant_count_ = 0;
+  size_t sent_bytes_ = 0;
+  size_t received_bytes_ = 0;
   size_t consumed_bytes_ = 0;
   uint32_t exchanged_stage_index_ = 0;
 };

@@ -44,6 +44,9 @@ Result<FrameHeader> parse_frame_header(Bytes bytes);
 
 std::string format_flow_id(const FlowId& flow);
 
+// Background frames are those of a weight mask that no scan waits for.
+enum class TrafficClass { kForeground, kBackground };
+
 // The path to the partner's engine. It may reorder frames, but neither loses nor repeats one. Its methods are called
 // on the loop's thread and must not call the engine.
 class FrameLink {
@@ -51,8 +54,8 @@ class FrameLink {
   virtual ~FrameLink() = default;
 
   // After returning false, the link calls Engine::resume_sending() once it can take a frame again.
-  virtual bool can_send_frame() const = 0;
-  virtual void send_frame(Frame frame) = 0;
+  virtual bool can_send_frame(TrafficClass traffic_class) const = 0;
+  virtual void send_frame(TrafficClass traffic_class, Frame frame) = 0;
 };
 
 }  // namespace twinfer::pipeline

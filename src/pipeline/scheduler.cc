@@ -99,12 +99,18 @@ std::optional<Scheduler::Selection> Scheduler::select_task(bool requires_urgent)
   return selection;
 }
 
-std::optional<Scheduler::Selection> Scheduler::select_send() {
+std::optional<Scheduler::Selection> Scheduler::select_foreground_send() {
   const auto get_byte_count = [](const Selection& send) {
     return static_cast<int64_t>(send.flow->graph->messages[send.node->outgoing_message].byte_count);
   };
-  return select_node([](const ScheduledFlow& flow) { return flow.progress.peek_send(); }, get_byte_count, false,
-                     weight_byte_deficit_);
+  const auto peek_send = [](const ScheduledFlow& flow) {
+    return flow.is_background() ? nullptr : flow.progress.peek_send();
+  };
+  return select_node(peek_send, get_byte_count, false, weight_byte_deficit_);
+}
+
+std::span<ScheduledFlow* const> Scheduler::get_background_flows() const {
+  return {std::ranges::find_if(flows_, &ScheduledFlow::is_background), flows_.end()};
 }
 
 }  // namespace twinfer::pipeline

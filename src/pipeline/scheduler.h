@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "pipeline/flow.h"
@@ -18,6 +19,7 @@ struct ScheduledFlow {
       : id(flow_id), graph(std::move(tile_graph)), progress(*graph) {}
 
   bool is_weight_mask() const { return std::holds_alternative<WeightMaskId>(id); }
+  bool is_background() const { return is_weight_mask() && priority == kIdlePriority; }
 
   FlowId id;
   std::shared_ptr<const TileGraph> graph;
@@ -28,10 +30,11 @@ struct ScheduledFlow {
   uint64_t priority = kIdlePriority;
   // A node is urgent if its due depth is below this. A weight mask has the largest value of its scans.
   uint32_t urgent_depth_limit = 0;
+  TimePoint due_time;  // Of a background flow's last frame.
 };
 
 // Urgent nodes go first, then the others; within each class, the flow with the lowest priority. Weight masks that have
-// a ready node get a minimum share of the tasks and of the link's bytes.
+// a ready node get a minimum share of the tasks and of the foreground bytes.
 class Scheduler {
  public:
   struct Selection {
@@ -49,7 +52,9 @@ class Scheduler {
 
   // The caller must take the selected node from its flow.
   std::optional<Selection> select_task(bool requires_urgent);
-  std::optional<Selection> select_send();
+  std::optional<Selection> select_foreground_send();
+  // In the order of addition.
+  std::span<ScheduledFlow* const> get_background_flows() const;
 
  private:
   template <typename Peek, typename Cost>

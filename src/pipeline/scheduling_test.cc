@@ -93,6 +93,43 @@ TEST_F(SchedulingTest, BatchesDoNotStarveAnUnusedWeightMask) {
   pair.expect_exact_outputs();
 }
 
+class WeightMaskPacingTest : public SchedulingTest {
+ protected:
+  WeightMaskPacingTest() {
+    for (size_t party = 0; party < 2; ++party) {
+      const auto on_opened = [this] { ++opened_count_; };
+      EXPECT_TRUE(pair_.get_engine(party).open_weight_mask(mask_.id, on_opened, TimePoint(10s)).is_ok());
+    }
+  }
+
+  double measure_opening_s() {
+    EXPECT_TRUE(pair_.run_until([this] { return opened_count_ == 2; }));
+    return to_seconds(pair_.get_loop().get_time().time_since_epoch());
+  }
+
+  EnginePair pair_{model_, {.engine = {.tile_element_count = 512}, .link = {.delay = kDelay}}};
+  const WeightMask mask_ = pair_.announce_weight_mask();
+  int opened_count_ = 0;
+};
+
+TEST_F(WeightMaskPacingTest, FramesAreSpreadUntilTheDueTime) {
+  ASSERT_TRUE(pair_.run_until([&] { return pair_.get_loop().get_time() >= TimePoint(5s); }));
+  const auto halfway_bytes = static_cast<double>(pair_.get_outgoing_link(0).get_sent_bytes());
+  EXPECT_NEAR(measure_opening_s(), 10, 0.5);
+  EXPECT_NEAR(halfway_bytes / static_cast<double>(pair_.get_outgoing_link(0).get_sent_bytes()), 0.5, 0.1);
+}
+
+TEST_F(WeightMaskPacingTest, PartnerFollowsAnExpeditedMask) {
+  pair_.get_engine(0).expedite_weight_mask(mask_.id, TimePoint(1s));
+  EXPECT_NEAR(measure_opening_s(), 1, 0.1);
+}
+
+TEST_F(WeightMaskPacingTest, ScanEndsThePacing) {
+  const BatchId batch = pair_.submit_batch(pair_.generate_scans(mask_, 1));
+  pair_.expect_exact_outputs();
+  EXPECT_EQ(pair_.get_completion_time(batch).time_since_epoch() / kDelay, flight_count_);
+}
+
 TEST_F(SchedulingTest, PausedPartnerBuffersAtMostTheCreditWindows) {
   EnginePair pair(model_, {.engine = {.tile_element_count = 512, .weight_credit_bytes = 8192}});
   const WeightMask mask = pair.announce_weight_mask();

@@ -8,6 +8,7 @@ namespace {
 // Frames beyond this wait in the engine, where an urgent one can still overtake them.
 constexpr size_t kConnectionQueueBytes = size_t{16} << 10;
 constexpr size_t kMaxControlQueueBytes = size_t{64} << 20;
+constexpr size_t kForegroundConnectionsPerBackgroundConnection = 4;
 
 }  // namespace
 
@@ -17,7 +18,11 @@ PeerLink::PeerLink(ServerContext& server, Handshake handshake, Callbacks callbac
       callbacks_(std::move(callbacks)),
       control_connection_(std::move(handshake.control_connection)),
       control_receive_time_(server.loop.get_time()),
-      data_connections_(handshake.data_connection_count) {
+      receive_time_(control_receive_time_),
+      foreground_connection_count_(handshake.data_connection_count),
+      data_connections_(
+          foreground_connection_count_ +
+          ring::divide_rounding_up(foreground_connection_count_, kForegroundConnectionsPerBackgroundConnection)) {
   control_connection_->set_receiver(*this);
   for (size_t index = 0; index < data_connections_.size(); ++index) {
     data_connections_[index].receive_time = control_receive_time_;
@@ -70,12 +75,15 @@ void PeerLink::send_control_message(const wire::PeerMessage& message) {
 }
 
 // The shortest queue wins, and ties rotate, so that every connection keeps its congestion window open.
-std::optional<size_t> PeerLink::find_writable_connection() const {
+std::optional<size_t> PeerLink::find_writable_connection(pipeline::TrafficClass traffic_class) const {
+  const bool is_background = traffic_class == pipeline::TrafficClass::kBackground;
   std::optional<size_t> best_index;
   size_t best_byte_count = kConnectionQueueBytes;
   for (size_t offset = 0; offset < data_connections_.size(); ++offset) {
-    const size_t index = (next_connection_index_ + offset) % data_connections_.size();
-    if (const auto& connection = data_connections_[index].connection) {
+    const size_t index =
+        (next_connection_indices_[static_cast<size_t>(traffic_class)] + offset) % data_connections_.size();
+    const auto& connection = data_connections_[index].connection;
+    if (connection != nullptr && (index >= foreground_connection_count_) == is_background) {
       const size_t byte_count = connection->get_transport().get_queued_byte_count();
       if (byte_count < best_byte_count) {
         best_index = index;
@@ -86,12 +94,14 @@ std::optional<size_t> PeerLink::find_writable_connection() const {
   return best_index;
 }
 
-bool PeerLink::can_send_frame() const { return find_writable_connection().has_value(); }
+bool PeerLink::can_send_frame(pipeline::TrafficClass traffic_class) const {
+  return find_writable_connection(traffic_class).has_value();
+}
 
-void PeerLink::send_frame(pipeline::Frame frame) {
-  const std::optional<size_t> index = find_writable_connection();
+void PeerLink::send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame frame) {
+  const std::optional<size_t> index = find_writable_connection(traffic_class);
   TWINFER_CHECK(index.has_value());
-  next_connection_index_ = *index + 1;
+  next_connection_indices_[static_cast<size_t>(traffic_class)] = *index + 1;
   DataConnection& data = data_connections_[*index];
   data.send_time = server_.loop.get_time();
   server_.metrics.peer_sent_bytes.Increment(static_cast<double>(frame.header.size() + frame.payload.size()));
@@ -101,13 +111,13 @@ void PeerLink::send_frame(pipeline::Frame frame) {
 
 Status PeerLink::check_connections() {
   const Duration timeout = server_.config.session_timeout;
-  if (get_silence() > timeout) {
+  const TimePoint now = server_.loop.get_time();
+  if (now - control_receive_time_ > timeout) {
     return make_error(ErrorCode::kUnavailable, "the partner was silent for {} s", to_seconds(timeout));
   }
   if (control_connection_->get_transport().get_queued_byte_count() > kMaxControlQueueBytes) {
     return make_error(ErrorCode::kUnavailable, "the partner does not read the control connection");
   }
-  const TimePoint now = server_.loop.get_time();
   for (DataConnection& data : data_connections_) {
     // A large frame can take much longer to arrive than a heartbeat.
     if (now - data.receive_time > 2 * timeout) {
@@ -128,14 +138,15 @@ void PeerLink::close_connections() {
 }
 
 Status PeerLink::dispatch_message(PeerConnection& connection, transport::Message message) {
+  receive_time_ = server_.loop.get_time();
   if (&connection == control_connection_.get()) {
-    control_receive_time_ = server_.loop.get_time();
+    control_receive_time_ = receive_time_;
     TWINFER_ASSIGN_OR_RETURN(const auto parsed, message.parse_header<wire::PeerMessage>());
     return callbacks_.on_control_message(parsed);
   }
   std::ranges::find(data_connections_, &connection, [](const DataConnection& data) {
     return data.connection.get();
-  })->receive_time = server_.loop.get_time();
+  })->receive_time = receive_time_;
   if (message.header.empty()) {
     return {};
   }

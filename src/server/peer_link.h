@@ -1,5 +1,6 @@
 // The connections of one session. Control messages have a connection of their own, so they never queue behind frames.
-// Frames are striped over the data connections, because one TCP connection does not fill a long link.
+// Frames are striped over the data connections, because one TCP connection does not fill a long link. Background
+// frames have a few additional ones, so a scan's frame never waits behind them in a socket or for their retransmission.
 #pragma once
 
 #include <memory>
@@ -30,11 +31,11 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   bool has_all_connections() const;
 
   void send_control_message(const wire::PeerMessage& message);
-  bool can_send_frame() const override;
-  void send_frame(pipeline::Frame frame) override;
+  bool can_send_frame(pipeline::TrafficClass traffic_class) const override;
+  void send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame frame) override;
 
-  // The time since the last control message.
-  Duration get_silence() const { return server_.loop.get_time() - control_receive_time_; }
+  // The time since the last message on any connection.
+  Duration get_silence() const { return server_.loop.get_time() - receive_time_; }
   // Sends keep-alives on idle data connections. Fails if any connection has been silent beyond its timeout.
   Status check_connections();
   // Later messages are discarded, and no callback follows.
@@ -49,7 +50,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
 
   void dial_data_connection(size_t index);
   void attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection);
-  std::optional<size_t> find_writable_connection() const;
+  std::optional<size_t> find_writable_connection(pipeline::TrafficClass traffic_class) const;
   Status dispatch_message(PeerConnection& connection, transport::Message message);
 
   void handle_message(PeerConnection& connection, transport::Message message) override;
@@ -61,8 +62,10 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   Callbacks callbacks_;
   std::unique_ptr<PeerConnection> control_connection_;
   TimePoint control_receive_time_;
-  std::vector<DataConnection> data_connections_;
-  size_t next_connection_index_ = 0;
+  TimePoint receive_time_;
+  size_t foreground_connection_count_;
+  std::vector<DataConnection> data_connections_;     // The foreground ones are first.
+  std::array<size_t, 2> next_connection_indices_{};  // By traffic class.
   Lifetime lifetime_;
 };
 

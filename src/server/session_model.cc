@@ -17,9 +17,9 @@ Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMas
   return mask;
 }
 
-Status open_weight_mask(const SessionContext& session, WeightMaskId id) {
+Status open_weight_mask(const SessionContext& session, WeightMaskId id, Task on_opened) {
   session.server.metrics.weight_masks.Increment();
-  return session.engine.open_weight_mask(id, nullptr);
+  return session.engine.open_weight_mask(id, std::move(on_opened), session.server.loop.get_time() + kMaxRefillDuration);
 }
 
 void request_bundle_half(const SessionContext& session, const WeightMask& mask, BundleId bundle_id,

@@ -7,6 +7,9 @@
 
 namespace twinfer::server {
 
+// The longest time over which the transfer of a bundle or of a weight mask is spread.
+inline constexpr Duration kMaxRefillDuration = std::chrono::seconds(3);
+
 struct SessionModel {
   std::shared_ptr<const ServedModel> served;
   std::shared_ptr<const pipeline::TiledModel> tiled;
@@ -25,8 +28,9 @@ struct WeightMask {
 
 // Draws the seed and announces the mask to the engine. Sends nothing.
 Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model);
-// Starts to send F. Requires that the mask's record is committed.
-Status open_weight_mask(const SessionContext& session, WeightMaskId id);
+// Starts to send F, over kMaxRefillDuration unless the leader expedites it. Requires that the mask's record is
+// committed.
+Status open_weight_mask(const SessionContext& session, WeightMaskId id, Task on_opened = nullptr);
 
 // Requests this server's half of a bundle under `mask`.
 void request_bundle_half(const SessionContext& session, const WeightMask& mask, BundleId bundle_id,

@@ -39,9 +39,12 @@ Duration SupplierSelector::record_order(const std::string& name) {
   return std::clamp(4 * state.mean_latency, min_timeout_, 24 * min_timeout_);
 }
 
-void SupplierSelector::record_delivery(const std::string& name, Duration latency) {
+void SupplierSelector::record_delivery(const std::string& name, TimePoint order_time, TimePoint due_time) {
   State& state = states_[name];
   --state.outstanding_count;
+  // A paced delivery only bounds the latency that the supplier would have had at full speed.
+  const TimePoint now = loop_.get_time();
+  const Duration latency = std::clamp(state.mean_latency, now - due_time, now - order_time);
   state.mean_latency += (latency - state.mean_latency) / 4;
   state.backoff = {};
   // Two orders keep a slow supplier busy during the round trip between them.

@@ -20,10 +20,10 @@ class SupplierSelector {
   // to `corrected_party`. Null if there is none.
   const dealer::Supplier* select_supplier(const std::vector<dealer::Supplier>& suppliers, Party corrected_party);
 
-  // Returns the order's timeout.
+  // Returns the order's timeout, which counts from its due time.
   Duration record_order(const std::string& name);
   // Each order ends with one of these three.
-  void record_delivery(const std::string& name, Duration latency);
+  void record_delivery(const std::string& name, TimePoint order_time, TimePoint due_time);
   void record_failure(const std::string& name, Duration latency);
   void record_cancellation(const std::string& name);
 

@@ -9,6 +9,12 @@ namespace {
 
 // The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
 constexpr size_t kMaskLookaheadCount = 64;
+// Below this share of its target, the pool refills at full speed.
+constexpr double kReserveShare = 0.5;
+// A refill may take this share of the time in which the demand would drain the pool to its reserve.
+constexpr double kRefillTimeShare = 0.5;
+// A slower refill would gain nothing, so small bundles take less than kMaxRefillDuration.
+constexpr double kMinRefillBytesPerSecond = 25e6;
 
 }  // namespace
 
@@ -29,6 +35,10 @@ VersionPool::~VersionPool() {
 
 size_t VersionPool::get_ready_count() const {
   return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_ready));
+}
+
+size_t VersionPool::get_opened_count() const {
+  return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_opened));
 }
 
 size_t VersionPool::get_minimum_memory_bytes() const {
@@ -60,9 +70,21 @@ Status VersionPool::propose_weight_mask() {
   record.weight_mask_id = state.mask.id;
   session_.record_log.propose_record(std::move(record), {}, [this, &state] {
     state.is_committed = true;
-    return open_weight_mask(session_, state.mask.id);
+    return open_weight_mask(session_, state.mask.id,
+                            lifetime_.bind_callback([this, mask_id = state.mask.id] { handle_opened_mask(mask_id); }));
   });
   return {};
+}
+
+std::list<VersionPool::MaskState>::iterator VersionPool::find_weight_mask(WeightMaskId mask_id) {
+  return std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
+}
+
+void VersionPool::handle_opened_mask(WeightMaskId mask_id) {
+  if (const auto mask = find_weight_mask(mask_id); mask != masks_.end()) {
+    mask->is_opened = true;
+    session_.request_update();
+  }
 }
 
 void VersionPool::close_weight_mask(std::list<MaskState>::iterator mask) {
@@ -121,6 +143,27 @@ bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
   return true;
 }
 
+void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_s) {
+  const double spare_count =
+      static_cast<double>(get_opened_count()) - kReserveShare * static_cast<double>(target_slot_count);
+  const double max_duration_s =
+      std::min(to_seconds(kMaxRefillDuration), static_cast<double>(bundle_bytes_) / kMinRefillBytesPerSecond);
+  const TimePoint due_time =
+      session_.server.loop.get_time() +
+      from_seconds(std::clamp(kRefillTimeShare * spare_count / demand_scans_per_s, 0.0, max_duration_s));
+  for (Slot& slot : slots_) {
+    if (!slot.is_ready() && due_time < slot.due_time) {
+      slot.due_time = due_time;
+      session_.server.bundle_source.set_due_time(slot.supplier_name, slot.id, due_time);
+    }
+  }
+  for (const MaskState& state : masks_) {
+    if (!state.is_opened) {
+      session_.engine.expedite_weight_mask(state.mask.id, due_time);
+    }
+  }
+}
+
 bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outcome) {
   const auto slot = std::ranges::find(slots_, bundle_id, &Slot::id);
   if (slot == slots_.end() || slot->has_partner_half) {
@@ -135,7 +178,7 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
   if (!outcome.is_ok()) {
     fail_slot(slot, outcome.get_error());
   } else if (slot->is_ready()) {
-    selector_.record_delivery(slot->supplier_name, session_.server.loop.get_time() - slot->order_time);
+    selector_.record_delivery(slot->supplier_name, slot->order_time, slot->due_time);
   }
   session_.request_update();
 }
@@ -143,7 +186,7 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
 void VersionPool::drop_timed_out_slots() {
   for (auto next = slots_.begin(); next != slots_.end();) {
     const auto slot = next++;
-    if (!slot->is_ready() && session_.server.loop.get_time() - slot->order_time > slot->timeout) {
+    if (!slot->is_ready() && session_.server.loop.get_time() - slot->due_time > slot->timeout) {
       fail_slot(slot, make_error(ErrorCode::kDeadlineExceeded, "timeout after {:.1f} s", to_seconds(slot->timeout)));
     }
   }
@@ -152,7 +195,7 @@ void VersionPool::drop_timed_out_slots() {
 void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
   spdlog::warn("bundle order at {} failed: {}", slot->supplier_name, error.message);
   session_.server.metrics.failed_bundles.Increment();
-  selector_.record_failure(slot->supplier_name, session_.server.loop.get_time() - slot->order_time);
+  selector_.record_failure(slot->supplier_name, session_.server.loop.get_time() - slot->due_time);
   drop_slot(slot);
 }
 
@@ -185,7 +228,7 @@ TakenBundle VersionPool::take_bundle() {
 }
 
 void VersionPool::finish_scans(WeightMaskId mask_id, size_t scan_count) {
-  const auto mask = std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
+  const auto mask = find_weight_mask(mask_id);
   running_scan_count_ -= scan_count;
   mask->finished_count += scan_count;
   if (mask->finished_count == session_.server.config.scans_per_weight_mask) {

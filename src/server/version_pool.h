@@ -31,6 +31,8 @@ class VersionPool {
   // Ordered and ready bundles.
   size_t get_slot_count() const { return slots_.size(); }
   size_t get_ready_count() const;
+  // Ready bundles whose weight mask is open, so that their scans wait for nothing.
+  size_t get_opened_count() const;
   // The memory that one server needs to run one scan from an empty pool.
   size_t get_minimum_memory_bytes() const;
 
@@ -38,13 +40,16 @@ class VersionPool {
   Status prepare_weight_masks(size_t target_slot_count);
   // Returns false without a committed mask, a free supplier or memory.
   bool order_bundle(const std::vector<dealer::Supplier>& suppliers);
+  // Sets the due times of the incomplete bundles and weight masks: late while the pool can spare them, so that their
+  // transfers leave the network's queues to the running scans. Call it after ordering.
+  void pace_refill(size_t target_slot_count, double demand_scans_per_s);
   // Returns false if the bundle is not in this pool.
   bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
   void drop_timed_out_slots();
   void drop_newest_slot();
 
   bool has_ready_bundle() const { return std::ranges::any_of(slots_, &Slot::is_ready); }
-  // Takes the oldest ready bundle. Requires has_ready_bundle().
+  // Takes the oldest ready bundle, preferring those whose weight mask is open. Requires has_ready_bundle().
   TakenBundle take_bundle();
   // Closes the mask once `scans_per_weight_mask` scans have finished under it.
   void finish_scans(WeightMaskId mask_id, size_t scan_count);
@@ -59,6 +64,7 @@ class VersionPool {
     WeightMask mask;
     MemoryBudget::Reservation reservation;
     bool is_committed = false;
+    bool is_opened = false;
     size_t assigned_count = 0;  // Slots, running scans and finished scans.
     size_t finished_count = 0;
   };
@@ -67,16 +73,20 @@ class VersionPool {
     MaskState* mask = nullptr;
     std::string supplier_name;
     TimePoint order_time;
-    Duration timeout{};
+    TimePoint due_time = TimePoint::max();
+    Duration timeout{};  // From the due time.
     MemoryBudget::Reservation reservation;
     std::optional<protocol::BundleHalf> half;
     bool has_partner_half = false;
 
     bool is_ready() const { return half.has_value() && has_partner_half; }
+    bool is_opened() const { return is_ready() && mask->is_opened; }
   };
   using SlotIterator = std::list<Slot>::iterator;
 
   Status propose_weight_mask();
+  std::list<MaskState>::iterator find_weight_mask(WeightMaskId mask_id);
+  void handle_opened_mask(WeightMaskId mask_id);
   void close_weight_mask(std::list<MaskState>::iterator mask);
   void handle_half(SlotIterator slot, const Status& outcome);
   void fail_slot(SlotIterator slot, const Error& error);
@@ -90,6 +100,7 @@ class VersionPool {
   std::list<MaskState> masks_;  // Oldest first.
   std::list<Slot> slots_;       // Oldest first.
   size_t running_scan_count_ = 0;
+  Lifetime lifetime_;
 };
 
 }  // namespace twinfer::server

@@ -9,8 +9,8 @@ void MemoryLink::connect_engines(Engine& sender, Engine& receiver) {
   receiver_ = &receiver;
 }
 
-void MemoryLink::send_frame(Frame frame) {
-  TWINFER_CHECK(can_send_frame() && frame.payload.size() <= kMaxFramePayloadBytes);
+void MemoryLink::send_frame(TrafficClass traffic_class, Frame frame) {
+  TWINFER_CHECK(can_send_frame(traffic_class) && frame.payload.size() <= kMaxFramePayloadBytes);
   ++in_flight_frame_count_;
   sent_bytes_ += frame.header.size() + frame.payload.size();
   if (observer_) {

@@ -25,8 +25,10 @@ class MemoryLink final : public FrameLink {
   // `observer` sees each frame when it is sent.
   void set_frame_observer(Callback<void(const Frame&)> observer) { observer_ = std::move(observer); }
 
-  bool can_send_frame() const override { return in_flight_frame_count_ < options_.max_in_flight_frame_count; }
-  void send_frame(Frame frame) override;
+  bool can_send_frame(TrafficClass /*traffic_class*/) const override {
+    return in_flight_frame_count_ < options_.max_in_flight_frame_count;
+  }
+  void send_frame(TrafficClass traffic_class, Frame frame) override;
 
   uint64_t get_sent_bytes() const { return sent_bytes_; }
 
