@@ -4,27 +4,59 @@ namespace twinfer {
 
 void SystemEventLoop::post_after(Duration delay, Task task) {
   const std::lock_guard lock(mutex_);
-  const auto position = tasks_.emplace(get_time() + delay, std::move(task));
-  if (position == tasks_.begin()) {
+  tasks_.emplace(get_time() + delay, std::move(task));
+  schedule_first_task();
+}
+
+void SystemEventLoop::schedule_first_task() {
+  if (is_running_tasks_ || is_stop_requested_ || tasks_.empty()) {
+    return;
+  }
+  const TimePoint due_time = tasks_.begin()->first;
+  if (submit_to_pool_ && due_time <= get_time()) {
+    is_running_tasks_ = true;
+    submit_to_pool_([this] { run_due_tasks(); });
+  } else if (due_time < wakeup_time_) {
     changed_.notify_one();
   }
 }
 
-void SystemEventLoop::run_until_stopped() {
+// Tasks that become due meanwhile wait for the next call, so that a pool's thread also does its other work.
+void SystemEventLoop::run_due_tasks() {
   std::unique_lock lock(mutex_);
-  while (!is_stop_requested_) {
-    if (tasks_.empty()) {
+  const TimePoint start_time = get_time();
+  while (!is_stop_requested_ && !tasks_.empty() && tasks_.begin()->first <= start_time) {
+    auto node = tasks_.extract(tasks_.begin());
+    lock.unlock();
+    node.mapped()();
+    node = {};
+    lock.lock();
+  }
+  is_running_tasks_ = false;
+  schedule_first_task();
+  if (is_stop_requested_) {
+    changed_.notify_one();
+  }
+}
+
+void SystemEventLoop::run_until_stopped(Callback<void(Task)> submit_to_pool) {
+  std::unique_lock lock(mutex_);
+  submit_to_pool_ = std::move(submit_to_pool);
+  while (!is_stop_requested_ || is_running_tasks_) {
+    if (!tasks_.empty() && tasks_.begin()->first > get_time()) {
+      wakeup_time_ = tasks_.begin()->first;
+      changed_.wait_until(lock, wakeup_time_);
+    } else if (tasks_.empty() || is_running_tasks_) {
+      wakeup_time_ = TimePoint::max();
       changed_.wait(lock);
-    } else if (const TimePoint due_time = tasks_.begin()->first; due_time > get_time()) {
-      changed_.wait_until(lock, due_time);
     } else {
-      auto node = tasks_.extract(tasks_.begin());
+      is_running_tasks_ = true;
       lock.unlock();
-      node.mapped()();
-      node = {};
+      run_due_tasks();
       lock.lock();
     }
   }
+  submit_to_pool_ = nullptr;
   is_stop_requested_ = false;
 }
 

@@ -46,9 +46,8 @@ class NodeProcess final : private transport::Network {
  public:
   explicit NodeProcess(config::NodeConfig config)
       : config_(std::move(config)),
-        io_threads_(config_.io_thread_count > 0 ? config_.io_thread_count
-                                                : std::clamp<size_t>(get_available_core_count() / 2, 1, 4)),
-        workers_(config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
+        threads_(config_.io_thread_count,
+                 config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
 
   Status run_service(const NodeServiceFactory& create_service) {
     // The last eighth is for the code, the sockets' buffers and small allocations.
@@ -57,7 +56,7 @@ class NodeProcess final : private transport::Network {
     evict_idle_buffers();
     TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config_));
     TWINFER_ASSIGN_OR_RETURN(network_,
-                             transport::create_tls_network(loop_, io_threads_, credentials, config_.cluster.trust_store,
+                             transport::create_tls_network(loop_, threads_, credentials, config_.cluster.trust_store,
                                                            {config_.handshake_timeout, config_.max_connection_count}));
     adopt_configuration(credentials);
     TWINFER_ASSIGN_OR_RETURN(service_, create_service(resources_));
@@ -68,7 +67,7 @@ class NodeProcess final : private transport::Network {
     spdlog::info("listening at {}, metrics at {}", config_.listen_address.to_string(),
                  config_.metrics_address.to_string());
     signals_.start_delivery(loop_, [this](int signal) { signal == SIGHUP ? handle_reload() : handle_termination(); });
-    loop_.run_until_stopped();
+    loop_.run_until_stopped([this](Task task) { threads_.submit_io_task(std::move(task)); });
     signals_.stop_delivery();
     return {};
   }
@@ -89,7 +88,7 @@ class NodeProcess final : private transport::Network {
   }
 
   void evict_idle_buffers() {
-    workers_.submit(0, [] { get_buffer_cache().evict_idle_blocks(); });
+    threads_.get_workers().submit(0, [] { get_buffer_cache().evict_idle_blocks(); });
     loop_.post_after(kBufferEvictionInterval, [this] { evict_idle_buffers(); });
   }
 
@@ -156,11 +155,10 @@ class NodeProcess final : private transport::Network {
   SystemEventLoop loop_;
   prometheus::Registry registry_;
   NodeMetrics metrics_{registry_};
-  transport::IoThreads io_threads_;
-  WorkerPool workers_;
+  transport::IoThreads threads_;
   WorkerPool disk_executor_{1};
   std::unique_ptr<transport::TlsNetwork> network_;
-  const NodeResources resources_{loop_, workers_, disk_executor_, *this, registry_, verifier_};
+  const NodeResources resources_{loop_, threads_.get_workers(), disk_executor_, *this, registry_, verifier_};
   std::unique_ptr<NodeService> service_;
   bool is_draining_ = false;
 };

@@ -2,58 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
-#include <asio/executor_work_guard.hpp>
 #include <asio/post.hpp>
-#include <asio/use_future.hpp>
-#include <csignal>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "transport/tls_stream.h"
 
 namespace twinfer::transport {
-
-struct IoThreads::State {
-  std::deque<IoThread> io_threads;
-  std::vector<asio::executor_work_guard<asio::io_context::executor_type>> work_guards;
-  std::vector<std::thread> threads;
-  std::atomic<size_t> selection_count = 0;
-
-  IoThread& select_thread() { return io_threads[selection_count++ % io_threads.size()]; }
-};
-
-IoThreads::IoThreads(size_t thread_count) : state_(std::make_unique<State>()) {
-  TWINFER_CHECK(thread_count > 0);
-  for (size_t index = 0; index < thread_count; ++index) {
-    IoThread& thread = state_->io_threads.emplace_back();
-    state_->work_guards.push_back(asio::make_work_guard(thread.context));
-    state_->threads.emplace_back([&thread] {
-      sigset_t signals;
-      sigemptyset(&signals);
-      sigaddset(&signals, SIGPIPE);  // OpenSSL writes without MSG_NOSIGNAL.
-      pthread_sigmask(SIG_BLOCK, &signals, nullptr);
-      pthread_setname_np(pthread_self(), "twinfer-io");
-      thread.context.run();
-    });
-  }
-}
-
-IoThreads::~IoThreads() {
-  for (IoThread& thread : state_->io_threads) {
-    asio::post(thread.context, [&thread] {
-      thread.is_stopping = true;
-      for (const auto& stream : std::vector(thread.streams.begin(), thread.streams.end())) {
-        stream->close_gracefully();
-      }
-    });
-  }
-  state_->work_guards.clear();
-  for (std::thread& thread : state_->threads) {
-    thread.join();
-  }
-}
-
 namespace {
 
 using asio::ip::tcp;
@@ -62,8 +17,8 @@ using identity::Identity;
 template <typename Function>
 void post_to_stream(const std::weak_ptr<TlsStream>& weak_stream, Function function) {
   if (auto stream = weak_stream.lock()) {
-    asio::io_context& context = stream->get_thread().context;
-    asio::post(context, [stream = std::move(stream), function = std::move(function)]() mutable { function(*stream); });
+    const TlsStream::Strand strand = stream->get_strand();
+    asio::post(strand, [stream = std::move(stream), function = std::move(function)]() mutable { function(*stream); });
   }
 }
 
@@ -133,7 +88,16 @@ struct NetworkSettings {
   TlsOptions options;
 };
 
-// Lives on one I/O thread.
+// `start` is the first task of the new stream's strand.
+void open_stream(const NetworkSettings& settings, TlsStream::HandshakeCallback on_handshake,
+                 Callback<void(TlsStream&)> start) {
+  const auto stream =
+      std::make_shared<TlsStream>(settings.threads, settings.context_holder, settings.options, std::move(on_handshake));
+  settings.threads.streams.add_stream(stream);
+  post_to_stream(stream, std::move(start));
+}
+
+// Thread-safe.
 class Acceptor : public std::enable_shared_from_this<Acceptor> {
  public:
   Acceptor(NetworkSettings settings, tcp::acceptor socket, std::function<void(std::unique_ptr<Connection>)> on_accepted)
@@ -143,28 +107,34 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
         on_accepted_(std::move(on_accepted)) {}
 
   void accept_next_socket() {
-    IoThread& thread = settings_.threads.select_thread();
-    socket_.async_accept(thread.context,
-                         [self = shared_from_this(), &thread](std::error_code error, tcp::socket socket) {
-                           if (!self->socket_.is_open()) {
-                             return;
-                           }
-                           if (!error) {
-                             self->start_handshake(thread, std::move(socket));
-                             self->accept_next_socket();
-                             return;
-                           }
-                           spdlog::warn("cannot accept a connection: {}", error.message());
-                           self->retry_timer_.expires_after(std::chrono::milliseconds(500));
-                           self->retry_timer_.async_wait([self](std::error_code) { self->accept_next_socket(); });
-                         });
+    const std::lock_guard lock(mutex_);
+    if (socket_.is_open()) {
+      socket_.async_accept(std::bind_front(&Acceptor::handle_socket, shared_from_this()));
+    }
   }
   void close_socket() {
+    const std::lock_guard lock(mutex_);
     socket_.close();
     retry_timer_.cancel();
   }
 
  private:
+  void handle_socket(std::error_code error, tcp::socket socket) {
+    const std::lock_guard lock(mutex_);
+    if (!socket_.is_open()) {
+      return;
+    }
+    if (error) {
+      spdlog::warn("cannot accept a connection: {}", error.message());
+      retry_timer_.expires_after(std::chrono::milliseconds(500));
+      retry_timer_.async_wait([self = shared_from_this()](std::error_code) { self->accept_next_socket(); });
+      return;
+    }
+    start_handshake(std::move(socket));
+    // As a task of its own, so that a stream of connections cannot prolong one poll.
+    settings_.threads.pool.submit_io_task([self = shared_from_this()] { self->accept_next_socket(); });
+  }
+
   // Unauthenticated sockets have their own limit, and one organisation gets a quarter of the connections, so that
   // neither can use up the connections of the others.
   TlsStream::AdmissionCheck create_admission_check(std::shared_ptr<void> handshake_token) const {
@@ -181,7 +151,7 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
     };
   }
 
-  void start_handshake(IoThread& thread, tcp::socket socket) {
+  void start_handshake(tcp::socket socket) {
     auto token = counter_->acquire_token("handshakes", settings_.options.max_connection_count);
     if (!token) {
       return;
@@ -199,15 +169,13 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
       spdlog::log(is_refusal ? spdlog::level::warn : spdlog::level::debug, "an incoming handshake failed: {}",
                   peer.get_error().message);
     };
-    auto stream =
-        std::make_shared<TlsStream>(thread, settings_.context_holder, settings_.options, std::move(on_handshake));
-    asio::post(thread.context, [stream = std::move(stream), socket = std::move(socket),
-                                admit_peer = create_admission_check(std::move(token))]() mutable {
-      stream->accept_socket(std::move(socket), std::move(admit_peer));
-    });
+    open_stream(settings_, std::move(on_handshake),
+                [socket = std::move(socket), admit_peer = create_admission_check(std::move(token))](
+                    TlsStream& stream) mutable { stream.accept_socket(std::move(socket), std::move(admit_peer)); });
   }
 
   NetworkSettings settings_;
+  std::mutex mutex_;
   tcp::acceptor socket_;
   asio::steady_timer retry_timer_;
   std::function<void(std::unique_ptr<Connection>)> on_accepted_;
@@ -217,23 +185,19 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
 class TlsListener final : public Listener {
  public:
   TlsListener(const NetworkSettings& settings, tcp::acceptor socket, Address address, AcceptCallback on_accepted)
-      : address_(std::move(address)), executor_(socket.get_executor()), on_accepted_(std::move(on_accepted)) {
+      : address_(std::move(address)), on_accepted_(std::move(on_accepted)) {
     acceptor_ = std::make_shared<Acceptor>(settings, std::move(socket),
                                            lifetime_.bind_callback([this](std::unique_ptr<Connection> connection) {
                                              on_accepted_(std::move(connection));
                                            }));
-    asio::post(executor_, [acceptor = acceptor_] { acceptor->accept_next_socket(); });
+    acceptor_->accept_next_socket();
   }
-  // Waits, so that the port is free on return.
-  ~TlsListener() override {
-    asio::post(executor_, asio::use_future([this] { acceptor_->close_socket(); })).get();
-  }
+  ~TlsListener() override { acceptor_->close_socket(); }
 
   Address get_address() const override { return address_; }
 
  private:
   Address address_;
-  asio::any_io_executor executor_;
   AcceptCallback on_accepted_;
   std::shared_ptr<Acceptor> acceptor_;
   Lifetime lifetime_;
@@ -248,18 +212,15 @@ class AsioNetwork final : public TlsNetwork {
     TWINFER_ASSIGN_OR_RETURN(auto context,
                              TlsContext::create_context(credentials, trust_store, settings_.options.protocol_versions));
     settings_.context_holder->set_context(std::move(context));
-    for (IoThread& thread : settings_.threads.io_threads) {
-      asio::post(thread.context, [&thread, holder = settings_.context_holder] {
-        for (const auto& stream : std::vector(thread.streams.begin(), thread.streams.end())) {
-          stream->reauthenticate_peer(*holder);
-        }
-      });
+    for (const auto& listed_stream : settings_.threads.streams.list_streams()) {
+      post_to_stream(listed_stream,
+                     [holder = settings_.context_holder](TlsStream& stream) { stream.reauthenticate_peer(*holder); });
     }
     return {};
   }
 
   Result<std::unique_ptr<Listener>> listen_at(const Address& address, AcceptCallback on_accepted) override {
-    asio::io_context& context = settings_.threads.select_thread().context;
+    asio::io_context& context = settings_.threads.pool.get_context();
     try {
       const auto results =
           tcp::resolver(context).resolve(address.host, std::to_string(address.port), tcp::resolver::passive);
@@ -284,10 +245,7 @@ class AsioNetwork final : public TlsNetwork {
       loop.post(
           [on_done = std::move(on_done), outcome = std::move(outcome)]() mutable { on_done(std::move(outcome)); });
     };
-    IoThread& thread = settings_.threads.select_thread();
-    auto stream =
-        std::make_shared<TlsStream>(thread, settings_.context_holder, settings_.options, std::move(on_handshake));
-    asio::post(thread.context, [stream = std::move(stream), endpoint] { stream->connect_to(endpoint); });
+    open_stream(settings_, std::move(on_handshake), [endpoint](TlsStream& stream) { stream.connect_to(endpoint); });
   }
 
  private:
@@ -296,6 +254,20 @@ class AsioNetwork final : public TlsNetwork {
 };
 
 }  // namespace
+
+IoThreads::IoThreads(size_t io_thread_count, size_t worker_count)
+    : state_(new State{.pool{worker_count, io_thread_count}}) {}
+
+IoThreads::~IoThreads() {
+  for (const auto& stream : state_->streams.list_streams()) {
+    post_to_stream(stream, std::mem_fn(&TlsStream::close_gracefully));
+  }
+  state_->streams.wait_until_empty();
+}
+
+Executor& IoThreads::get_workers() { return state_->pool; }
+
+void IoThreads::submit_io_task(Task task) { state_->pool.submit_io_task(std::move(task)); }
 
 Result<std::unique_ptr<TlsNetwork>> create_tls_network(EventLoop& loop, IoThreads& threads,
                                                        const identity::Credentials& credentials,

@@ -25,8 +25,13 @@ struct TlsOptions {
 // waits up to Connection::kLingerTimeout for queued messages; it must follow that of those networks.
 class IoThreads {
  public:
-  explicit IoThreads(size_t thread_count);
+  explicit IoThreads(size_t io_thread_count, size_t worker_count = 0);
   ~IoThreads();
+
+  // The `worker_count` further threads, which do I/O between the tasks of this executor.
+  Executor& get_workers();
+  // Runs `task` with the priority of I/O. Thread-safe.
+  void submit_io_task(Task task);
 
   struct State;
   State& get_state() { return *state_; }

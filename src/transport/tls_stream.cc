@@ -16,7 +16,7 @@ using asio::ip::tcp;
 
 static_assert(std::endian::native == std::endian::little);
 constexpr size_t kPrefixBytes = 8;
-// The bytes that one connection transfers before the other connections of its thread get their turn.
+// The bytes that one connection transfers before other tasks get their turn.
 constexpr size_t kTurnBytes = 512 << 10;
 constexpr size_t kMaxReadThresholdBytes = 512 << 10;
 constexpr uint8_t kAcceptedByte = 1;
@@ -37,33 +37,51 @@ void set_socket_options(int descriptor) {
 
 }  // namespace
 
-TlsStream::TlsStream(IoThread& thread, std::shared_ptr<const TlsContextHolder> holder, const TlsOptions& options,
-                     HandshakeCallback on_handshake)
-    : thread_(thread),
+void StreamRegistry::add_stream(std::shared_ptr<TlsStream> stream) {
+  const std::lock_guard lock(mutex_);
+  streams_.insert(std::move(stream));
+}
+
+void StreamRegistry::remove_stream(const std::shared_ptr<TlsStream>& stream) {
+  const std::lock_guard lock(mutex_);
+  streams_.erase(stream);
+  removed_.notify_all();
+}
+
+std::set<std::shared_ptr<TlsStream>> StreamRegistry::list_streams() {
+  const std::lock_guard lock(mutex_);
+  return streams_;
+}
+
+void StreamRegistry::wait_until_empty() {
+  std::unique_lock lock(mutex_);
+  removed_.wait(lock, [this] { return streams_.empty(); });
+}
+
+TlsStream::TlsStream(IoThreads::State& threads, std::shared_ptr<const TlsContextHolder> holder,
+                     const TlsOptions& options, HandshakeCallback on_handshake)
+    : registry_(threads.streams),
+      strand_(ReactorPool::IoExecutor{&threads.pool}),
       holder_(std::move(holder)),
       options_(options),
       on_handshake_(std::move(on_handshake)),
-      socket_(thread.context),
-      resolver_(thread.context),
-      timer_(thread.context) {}
-
-void TlsStream::register_stream() {
-  thread_.streams.insert(shared_from_this());
-  start_timer(thread_.is_stopping ? Duration::zero() : options_.handshake_timeout, "the handshake");
-}
+      socket_(threads.pool.get_context()),
+      resolver_(threads.pool.get_context()),
+      timer_(threads.pool.get_context()) {}
 
 void TlsStream::start_timer(Duration timeout, const char* operation) {
   timer_.expires_after(timeout);
-  timer_.async_wait([self = shared_from_this(), phase = phase_, timeout, operation](std::error_code error) {
-    if (!error && self->phase_ == phase) {
-      self->close_socket(
-          make_error(ErrorCode::kDeadlineExceeded, "{} timed out after {} s", operation, to_seconds(timeout)));
-    }
-  });
+  timer_.async_wait(
+      bind_to_strand([self = shared_from_this(), phase = phase_, timeout, operation](std::error_code error) {
+        if (!error && self->phase_ == phase) {
+          self->close_socket(
+              make_error(ErrorCode::kDeadlineExceeded, "{} timed out after {} s", operation, to_seconds(timeout)));
+        }
+      }));
 }
 
 void TlsStream::connect_to(const Endpoint& endpoint) {
-  register_stream();
+  start_timer(options_.handshake_timeout, "the handshake");
   verification_.expected_peer = endpoint.identity;
   std::error_code parse_error;
   const auto numeric_address = asio::ip::make_address(endpoint.address.host, parse_error);
@@ -73,27 +91,28 @@ void TlsStream::connect_to(const Endpoint& endpoint) {
   }
   resolver_.async_resolve(
       endpoint.address.host, std::to_string(endpoint.address.port),
-      [self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
+      bind_to_strand([self = shared_from_this()](std::error_code error, const tcp::resolver::results_type& results) {
         if (error) {
           self->close_socket({ErrorCode::kUnavailable, error.message()});
         } else if (self->phase_ == Phase::kHandshake) {
           self->connect_socket({results.begin(), results.end()});
         }
-      });
+      }));
 }
 
 void TlsStream::connect_socket(const std::vector<tcp::endpoint>& addresses) {
-  asio::async_connect(socket_, addresses, [self = shared_from_this()](std::error_code error, const tcp::endpoint&) {
-    if (error) {
-      self->close_socket({ErrorCode::kUnavailable, error.message()});
-    } else if (self->phase_ == Phase::kHandshake) {
-      self->start_tls();
-    }
-  });
+  asio::async_connect(socket_, addresses,
+                      bind_to_strand([self = shared_from_this()](std::error_code error, const tcp::endpoint&) {
+                        if (error) {
+                          self->close_socket({ErrorCode::kUnavailable, error.message()});
+                        } else if (self->phase_ == Phase::kHandshake) {
+                          self->start_tls();
+                        }
+                      }));
 }
 
 void TlsStream::accept_socket(tcp::socket socket, AdmissionCheck admit_peer) {
-  register_stream();
+  start_timer(options_.handshake_timeout, "the handshake");
   socket_ = std::move(socket);
   admit_peer_ = std::move(admit_peer);
   wait_for_socket(tcp::socket::wait_read, &TlsStream::start_tls);  // A silent peer costs no TLS buffers.
@@ -184,7 +203,7 @@ void TlsStream::reauthenticate_peer(const TlsContextHolder& holder) {
 // An incomplete message holds its whole buffer, so a peer must not keep one open indefinitely.
 void TlsStream::schedule_stall_check() {
   timer_.expires_after(options_.message_stall_timeout);
-  timer_.async_wait([self = shared_from_this(), this](std::error_code error) {
+  timer_.async_wait(bind_to_strand([self = shared_from_this(), this](std::error_code error) {
     if (error || phase_ != Phase::kOpen) {
       return;
     }
@@ -195,7 +214,7 @@ void TlsStream::schedule_stall_check() {
     } else {
       schedule_stall_check();
     }
-  });
+  }));
 }
 
 void TlsStream::minimize_kernel_queue() {
@@ -434,14 +453,15 @@ void TlsStream::run_step(asio::socket_base::wait_type direction, Step step) {
 
 void TlsStream::wait_for_socket(asio::socket_base::wait_type direction, Step step) {
   if (!std::exchange(get_waiting_flag(direction), true)) {
-    socket_.async_wait(
-        direction, [self = shared_from_this(), direction, step](std::error_code) { self->run_step(direction, step); });
+    socket_.async_wait(direction, bind_to_strand([self = shared_from_this(), direction, step](std::error_code) {
+                         self->run_step(direction, step);
+                       }));
   }
 }
 
 void TlsStream::yield_thread(asio::socket_base::wait_type direction, Step step) {
   if (!std::exchange(get_waiting_flag(direction), true)) {
-    asio::post(thread_.context, [self = shared_from_this(), direction, step] { self->run_step(direction, step); });
+    asio::post(strand_, [self = shared_from_this(), direction, step] { self->run_step(direction, step); });
   }
 }
 
@@ -457,7 +477,7 @@ void TlsStream::close_socket(const Error& error) {
   resolver_.cancel();
   timer_.cancel();
   admit_peer_ = nullptr;
-  thread_.streams.erase(shared_from_this());
+  registry_.remove_stream(shared_from_this());
 }
 
 }  // namespace twinfer::transport

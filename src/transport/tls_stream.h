@@ -1,17 +1,20 @@
-// One TLS connection, confined to one I/O thread. OpenSSL calls the non-blocking socket itself; Asio only waits.
+// One TLS connection, confined to one strand. OpenSSL calls the non-blocking socket itself; Asio only waits.
 //
 // After the handshake the accepting side sends one byte, because a TLS 1.3 client otherwise finishes before its
 // certificate is checked. A message is its header size and payload size (4 bytes each, little-endian), the header and
 // the payload.
 #pragma once
 
+#include <asio/bind_executor.hpp>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/steady_timer.hpp>
+#include <asio/strand.hpp>
 #include <deque>
 #include <set>
 
 #include "transport/mailbox.h"
+#include "transport/reactor_pool.h"
 #include "transport/tls_context.h"
 #include "transport/tls_network.h"
 
@@ -19,19 +22,32 @@ namespace twinfer::transport {
 
 class TlsStream;
 
-// Owns its open streams. Other threads hold only weak pointers to them.
-struct IoThread {
-  asio::io_context context{1};
-  std::set<std::shared_ptr<TlsStream>> streams;
-  bool is_stopping = false;
+// Owns the open streams. Connections hold only weak pointers to them. Thread-safe.
+class StreamRegistry {
+ public:
+  void add_stream(std::shared_ptr<TlsStream> stream);
+  void remove_stream(const std::shared_ptr<TlsStream>& stream);
+  std::set<std::shared_ptr<TlsStream>> list_streams();
+  void wait_until_empty();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable removed_;
+  std::set<std::shared_ptr<TlsStream>> streams_;
+};
+
+struct IoThreads::State {
+  StreamRegistry streams;
+  ReactorPool pool;
 };
 
 class TlsStream : public std::enable_shared_from_this<TlsStream> {
  public:
   using HandshakeCallback = Callback<void(TlsStream&, Result<identity::Identity>)>;
+  using Strand = asio::strand<ReactorPool::IoExecutor>;
   using AdmissionCheck = Callback<Status(const identity::Identity&)>;
 
-  TlsStream(IoThread& thread, std::shared_ptr<const TlsContextHolder> holder, const TlsOptions& options,
+  TlsStream(IoThreads::State& threads, std::shared_ptr<const TlsContextHolder> holder, const TlsOptions& options,
             HandshakeCallback on_handshake);
 
   void connect_to(const Endpoint& endpoint);
@@ -50,7 +66,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Closes an open stream of `holder` whose peer the current trust store refuses.
   void reauthenticate_peer(const TlsContextHolder& holder);
 
-  IoThread& get_thread() const { return thread_; }
+  // Thread-safe. Every other method runs on this strand.
+  const Strand& get_strand() const { return strand_; }
   int get_protocol_version() const { return protocol_version_; }
 
  private:
@@ -62,7 +79,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
     size_t written_byte_count = 0;
   };
 
-  void register_stream();
+  template <typename Handler>
+  auto bind_to_strand(Handler handler) const {
+    return asio::bind_executor(strand_, std::move(handler));
+  }
   void start_timer(Duration timeout, const char* operation);
   void connect_socket(const std::vector<asio::ip::tcp::endpoint>& addresses);
   void start_tls();
@@ -85,14 +105,15 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void handle_write_failure(bool is_retryable);
   void discard_input();
 
-  // Runs `step` when the socket is ready, or after the thread's other work. At most one step waits per direction.
+  // Runs `step` when the socket is ready, or after the other I/O tasks. At most one step waits per direction.
   void wait_for_socket(asio::socket_base::wait_type direction, Step step);
   void yield_thread(asio::socket_base::wait_type direction, Step step);
   void run_step(asio::socket_base::wait_type direction, Step step);
   bool& get_waiting_flag(asio::socket_base::wait_type direction);
   void close_socket(const Error& error);
 
-  IoThread& thread_;
+  StreamRegistry& registry_;
+  Strand strand_;
   std::shared_ptr<const TlsContextHolder> holder_;
   std::shared_ptr<const TlsContext> context_;  // That of the handshake.
   TlsOptions options_;

@@ -1,0 +1,130 @@
+#include "transport/reactor_pool.h"
+
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <asio/steady_timer.hpp>
+#include <latch>
+
+#include "base/system_event_loop.h"
+
+namespace twinfer::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+bool wait_until(const std::function<bool()>& condition) {
+  const TimePoint deadline = std::chrono::steady_clock::now() + 30s;
+  while (!condition() && std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  return condition();
+}
+
+TEST(ReactorPoolTest, RunsComputeTasksByPriorityAndThenInOrder) {
+  std::vector<int> order;
+  std::latch completed(4);
+  ReactorPool pool(1, 0);
+  pool.submit(0, [&] {
+    for (const int value : {20, 10, 21, 11}) {
+      pool.submit(value / 10, [&, value] {
+        order.push_back(value);
+        completed.count_down();
+      });
+    }
+  });
+  completed.wait();
+  EXPECT_THAT(order, ::testing::ElementsAre(10, 11, 20, 21));
+}
+
+TEST(ReactorPoolTest, LongTasksUseExactlyTheWorkersAndDoNotStopTheIo) {
+  constexpr size_t kWorkerCount = 3;
+  std::atomic<size_t> started_count = 0;
+  std::atomic<bool> has_run_io_task = false;
+  std::latch release(1);
+  ReactorPool pool(kWorkerCount, 0);
+  std::this_thread::sleep_for(100ms);  // The stall monitor suspends itself.
+  for (size_t index = 0; index <= kWorkerCount; ++index) {
+    pool.submit(0, [&] {
+      ++started_count;
+      release.wait();
+    });
+  }
+  EXPECT_TRUE(wait_until([&] { return started_count >= kWorkerCount; }));
+  asio::steady_timer timer(pool.get_context(), 50ms);
+  timer.async_wait([&](std::error_code) { pool.submit_io_task([&] { has_run_io_task = true; }); });
+  EXPECT_TRUE(wait_until([&] { return has_run_io_task.load(); }));
+  EXPECT_EQ(started_count, kWorkerCount);
+  release.count_down();
+  EXPECT_TRUE(wait_until([&] { return started_count > kWorkerCount; }));
+}
+
+TEST(ReactorPoolTest, AnEndlessIoBacklogDoesNotStarveComputeTasks) {
+  std::atomic<bool> is_finished = false;
+  std::function<void()> submit_io_task;
+  ReactorPool pool(1, 0);
+  submit_io_task = [&] {
+    if (!is_finished) {
+      pool.submit_io_task(submit_io_task);
+    }
+  };
+  for (int index = 0; index < 8; ++index) {
+    submit_io_task();
+  }
+  pool.submit(0, [&] { is_finished = true; });
+  EXPECT_TRUE(wait_until([&] { return is_finished.load(); }));
+  is_finished = true;
+}
+
+TEST(ReactorPoolTest, ARoundTripBetweenTheLoopAndAWorkerWakesNoThread) {
+  constexpr int64_t kRoundTripCount = 20'000;
+  const auto count_context_switches = [] {
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return usage.ru_nvcsw;
+  };
+  SystemEventLoop loop;
+  ReactorPool pool(4, 0);
+  std::function<void(int64_t)> continue_at = [&](int64_t index) {
+    if (index == kRoundTripCount) {
+      loop.request_stop();
+    } else {
+      run_in_background(
+          pool, 0, loop, [index] { return index + 1; }, continue_at);
+    }
+  };
+  loop.post([&] { continue_at(0); });
+  const int64_t initial_count = count_context_switches();
+  loop.run_until_stopped([&](Task task) { pool.submit_io_task(std::move(task)); });
+  EXPECT_LT(count_context_switches() - initial_count, kRoundTripCount / 4);
+}
+
+TEST(ReactorPoolTest, ALoopOnThePoolRunsTasksOneAtATimeAndInOrder) {
+  constexpr size_t kPosterCount = 4;
+  constexpr size_t kTasksPerPoster = 5000;
+  SystemEventLoop loop;
+  std::array<size_t, kPosterCount> next_indices{};
+  size_t completed_count = 0;
+  std::atomic<bool> is_inside_task = false;
+  ReactorPool pool(kPosterCount, 0);
+  for (size_t poster = 0; poster < kPosterCount; ++poster) {
+    pool.submit(0, [&, poster] {
+      for (size_t index = 0; index < kTasksPerPoster; ++index) {
+        loop.post_after(poster % 2 * 1ms, [&, poster, index] {
+          EXPECT_FALSE(is_inside_task.exchange(true));
+          EXPECT_EQ(next_indices[poster]++, index);
+          if (++completed_count == kPosterCount * kTasksPerPoster) {
+            loop.request_stop();
+          }
+          is_inside_task = false;
+        });
+        std::this_thread::sleep_for(index % 16 == 0 ? 100us : 0us);
+      }
+    });
+  }
+  loop.run_until_stopped([&](Task task) { pool.submit_io_task(std::move(task)); });
+  EXPECT_FALSE(is_inside_task);
+}
+
+}  // namespace
+}  // namespace twinfer::transport
