@@ -34,4 +34,5 @@ foreach(module base identity config imaging ring model compiler protocol pipelin
   add_subdirectory(src/${module})
 endforeach()
 add_subdirectory(bench/gates)
+add_subdirectory(bench/scan)
 add_subdirectory(tests)

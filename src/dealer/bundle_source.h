@@ -22,7 +22,7 @@ struct BundleRequest {
   std::shared_ptr<const protocol::Plan> plan;
   WeightMaskId weight_mask_id;
   Seed weight_mask_seed;
-  ring::WeightUse weight_mask_use = ring::WeightUse::kRepeated;
+  protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
 };
 
 struct Supplier {

@@ -251,9 +251,10 @@ void Dealer::start_job(Job& job) {
   const Order& leader_order = *job.orders[0];
   const Order& follower_order = *job.orders[1];
   job.generation = std::make_shared<Generation>();
-  job.generation->key = {leader_order.version_id,
-                         {leader_order.weight_mask_seed, follower_order.weight_mask_seed},
-                         leader_order.is_weight_mask_shared ? ring::WeightUse::kRepeated : ring::WeightUse::kOnce};
+  job.generation->key = {
+      leader_order.version_id,
+      {leader_order.weight_mask_seed, follower_order.weight_mask_seed},
+      leader_order.is_weight_mask_shared ? protocol::WeightUse::kRepeated : protocol::WeightUse::kOnce};
   job.generation->version_description = std::move(job.version_description);
   job.generation->seeds = derive_bundle_seeds(leader_order, follower_order, random_);
   for (const Party party : {Party::kLeader, Party::kFollower}) {
@@ -281,7 +282,7 @@ void Dealer::run_job(Job& job) {
       generation->plan = material.plan;
       generation->generator.emplace(material.plan, material.weight_mask,
                                     generation->seeds[get_party_index(get_partner(region))],
-                                    generation->seeds[get_party_index(region)]);
+                                    generation->seeds[get_party_index(region)], region);
     }
     return generation->generator->generate_next_chunk();
   };

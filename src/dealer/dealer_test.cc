@@ -113,8 +113,8 @@ TEST_F(DealerTest, ServerInTheDealersRegionGetsTheCorrectionsOfBothSeeds) {
   protocol::BundleGenerator expected(
       plan_,
       std::make_shared<protocol::DealerWeightMask>(*plan_, servers_[0].weight_mask_seed, servers_[1].weight_mask_seed,
-                                                   ring::WeightUse::kRepeated),
-      seeded.seed, corrected.seed);
+                                                   protocol::WeightUse::kRepeated),
+      seeded.seed, corrected.seed, Party::kFollower);
   for (const Buffer& chunk : corrected.chunks) {
     EXPECT_TRUE(std::ranges::equal(chunk, expected.generate_next_chunk()));
   }

@@ -27,7 +27,7 @@ Result<Material> MaterialCache::load_material(const MaterialKey& key, const std:
                       "leaves for weight masks",
                       key.version_id.to_hex(), plan->weights_memory_bytes, max_byte_count_);
   }
-  const std::shared_ptr<MaskEntry> entry = key.weight_mask_use == ring::WeightUse::kOnce
+  const std::shared_ptr<MaskEntry> entry = key.weight_mask_use == protocol::WeightUse::kOnce
                                                ? std::make_shared<MaskEntry>()
                                                : find_or_add_mask(key, plan->weights_memory_bytes, time);
   std::call_once(entry->expansion, [&] {

@@ -16,7 +16,7 @@ namespace twinfer::dealer {
 struct MaterialKey {
   ModelVersionId version_id;
   std::array<Seed, 2> weight_mask_seeds;  // By party.
-  ring::WeightUse weight_mask_use = ring::WeightUse::kRepeated;
+  protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
 };
 
 struct Material {

@@ -11,7 +11,7 @@ wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& ra
   message.set_version_id(request.version_id.to_bytes());
   message.set_weight_mask_id(request.weight_mask_id.to_bytes());
   message.set_weight_mask_seed(request.weight_mask_seed.bytes.data(), request.weight_mask_seed.bytes.size());
-  message.set_is_weight_mask_shared(request.weight_mask_use == ring::WeightUse::kRepeated);
+  message.set_is_weight_mask_shared(request.weight_mask_use == protocol::WeightUse::kRepeated);
   const Seed nonce = random.generate_seed();
   message.set_nonce(nonce.bytes.data(), nonce.bytes.size());
   return message;

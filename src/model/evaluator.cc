@@ -124,8 +124,7 @@ Result<Evaluator> Evaluator::create(const Program& program, const Parameters& pa
   for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
     PreparedNode& prepared = evaluator.nodes_[index];
     if (std::holds_alternative<Convolution>(program.nodes[index].operation)) {
-      prepared.convolution.emplace(get_convolution_shape(program, index), parameters[index].weights, 32,
-                                   ring::WeightUse::kRepeated);
+      prepared.convolution.emplace(get_convolution_shape(program, index), parameters[index].weights, 32);
     }
     prepared.bias = RingArray::copy_from(parameters[index].bias);
     for (const TensorIndex input : program.nodes[index].inputs) {

@@ -350,13 +350,13 @@ Engine::Engine(EventLoop& loop, Executor& executor, FrameLink& link, const Sessi
 Engine::~Engine() = default;
 
 Status Engine::announce_weight_mask(const WeightMaskId& id, std::shared_ptr<const TiledModel> model,
-                                    const Seed& own_mask_seed, ring::WeightUse use) {
+                                    const Seed& own_mask_seed) {
   TWINFER_CHECK(model->options == state_->options_);
   const auto [mask, is_new] = state_->weight_masks_.try_emplace(id, id, model);
   if (!is_new) {
     return make_error(ErrorCode::kFailedPrecondition, "weight mask {} is already announced", id.to_hex());
   }
-  mask->second.flow.weights = std::make_shared<protocol::OpenedWeights>(model->model, own_mask_seed, use);
+  mask->second.flow.weights = std::make_shared<protocol::OpenedWeights>(model->model, own_mask_seed);
   return {};
 }
 

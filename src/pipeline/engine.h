@@ -94,7 +94,7 @@ class Engine {
 
   // `model` has the engine's options. Fails if `id` is in use.
   Status announce_weight_mask(const WeightMaskId& id, std::shared_ptr<const TiledModel> model,
-                              const Seed& own_mask_seed, ring::WeightUse use);
+                              const Seed& own_mask_seed);
   // Starts to exchange F. `on_opened` may be empty. Batches need not wait for it. Until one of them starts, the frames
   // are paced to end at `due_time`, or follow the partner's if those are faster.
   Status open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoint due_time = {});

@@ -154,7 +154,7 @@ TEST_F(EngineTest, InvalidCallsHaveNoEffect) {
   EXPECT_FALSE(engine_.announce_batch(batch_, std::array{mask_.id}).is_ok());
   EXPECT_FALSE(engine_.announce_batch(BatchId{99}, {}).is_ok());
   EXPECT_FALSE(engine_.announce_batch(BatchId{99}, std::array{WeightMaskId{}}).is_ok());
-  EXPECT_FALSE(engine_.announce_weight_mask(mask_.id, pair_.get_tiled_model(0), {}, ring::WeightUse::kOnce).is_ok());
+  EXPECT_FALSE(engine_.announce_weight_mask(mask_.id, pair_.get_tiled_model(0), {}).is_ok());
   pair_.open_weight_mask(mask_);
   EXPECT_FALSE(engine_.open_weight_mask(mask_.id, {}).is_ok());
   pair_.release_weight_mask(mask_);

@@ -32,7 +32,7 @@ void expect_declared_traffic(EnginePair& pair, size_t scan_count, size_t weight_
 
 // Runs two batches of `batch_size` scans. The later batch has the lower priority value.
 void run_batches(const model::CompiledModel& model, const PairOptions& options, size_t batch_size,
-                 ring::WeightUse use) {
+                 protocol::WeightUse use) {
   SCOPED_TRACE(fmt::format("{} thread_count={} batch_size={} seed={}", format_options(options.engine),
                            options.thread_count, batch_size, options.seed));
   EnginePair pair(model, options);
@@ -40,7 +40,7 @@ void run_batches(const model::CompiledModel& model, const PairOptions& options, 
   for (const uint64_t priority : {2, 1}) {
     std::vector<SharedScan> scans;
     for (size_t index = 0; index < batch_size; ++index) {
-      if (masks.empty() || use == ring::WeightUse::kOnce) {
+      if (masks.empty() || use == protocol::WeightUse::kOnce) {
         masks.push_back(pair.announce_weight_mask(use));
         pair.open_weight_mask(masks.back());
       }
@@ -67,7 +67,7 @@ TEST_P(OverlapTest, OutputsAreExactForAllTileSizesBatchSizesAndWeightMaskUses) {
   for (const uint32_t tile_element_count : {1, 1500, 32768}) {
     options.engine = create_options(GetParam(), tile_element_count);
     for (const size_t batch_size : {1, 3}) {
-      for (const ring::WeightUse use : {ring::WeightUse::kRepeated, ring::WeightUse::kOnce}) {
+      for (const protocol::WeightUse use : {protocol::WeightUse::kRepeated, protocol::WeightUse::kOnce}) {
         ++options.seed;
         run_batches(model_, options, batch_size, use);
       }
@@ -79,7 +79,7 @@ TEST_P(OverlapTest, OutputsAreExactForAllThreadCounts) {
   const model::CompiledModel model = model::testing::build_residual_model(2, 64, 16);
   for (const size_t thread_count : {1, 2, 5}) {
     run_batches(model, {create_options(GetParam(), 1024), {.jitter = 200us}, thread_count}, 2,
-                thread_count == 2 ? ring::WeightUse::kOnce : ring::WeightUse::kRepeated);
+                thread_count == 2 ? protocol::WeightUse::kOnce : protocol::WeightUse::kRepeated);
   }
 }
 
@@ -91,7 +91,7 @@ TEST_P(OverlapTest, MinimalCreditsDoNotDeadlock) {
                         .seed = seed};
     options.engine.scan_credit_percent = 100;
     options.engine.weight_credit_bytes = 0;
-    const ring::WeightUse use = seed % 2 == 0 ? ring::WeightUse::kRepeated : ring::WeightUse::kOnce;
+    const protocol::WeightUse use = seed % 2 == 0 ? protocol::WeightUse::kRepeated : protocol::WeightUse::kOnce;
     if (seed < 4) {
       run_batches(model_, options, 2, use);
     } else {
@@ -121,8 +121,8 @@ INSTANTIATE_TEST_SUITE_P(AllCombinations, OverlapTest, ::testing::Range(0U, 8U))
 TEST(ExactnessTest, OutputsAreExactForAllInstructionSets) {
   const model::CompiledModel model = model::testing::build_residual_model(3, 48, 24);
   ring::testing::for_each_target([&] {
-    run_batches(model, {}, 1, ring::WeightUse::kRepeated);
-    run_batches(model, {}, 1, ring::WeightUse::kOnce);
+    run_batches(model, {}, 1, protocol::WeightUse::kRepeated);
+    run_batches(model, {}, 1, protocol::WeightUse::kOnce);
   });
 }
 
@@ -131,13 +131,13 @@ TEST(ExactnessTest, MessagesLargerThanOneFrameAreSplit) {
   const model::TensorIndex features = builder.add_convolution(0, 1, model::testing::make_window(1, 128));
   const model::CompiledModel model = std::move(builder).build_model("large", {features});
   ASSERT_GT((*protocol::create_plan(model.manifest.program))->cost.peer_bytes, kMaxFramePayloadBytes);
-  run_batches(model, {.engine = {.tile_element_count = UINT32_MAX}}, 1, ring::WeightUse::kRepeated);
+  run_batches(model, {.engine = {.tile_element_count = UINT32_MAX}}, 1, protocol::WeightUse::kRepeated);
 }
 
 TEST(ExactnessTest, ModelWithoutWeightsOrFlightsIsExact) {
   model::testing::ModelBuilder builder(1, {4, 4, 1});
   const model::TensorIndex sum = builder.add_sum_pool(0, model::testing::make_window(4));
-  run_batches(std::move(builder).build_model("local", {sum}), {}, 2, ring::WeightUse::kRepeated);
+  run_batches(std::move(builder).build_model("local", {sum}), {}, 2, protocol::WeightUse::kRepeated);
 }
 
 }  // namespace

@@ -84,7 +84,7 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
   void replace_bundle(size_t scan_index, const std::array<Seed, 2>& seeds) {
     const size_t corrected = GetParam();
     protocol::BundleGenerator generator(*protocol::create_plan(model_.manifest.program), mask_.dealer_mask,
-                                        seeds[1 - corrected], seeds[corrected]);
+                                        seeds[1 - corrected], seeds[corrected], get_observed_party());
     for (Buffer& chunk : scans_[scan_index].inputs[corrected].bundle.chunks) {
       chunk = generator.generate_next_chunk();
     }

@@ -114,7 +114,7 @@ CreditRule create_credit_rule(const TileGraph& graph, uint32_t window_percent, s
           static_cast<uint32_t>(divide_rounding_up(total_bytes - window_bytes, grant_bytes))};
 }
 
-// A stage that precedes every flight and sends nothing, such as F * A, is due only when its first dependent is.
+// A stage that precedes every flight and sends nothing, such as a constant, is due only when its first dependent is.
 std::vector<uint32_t> get_due_depths(const protocol::Plan& plan) {
   std::vector<uint32_t> due_depths(plan.stages.size(), plan.cost.flight_count);
   for (size_t index = plan.stages.size(); index-- > 0;) {

@@ -7,25 +7,34 @@
 
 namespace twinfer::protocol {
 
-DealerWeightMask::DealerWeightMask(const Plan& plan, const Seed& leader_seed, const Seed& follower_seed,
-                                   ring::WeightUse use) {
-  const ring::Prg leader_prg(leader_seed);
-  const ring::Prg follower_prg(follower_seed);
-  for (size_t layer_index = 0; layer_index < plan.weight_layers.size(); ++layer_index) {
-    const WeightLayer& layer = plan.weight_layers[layer_index];
-    const ring::StreamId stream = get_weight_mask_stream(layer_index);
-    RingArray mask(layer.unit_count * ring::kBlockElementCount);
-    visit_pieces({0, layer.unit_count}, [&](ring::Range piece, ring::Range) {
-      const std::span<uint32_t> sum = select_units(std::span(mask), piece, ring::kBlockElementCount);
-      PieceWords share;
-      leader_prg.fill_words(stream, get_block_elements(piece).begin, sum);
-      follower_prg.fill_words(stream, get_block_elements(piece).begin, share.get_blocks(piece));
-      ring::multiply_add(share.get_blocks(piece), 1, sum);
-    });
-    const ring::ConvolutionShape shape = model::get_convolution_shape(plan.program, layer.node_index);
-    layers_.emplace_back(shape, std::span(mask).first(shape.get_weight_count()),
-                         plan.layout->weight_ring_bits[layer_index], use);
+DealerWeightMask::DealerWeightMask(const Plan& plan, const Seed& leader_seed, const Seed& follower_seed, WeightUse use)
+    : leader_prg_(leader_seed), follower_prg_(follower_seed) {
+  for (size_t index = 0; index < plan.weight_layers.size(); ++index) {
+    layers_.push_back({model::get_convolution_shape(plan.program, plan.weight_layers[index].node_index),
+                       plan.layout->weight_ring_bits[index]});
+    if (use == WeightUse::kRepeated) {
+      layers_.back().weights = load_layer(index);
+    }
   }
+}
+
+std::shared_ptr<const ring::Convolution> DealerWeightMask::load_layer(size_t layer_index) const {
+  const Layer& layer = layers_[layer_index];
+  if (layer.weights) {
+    return layer.weights;
+  }
+  auto weights = std::make_shared<ring::Convolution>(layer.shape, ring::select_algorithm(layer.shape, layer.ring_bits));
+  const ring::StreamId stream = get_weight_mask_stream(layer_index);
+  visit_pieces({0, count_blocks(layer.shape.get_weight_count())}, [&](ring::Range piece, ring::Range) {
+    const size_t first_index = get_block_elements(piece).begin;
+    PieceWords difference;
+    PieceWords share;
+    leader_prg_.fill_words(stream, first_index, difference.get_blocks(piece));
+    follower_prg_.fill_words(stream, first_index, share.get_blocks(piece));
+    ring::multiply_add(share.get_blocks(piece), ring::kMinusOne, difference.get_blocks(piece));
+    weights->write_weights(first_index, difference.get_blocks(piece));
+  });
+  return weights;
 }
 
 struct BundleGenerator::State {
@@ -37,10 +46,10 @@ struct BundleGenerator::State {
 };
 
 BundleGenerator::BundleGenerator(std::shared_ptr<const Plan> plan, std::shared_ptr<const DealerWeightMask> weight_mask,
-                                 const Seed& seeded_party_seed, const Seed& corrected_party_seed)
+                                 const Seed& seeded_party_seed, const Seed& corrected_party_seed, Party corrected_party)
     : state_(new State{plan,
                        weight_mask,
-                       {*weight_mask, ring::Prg(seeded_party_seed), ring::Prg(corrected_party_seed),
+                       {*weight_mask, ring::Prg(seeded_party_seed), ring::Prg(corrected_party_seed), corrected_party,
                         TensorStore(plan->layout->dealer_buffers)}}) {}
 
 BundleGenerator::~BundleGenerator() = default;

@@ -2,13 +2,16 @@
 // either of the two, also gets the corrections.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <vector>
 
 #include "base/buffer.h"
+#include "base/ids.h"
 #include "base/random.h"
 #include "protocol/plan.h"
 #include "ring/convolution.h"
+#include "ring/prg.h"
 
 namespace twinfer::protocol {
 
@@ -19,22 +22,34 @@ struct BundleHalf {
   std::vector<Buffer> chunks;  // Of the sizes Plan::chunk_byte_counts if holds_corrections, else empty.
 };
 
-// The weight mask B = B_0 + B_1, expanded from the two parties' seeds. Immutable and thread-safe.
+// Whether a weight mask serves one bundle or several.
+enum class WeightUse { kOnce, kRepeated };
+
+// The difference B_0 - B_1 of the shares of a weight mask, from the two parties' seeds. Immutable and thread-safe.
 class DealerWeightMask {
  public:
-  DealerWeightMask(const Plan& plan, const Seed& leader_seed, const Seed& follower_seed, ring::WeightUse use);
+  DealerWeightMask(const Plan& plan, const Seed& leader_seed, const Seed& follower_seed, WeightUse use);
 
-  const ring::Convolution& get_layer(size_t layer_index) const { return layers_[layer_index]; }
+  // With kRepeated, the constructor expands every layer. With kOnce, each call expands its layer and stores nothing.
+  std::shared_ptr<const ring::Convolution> load_layer(size_t layer_index) const;
 
  private:
-  std::vector<ring::Convolution> layers_;
+  struct Layer {
+    ring::ConvolutionShape shape;
+    unsigned ring_bits = 0;
+    std::shared_ptr<const ring::Convolution> weights;
+  };
+
+  ring::Prg leader_prg_;
+  ring::Prg follower_prg_;
+  std::vector<Layer> layers_;
 };
 
 // Computes the corrections of one bundle, chunk by chunk. Not thread-safe.
 class BundleGenerator {
  public:
   BundleGenerator(std::shared_ptr<const Plan> plan, std::shared_ptr<const DealerWeightMask> weight_mask,
-                  const Seed& seeded_party_seed, const Seed& corrected_party_seed);
+                  const Seed& seeded_party_seed, const Seed& corrected_party_seed, Party corrected_party);
   ~BundleGenerator();
 
   bool has_next_chunk() const;

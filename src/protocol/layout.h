@@ -13,6 +13,9 @@
 
 namespace twinfer::protocol {
 
+// The products that a party computes for one convolution. See steps/convolution_step.h.
+constexpr size_t count_products(unsigned ring_bits) { return ring_bits < 32 ? 1 : 2; }
+
 struct PartyState {
   const PartyModel& model;
   const OpenedWeights& weights;
@@ -32,7 +35,10 @@ struct DealerState {
   const DealerWeightMask& weight_mask;
   ring::Prg seeded_prg;
   ring::Prg corrected_prg;
+  Party corrected_party;
   TensorStore tensors;
+
+  const ring::Prg& get_prg(Party party) const { return party == corrected_party ? corrected_prg : seeded_prg; }
 };
 
 struct DealerAction {

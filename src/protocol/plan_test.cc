@@ -81,11 +81,11 @@ void expect_exact_result(const model::CompiledModel& model, uint64_t seed) {
   twinfer::testing::SeededRandom random(seed);
   const model::Program& program = model.manifest.program;
   const Party corrected_party = seed % 2 == 0 ? Party::kLeader : Party::kFollower;
-  const ring::WeightUse use = seed / 2 % 2 == 0 ? ring::WeightUse::kRepeated : ring::WeightUse::kOnce;
+  const WeightUse use = seed / 2 % 2 == 0 ? WeightUse::kRepeated : WeightUse::kOnce;
   const std::shared_ptr<const Plan> plan = *create_plan(program);
   const testing::PartyModels models = testing::create_party_models(model, random);
   const std::array mask_seeds{random.generate_seed(), random.generate_seed()};
-  const auto weights = testing::open_weights(models, mask_seeds, use);
+  const auto weights = testing::open_weights(models, mask_seeds);
   auto halves =
       testing::deal_bundle(plan, std::make_shared<const DealerWeightMask>(*plan, mask_seeds[0], mask_seeds[1], use),
                            corrected_party, random);
@@ -178,6 +178,19 @@ TEST(PlanTest, ConvolutionsOfOneTensorShareOneOpening) {
   EXPECT_EQ(plan->cost.flight_count, 1U);
   EXPECT_EQ(plan->cost.peer_bytes, 16U * 16 * 4 * plan->program.outputs[0].ring_bits / 8);
   expect_exact_result(model, 1);
+}
+
+// The product has one more bit than the ring, and Winograd's algorithm takes two more. 32 bits take two products.
+TEST(PlanTest, ConvolutionsInTheWidestRingsEqualThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 16; ++seed) {
+    model::testing::ModelBuilder builder(seed, {9, 9, 16});
+    const ring::Window window = model::testing::make_window(3, 1, 1);
+    const model::TensorIndex activation = builder.add_requantize(builder.add_convolution(0, 32, window), 6);
+    const model::TensorIndex output = builder.add_convolution(builder.add_concatenation({0, activation}), 32, window);
+    model::CompiledModel model = std::move(builder).build_model("wide", {output});
+    model.manifest.program.outputs[0].ring_bits = 29 + seed / 4;
+    expect_exact_result(model, seed);
+  }
 }
 
 // A program is untrusted, so no legal width may exceed a limit of the gates or of a chunk.

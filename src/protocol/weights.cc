@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 
 #include "protocol/layout.h"
 #include "protocol/steps/plan_builder.h"
@@ -9,25 +10,6 @@
 #include "ring/elementwise.h"
 
 namespace twinfer::protocol {
-namespace {
-
-std::vector<BufferDeclaration> declare_layer_buffers(const Plan& plan) {
-  std::vector<BufferDeclaration> buffers;
-  buffers.reserve(plan.weight_layers.size());
-  for (const WeightLayer& layer : plan.weight_layers) {
-    buffers.push_back({layer.unit_count * ring::kBlockElementCount, 1});
-  }
-  return buffers;
-}
-
-ring::Convolution prepare_layer(const Plan& plan, size_t layer_index, std::span<const uint32_t> weights,
-                                ring::WeightUse use) {
-  const ring::ConvolutionShape shape =
-      model::get_convolution_shape(plan.program, plan.weight_layers[layer_index].node_index);
-  return {shape, weights.first(shape.get_weight_count()), plan.layout->weight_ring_bits[layer_index], use};
-}
-
-}  // namespace
 
 PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters shares)
     : plan_(std::move(plan)), shares_(std::move(shares)) {
@@ -36,10 +18,6 @@ PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters share
     TWINFER_CHECK(shares_[index].weights.size() == model::get_weight_count(plan_->program, index));
     TWINFER_CHECK(shares_[index].bias.size() == model::get_bias_count(plan_->program, index));
   }
-  for (size_t index = 0; index < plan_->weight_layers.size(); ++index) {
-    const RingArray& weights = shares_[plan_->weight_layers[index].node_index].weights;
-    layers_.push_back(prepare_layer(*plan_, index, weights, ring::WeightUse::kRepeated));
-  }
 }
 
 size_t PartyModel::get_byte_count() const {
@@ -47,34 +25,47 @@ size_t PartyModel::get_byte_count() const {
   for (const model::NodeParameters& share : shares_) {
     byte_count += (share.weights.size() + share.bias.size()) * sizeof(uint32_t);
   }
-  for (const ring::Convolution& layer : layers_) {
-    byte_count += layer.get_byte_count();
-  }
   return byte_count;
 }
 
 struct OpenedWeights::State {
-  State(std::shared_ptr<const PartyModel> party_model, const Seed& seed, ring::WeightUse weight_use)
-      : model(std::move(party_model)),
-        use(weight_use),
-        prg(std::in_place, seed),
-        opened(declare_layer_buffers(model->get_plan())),
-        layers(model->get_plan().weight_layers.size()) {
+  struct Layer {
+    std::once_flag allocation;
+    std::vector<ring::Convolution> factors;
+    std::atomic<size_t> received_unit_count = 0;
+    bool is_finished = false;
+  };
+
+  State(std::shared_ptr<const PartyModel> party_model, const Seed& seed)
+      : model(std::move(party_model)), prg(std::in_place, seed), layers(model->get_plan().weight_layers.size()) {
     for (const WeightLayer& layer : model->get_plan().weight_layers) {
       remaining_prg_use_count += 2 * layer.unit_count;
     }
   }
 
-  // Writes W_i - B_i.
-  void mask_weights(size_t layer_index, ring::Range piece, std::span<uint32_t> output) const {
+  // Writes B_i to `mask`, and the message W_i - B_i to `output`.
+  void mask_weights(size_t layer_index, ring::Range piece, std::span<uint32_t> mask, std::span<uint32_t> output) const {
     TWINFER_CHECK(prg.has_value());
     const RingArray& weights = model->get_shares()[model->get_plan().weight_layers[layer_index].node_index].weights;
     const ring::Range elements = get_block_elements(piece);
     const size_t weight_count = std::min(elements.end, weights.size()) - elements.begin;
     std::fill(std::copy_n(weights.begin() + elements.begin, weight_count, output.begin()), output.end(), 0);
-    PieceWords mask;
-    prg->fill_words(get_weight_mask_stream(layer_index), elements.begin, mask.get_blocks(piece));
-    ring::multiply_add(mask.get_blocks(piece), ring::kMinusOne, output);
+    prg->fill_words(get_weight_mask_stream(layer_index), elements.begin, mask);
+    ring::subtract_in_ring(mask, get_ring_bits(layer_index), output);
+  }
+
+  // Allocates the factors at the first call.
+  std::span<ring::Convolution> get_factors(size_t layer_index) {
+    Layer& layer = layers[layer_index];
+    std::call_once(layer.allocation, [&] {
+      const Plan& plan = model->get_plan();
+      const auto shape = model::get_convolution_shape(plan.program, plan.weight_layers[layer_index].node_index);
+      const unsigned ring_bits = get_ring_bits(layer_index);
+      while (layer.factors.size() < count_products(ring_bits)) {
+        layer.factors.emplace_back(shape, ring::select_algorithm(shape, std::min(ring_bits + 1, 32U)));
+      }
+    });
+    return layer.factors;
   }
 
   void finish_prg_uses(size_t use_count) {
@@ -86,23 +77,22 @@ struct OpenedWeights::State {
   unsigned get_ring_bits(size_t layer_index) const { return model->get_plan().layout->weight_ring_bits[layer_index]; }
 
   std::shared_ptr<const PartyModel> model;
-  ring::WeightUse use;
   std::optional<ring::Prg> prg;
   std::atomic<size_t> remaining_prg_use_count = 0;
-  TensorStore opened;
-  std::vector<std::optional<ring::Convolution>> layers;
+  std::vector<Layer> layers;
 };
 
-OpenedWeights::OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed, ring::WeightUse use)
-    : state_(std::make_unique<State>(std::move(model), own_mask_seed, use)) {}
+OpenedWeights::OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed)
+    : state_(std::make_unique<State>(std::move(model), own_mask_seed)) {}
 
 OpenedWeights::~OpenedWeights() = default;
 
 void OpenedWeights::write_message(size_t layer_index, ring::Range units, MutableBytes message) {
   const unsigned ring_bits = state_->get_ring_bits(layer_index);
   visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
+    PieceWords mask;
     PieceWords masked_share;
-    state_->mask_weights(layer_index, piece, masked_share.get_blocks(piece));
+    state_->mask_weights(layer_index, piece, mask.get_blocks(piece), masked_share.get_blocks(piece));
     ring::pack_bits(masked_share.get_blocks(piece), ring_bits,
                     select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit));
   });
@@ -111,25 +101,36 @@ void OpenedWeights::write_message(size_t layer_index, ring::Range units, Mutable
 
 void OpenedWeights::receive_message(size_t layer_index, ring::Range units, Bytes message) {
   const unsigned ring_bits = state_->get_ring_bits(layer_index);
+  const std::span<ring::Convolution> factors = state_->get_factors(layer_index);
   visit_pieces(units, [&](ring::Range piece, ring::Range relative_piece) {
-    const std::span<uint32_t> opened = state_->opened.get_blocks(layer_index, piece);
-    ring::unpack_bits(select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit), ring_bits, opened);
-    PieceWords masked_share;
-    state_->mask_weights(layer_index, piece, masked_share.get_blocks(piece));
-    ring::multiply_add(masked_share.get_blocks(piece), 1, opened);
+    std::array<PieceWords, 3> words;
+    const std::span<uint32_t> mask = words[0].get_blocks(piece);
+    const std::span<uint32_t> opened = words[1].get_blocks(piece);
+    const std::span<uint32_t> partner_share = words[2].get_blocks(piece);
+    state_->mask_weights(layer_index, piece, mask, opened);
+    ring::unpack_bits(select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit), ring_bits,
+                      partner_share);
+    ring::multiply_add(partner_share, 1, opened);
+    if (factors.size() == 1) {
+      ring::multiply_add(mask, 2, opened);
+    } else {
+      factors.front().write_weights(get_block_elements(piece).begin, mask);
+    }
+    factors.back().write_weights(get_block_elements(piece).begin, opened);
   });
+  state_->layers[layer_index].received_unit_count += units.get_size();
   state_->finish_prg_uses(units.get_size());
 }
 
 void OpenedWeights::finish_layer(size_t layer_index) {
-  state_->layers[layer_index] =
-      prepare_layer(state_->model->get_plan(), layer_index, state_->opened.get_buffer(layer_index), state_->use);
-  state_->opened.finish_uses(layer_index, 1);
+  State::Layer& layer = state_->layers[layer_index];
+  TWINFER_CHECK(layer.received_unit_count == state_->model->get_plan().weight_layers[layer_index].unit_count);
+  layer.is_finished = true;
 }
 
-const ring::Convolution& OpenedWeights::get_layer(size_t layer_index) const {
-  TWINFER_CHECK(state_->layers[layer_index].has_value());
-  return *state_->layers[layer_index];
+std::span<const ring::Convolution> OpenedWeights::get_factors(size_t layer_index) const {
+  TWINFER_CHECK(state_->layers[layer_index].is_finished);
+  return state_->layers[layer_index].factors;
 }
 
 }  // namespace twinfer::protocol

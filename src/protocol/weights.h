@@ -13,7 +13,7 @@
 
 namespace twinfer::protocol {
 
-// A plan and one party's parameter shares, prepared for the kernels. Immutable and thread-safe.
+// A plan and one party's parameter shares. Immutable and thread-safe.
 class PartyModel {
  public:
   // `shares` has the sizes that the plan's program declares.
@@ -21,21 +21,19 @@ class PartyModel {
 
   const Plan& get_plan() const { return *plan_; }
   const model::Parameters& get_shares() const { return shares_; }
-  const ring::Convolution& get_layer(size_t layer_index) const { return layers_[layer_index]; }
   size_t get_byte_count() const;
 
  private:
   std::shared_ptr<const Plan> plan_;
   model::Parameters shares_;
-  std::vector<ring::Convolution> layers_;
 };
 
 // For each of Plan::weight_layers: both parties write and exchange the messages of all units, then finish the layer.
 // Calls for different layers, or for disjoint units, may run concurrently. A write and a receive are independent of
-// each other. The seed of B is erased once every layer is finished and every unit is written.
+// each other. The seed of B is erased once every unit is written and received.
 class OpenedWeights {
  public:
-  OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed, ring::WeightUse use);
+  OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed);
   ~OpenedWeights();
 
   void write_message(size_t layer_index, ring::Range units, MutableBytes message);
@@ -43,8 +41,8 @@ class OpenedWeights {
   // Requires that every unit of the layer has been received.
   void finish_layer(size_t layer_index);
 
-  // Requires finish_layer(layer_index).
-  const ring::Convolution& get_layer(size_t layer_index) const;
+  // F + 2 B_i, or B_i and F in a ring of 32 bits. Requires finish_layer(layer_index).
+  std::span<const ring::Convolution> get_factors(size_t layer_index) const;
 
  private:
   struct State;

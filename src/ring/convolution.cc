@@ -1,7 +1,9 @@
 #include "ring/convolution.h"
 
+#include "base/buffer.h"
 #include "base/check.h"
 #include "ring/direct_convolution.h"
+#include "ring/weight_panels.h"
 #include "ring/winograd_convolution.h"
 
 namespace twinfer::ring {
@@ -17,27 +19,21 @@ constexpr size_t kProductsPerWeightLoad = 16;
 constexpr size_t kProductsPerOutput = 32;
 // Bands have enough pixels to fill the register blocks.
 constexpr size_t kRowAlignment = 4;
-// Winograd's weights are 4 or 1.8 times as large. On fewer pixels, loading or preparing them costs more than it saves.
-constexpr size_t kMin4x4PixelCount = 100;
-constexpr size_t kMin2x2PixelCount = 36;
-constexpr size_t kMinSingleUsePixelCount = 400;
+// On fewer pixels, Winograd's transform of the weights costs more than it saves.
+constexpr size_t kMin4x4PixelCount = 49;
+constexpr size_t kMin2x2PixelCount = 25;
 
 }  // namespace
 
-Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use) {
+Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits) {
   const size_t pixel_count = size_t{shape.output.height} * shape.output.width;
-  if (ring_bits > kMaxWinogradRingBits || !supports_winograd(shape) ||
-      pixel_count < (use == WeightUse::kOnce ? kMinSingleUsePixelCount : kMin2x2PixelCount)) {
+  if (ring_bits > kMaxWinogradRingBits || !supports_winograd(shape) || pixel_count < kMin2x2PixelCount) {
     return Algorithm::kDirect;
   }
   return pixel_count >= kMin4x4PixelCount ? Algorithm::kWinograd4x4 : Algorithm::kWinograd2x2;
 }
 
-size_t get_prepared_byte_count(const ConvolutionShape& shape, Algorithm algorithm) {
-  return sizeof(uint32_t) * (algorithm == Algorithm::kDirect
-                                 ? count_direct_weights(shape)
-                                 : count_winograd_weights(shape, static_cast<size_t>(algorithm)));
-}
+size_t get_prepared_byte_count(const ConvolutionShape& shape) { return sizeof(uint32_t) * count_panel_words(shape); }
 
 struct Convolution::State {
   ConvolutionShape shape;
@@ -45,19 +41,27 @@ struct Convolution::State {
   RingArray weights;
 };
 
-Convolution::Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, Algorithm algorithm) {
-  TWINFER_CHECK(weights.size() >= shape.get_weight_count());
+Convolution::Convolution(const ConvolutionShape& shape, Algorithm algorithm)
+    : state_(std::make_unique<State>(State{shape, algorithm, RingArray(count_panel_words(shape))})) {
   TWINFER_CHECK(algorithm == Algorithm::kDirect || supports_winograd(shape));
-  weights = weights.first(shape.get_weight_count());
-  state_ = std::make_unique<State>(State{
-      shape, algorithm,
-      algorithm == Algorithm::kDirect ? prepare_direct_weights(shape, weights)
-                                      : prepare_winograd_weights(shape, static_cast<size_t>(algorithm), weights)});
+}
+
+Convolution::Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits)
+    : Convolution(shape, select_algorithm(shape, ring_bits)) {
+  TWINFER_CHECK(weights.size() >= shape.get_weight_count());
+  write_weights(0, weights);
 }
 
 Convolution::Convolution(Convolution&&) noexcept = default;
 Convolution& Convolution::operator=(Convolution&&) noexcept = default;
 Convolution::~Convolution() = default;
+
+void Convolution::write_weights(size_t first_index, std::span<const uint32_t> weights) {
+  const size_t weight_count = state_->shape.get_weight_count();
+  TWINFER_CHECK(first_index <= weight_count);
+  write_panels(state_->shape, first_index, weights.first(std::min(weights.size(), weight_count - first_index)),
+               state_->weights.data());
+}
 
 void Convolution::accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output,
                                     const OutputRegion& region) const {

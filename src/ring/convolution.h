@@ -16,28 +16,29 @@ struct OutputRegion {
   Range channels;
 };
 
-// How often the weights will be applied, which decides how much preparation pays off.
-enum class WeightUse { kOnce, kRepeated };
-
 // The value is the size of the output tiles.
 enum class Algorithm { kDirect = 1, kWinograd2x2 = 2, kWinograd4x4 = 4 };
 
 // The fastest algorithm that is exact in the low `ring_bits` bits.
-Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits, WeightUse use);
+Algorithm select_algorithm(const ConvolutionShape& shape, unsigned ring_bits);
 
-// The memory of a Convolution with this algorithm.
-size_t get_prepared_byte_count(const ConvolutionShape& shape, Algorithm algorithm);
+// The memory of a Convolution, which is the same for every algorithm.
+size_t get_prepared_byte_count(const ConvolutionShape& shape);
 
-// Weights in the kernels' layout. Immutable, thread-safe and wiped at destruction.
+// Weights in the kernels' layout, wiped at destruction. The const methods are thread-safe.
 class Convolution {
  public:
   // Only the low `ring_bits` bits of each output are defined.
-  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits, WeightUse use)
-      : Convolution(shape, weights, select_algorithm(shape, ring_bits, use)) {}
-  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, Algorithm algorithm);
+  Convolution(const ConvolutionShape& shape, std::span<const uint32_t> weights, unsigned ring_bits);
+  // The weights are undefined until write_weights() has set all of them.
+  Convolution(const ConvolutionShape& shape, Algorithm algorithm);
   Convolution(Convolution&&) noexcept;
   Convolution& operator=(Convolution&&) noexcept;
   ~Convolution();
+
+  // Sets the weights from `first_index` on, and ignores those past the last. Disjoint ranges may be written
+  // concurrently.
+  void write_weights(size_t first_index, std::span<const uint32_t> weights);
 
   // output += weights * input within `region`, which is the whole output or an element of split_output(). Both spans
   // hold whole tensors. Reads only the input rows in get_input_rows() and touches no output outside `region`.

@@ -55,8 +55,13 @@ void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm) {
   }
 
   testing::for_each_target([&] {
-    const Convolution convolution(shape, weights, algorithm);
-    EXPECT_EQ(convolution.get_byte_count(), get_prepared_byte_count(shape, algorithm));
+    Convolution convolution(shape, algorithm);
+    for (size_t end = weights.size(); end > 0;) {
+      const size_t count = 1 + random.generate_uint64() % end;
+      end -= count;
+      convolution.write_weights(end, std::span(weights).subspan(end, count));
+    }
+    EXPECT_EQ(convolution.get_byte_count(), get_prepared_byte_count(shape));
     for (const OutputRegion& region : regions) {
       const Range input_rows = get_input_rows(shape.window.rows, shape.input.height, region.rows);
       const size_t row_size = size_t{shape.input.width} * shape.input.channel_count;
@@ -99,7 +104,7 @@ ConvolutionShape draw_shape(std::mt19937& generator) {
 TEST(ConvolutionTest, MatchesNaiveLoopOnNetworkLayers) {
   for (const testing::Layer& layer : testing::list_layers()) {
     SCOPED_TRACE(layer.name);
-    expect_naive_result(layer.shape, select_algorithm(layer.shape, 30, WeightUse::kRepeated));
+    expect_naive_result(layer.shape, select_algorithm(layer.shape, 30));
   }
 }
 
@@ -125,8 +130,8 @@ TEST(ConvolutionTest, WinogradMatchesNaiveLoopOnRandomShapes) {
 
 TEST(ConvolutionTest, WideRingsUseDirectConvolution) {
   const ConvolutionShape shape = testing::create_square_shape(56, 64, 64, 3, 1);
-  EXPECT_EQ(select_algorithm(shape, 30, WeightUse::kRepeated), Algorithm::kWinograd4x4);
-  EXPECT_EQ(select_algorithm(shape, 31, WeightUse::kRepeated), Algorithm::kDirect);
+  EXPECT_EQ(select_algorithm(shape, 30), Algorithm::kWinograd4x4);
+  EXPECT_EQ(select_algorithm(shape, 31), Algorithm::kDirect);
 }
 
 TEST(SplitOutputTest, CoversEachOutputOnceInRowOrder) {

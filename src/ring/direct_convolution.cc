@@ -1,7 +1,10 @@
 #include "ring/direct_convolution.h"
 
+#include <algorithm>
+
 #include "ring/depthwise_product.h"
 #include "ring/panel_product.h"
+#include "ring/weight_panels.h"
 
 namespace twinfer::ring {
 namespace {
@@ -81,61 +84,7 @@ std::vector<PixelClass> list_pixel_classes(const ConvolutionShape& shape, Range 
   return classes;
 }
 
-size_t get_panel_row_count(const ConvolutionShape& shape) {
-  return shape.get_weight_count() / shape.output.channel_count;
-}
-
 }  // namespace
-
-bool is_depthwise(const ConvolutionShape& shape) {
-  return shape.group_count > 1 && shape.group_count == shape.input.channel_count &&
-         shape.group_count == shape.output.channel_count;
-}
-
-std::vector<Range> list_panel_channels(const ConvolutionShape& shape) {
-  const size_t channel_count = shape.output.channel_count;
-  if (is_depthwise(shape)) {
-    return {{0, channel_count}};
-  }
-  const size_t group_size = channel_count / shape.group_count;
-  std::vector<Range> panels;
-  for (size_t group_begin = 0; group_begin < channel_count; group_begin += group_size) {
-    for (size_t offset = 0; offset < group_size; offset += kPanelWidth) {
-      panels.push_back({group_begin + offset, group_begin + std::min(offset + kPanelWidth, group_size)});
-    }
-  }
-  return panels;
-}
-
-size_t count_direct_weights(const ConvolutionShape& shape) {
-  return is_depthwise(shape) ? shape.get_weight_count()
-                             : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
-}
-
-RingArray prepare_direct_weights(const ConvolutionShape& shape, std::span<const uint32_t> weights) {
-  if (is_depthwise(shape)) {
-    return RingArray::copy_from(weights);
-  }
-  const std::vector<Range> panels = list_panel_channels(shape);
-  const size_t row_count = get_panel_row_count(shape);
-  RingArray prepared(count_direct_weights(shape));
-  // Blocks of rows stay in the cache while they are distributed over the panels.
-  constexpr size_t kBlockRowCount = 16;
-  for (size_t first_row = 0; first_row < row_count; first_row += kBlockRowCount) {
-    for (size_t panel = 0; panel < panels.size(); ++panel) {
-      for (size_t row = first_row; row < std::min(first_row + kBlockRowCount, row_count); ++row) {
-        const uint32_t* source = &weights[row * shape.output.channel_count + panels[panel].begin];
-        uint32_t* destination = &prepared[(panel * row_count + row) * kPanelWidth];
-        if (panels[panel].get_size() == kPanelWidth) {
-          std::memcpy(destination, source, kPanelWidth * sizeof(uint32_t));
-        } else {
-          std::fill(std::copy_n(source, panels[panel].get_size(), destination), destination + kPanelWidth, 0);
-        }
-      }
-    }
-  }
-  return prepared;
-}
 
 void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
                        uint32_t* output, const OutputRegion& region) {

@@ -11,15 +11,15 @@ HWY_BEFORE_NAMESPACE();
 namespace twinfer::ring::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
-void multiply_add_values(std::span<const uint32_t> values, uint32_t multiplier, uint32_t* sum) {
+void multiply_add_values(std::span<const uint32_t> values, uint32_t multiplier, uint32_t ring_mask, uint32_t* sum) {
   const hn::ScalableTag<uint32_t> tag;
   size_t index = 0;
   for (; index + hn::Lanes(tag) <= values.size(); index += hn::Lanes(tag)) {
     const auto product = hn::Mul(hn::LoadU(tag, &values[index]), hn::Set(tag, multiplier));
-    hn::StoreU(hn::Add(hn::LoadU(tag, sum + index), product), tag, sum + index);
+    hn::StoreU(hn::And(hn::Add(hn::LoadU(tag, sum + index), product), hn::Set(tag, ring_mask)), tag, sum + index);
   }
   for (; index < values.size(); ++index) {
-    sum[index] += multiplier * values[index];
+    sum[index] = (sum[index] + multiplier * values[index]) & ring_mask;
   }
 }
 
@@ -33,7 +33,12 @@ HWY_EXPORT(multiply_add_values);
 
 void multiply_add(std::span<const uint32_t> values, uint32_t multiplier, std::span<uint32_t> sum) {
   TWINFER_CHECK(values.size() == sum.size());
-  HWY_DYNAMIC_DISPATCH(multiply_add_values)(values, multiplier, sum.data());
+  HWY_DYNAMIC_DISPATCH(multiply_add_values)(values, multiplier, UINT32_MAX, sum.data());
+}
+
+void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std::span<uint32_t> difference) {
+  TWINFER_CHECK(values.size() == difference.size() && ring_bits >= 1 && ring_bits <= 32);
+  HWY_DYNAMIC_DISPATCH(multiply_add_values)(values, kMinusOne, UINT32_MAX >> (32 - ring_bits), difference.data());
 }
 
 }  // namespace twinfer::ring

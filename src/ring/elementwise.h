@@ -11,4 +11,7 @@ inline constexpr uint32_t kMinusOne = UINT32_MAX;
 // sum[i] += multiplier * values[i]. The spans have equal sizes.
 void multiply_add(std::span<const uint32_t> values, uint32_t multiplier, std::span<uint32_t> sum);
 
+// difference[i] = (difference[i] - values[i]) modulo 2^ring_bits, with zeros above. The spans have equal sizes.
+void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std::span<uint32_t> difference);
+
 }  // namespace twinfer::ring

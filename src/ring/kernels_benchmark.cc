@@ -16,22 +16,18 @@ constexpr size_t kColdByteCount = 128 << 20;
 constexpr size_t kMaxCopyCount = 1024;
 
 // The product rate includes taps in the padding, which the kernels skip.
-void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, Algorithm algorithm, WeightUse use) {
+void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, Algorithm algorithm) {
   twinfer::testing::SeededRandom random(1);
   const RingArray weights = testing::generate_words(shape.get_weight_count(), random);
   const RingArray input = testing::generate_words(shape.input.get_element_count(), random);
   RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
   const std::vector<OutputRegion> regions = split_output(shape);
   std::vector<Convolution> copies;
-  while (copies.size() <
-         std::min<size_t>(kMaxCopyCount, kColdByteCount / get_prepared_byte_count(shape, algorithm) + 1)) {
-    copies.emplace_back(shape, weights, algorithm);
+  while (copies.size() < std::min<size_t>(kMaxCopyCount, kColdByteCount / get_prepared_byte_count(shape) + 1)) {
+    copies.emplace_back(shape, algorithm).write_weights(0, weights);
   }
   while (state.KeepRunning()) {
-    Convolution& convolution = copies[state.iterations() % copies.size()];
-    if (use == WeightUse::kOnce) {
-      convolution = Convolution(shape, weights, algorithm);
-    }
+    const Convolution& convolution = copies[state.iterations() % copies.size()];
     for (const OutputRegion& region : regions) {
       convolution.accumulate_region(input, output, region);
     }
@@ -67,11 +63,7 @@ bool register_convolutions() {
          {std::pair{"direct", Algorithm::kDirect}, std::pair{"winograd2", Algorithm::kWinograd2x2},
           std::pair{"winograd4", Algorithm::kWinograd4x4}}) {
       if (algorithm == Algorithm::kDirect || supports_winograd(shape)) {
-        const std::string suffix = name + "/" + algorithm_name;
-        benchmark::RegisterBenchmark(("repeated/" + suffix).c_str(), measure_convolution, shape, algorithm,
-                                     WeightUse::kRepeated);
-        benchmark::RegisterBenchmark(("once/" + suffix).c_str(), measure_convolution, shape, algorithm,
-                                     WeightUse::kOnce);
+        benchmark::RegisterBenchmark((name + "/" + algorithm_name).c_str(), measure_convolution, shape, algorithm);
       }
     }
   }

@@ -1,7 +1,9 @@
 #include "ring/winograd_convolution.h"
 
 #include <algorithm>
+#include <bit>
 
+#include "base/buffer.h"
 #include "ring/panel_product.h"
 #include "ring/winograd_matrices.h"
 
@@ -17,8 +19,12 @@ namespace hn = hwy::HWY_NAMESPACE;
 using Tag = hn::CappedTag<uint32_t, kPanelWidth / 2>;
 using Vector = hn::Vec<Tag>;
 constexpr size_t kLaneCount = hn::MaxLanes(Tag());
-// The tiles that share one pass over the weights. Their transformed inputs stay in the L2 cache.
+// The tiles that share one transform of the weights. Their transformed inputs stay in the L2 cache.
 constexpr size_t kMaxGroupTileCount = 16;
+// The input channels whose weights are transformed at a time.
+constexpr size_t kSliceDepth = 16;
+constexpr size_t kSliceWordCount = kSliceDepth * kPanelWidth;
+constexpr size_t kCacheLineWordCount = 16;
 // Keeps the matrices of consecutive points in different cache sets.
 constexpr size_t kMatrixPaddingWords = 16;
 
@@ -57,23 +63,52 @@ HWY_INLINE void transform_tile(const Load& load, const Store& store) {
   }
 }
 
-// The layout is [panel][point][input channel][channel within the panel].
-template <size_t kTileSize>
-void transform_weights(const ConvolutionShape& shape, const uint32_t* weights, uint32_t* prepared) {
-  constexpr auto kMatrices = create_winograd_matrices<kTileSize>();
-  constexpr size_t kSize = kMatrices.kPointCount;
-  const size_t depth = shape.input.channel_count;
-  const size_t width = shape.output.channel_count;
-  for (size_t row = 0; row < depth; ++row) {
-    for (size_t channel = 0; channel < width; channel += kLaneCount) {
-      const uint32_t* source = weights + row * width + channel;
-      uint32_t* destination =
-          prepared + (channel / kPanelWidth * kSize * kSize * depth + row) * kPanelWidth + channel % kPanelWidth;
-      transform_tile<kMatrices.weight_matrix>(
-          [&](size_t y, size_t x) HWY_ATTR { return hn::LoadU(Tag(), source + (y * 3 + x) * depth * width); },
-          [&](size_t y, size_t x, Vector value)
-              HWY_ATTR { hn::Store(value, Tag(), destination + (y * kSize + x) * depth * kPanelWidth); });
+// One point's matrices for one slice of input channels.
+struct SliceProduct {
+  const uint32_t* inputs;   // [tile][kSliceDepth]
+  const uint32_t* weights;  // [kSliceDepth][kPanelWidth]
+  uint32_t* products;       // [tile][kPanelWidth]
+  bool is_accumulating;
+};
+
+// Unlike compute_panel_product(), this has constant strides, because its loop is too short to amortize any setup.
+template <size_t kTileCount>
+HWY_INLINE void multiply_tile_block(const SliceProduct& block) {
+  for (size_t channel = 0; channel < kPanelWidth; channel += 2 * kLaneCount) {
+    const auto get_product = [&](size_t index) {
+      return block.products + index / 2 * kPanelWidth + channel + index % 2 * kLaneCount;
+    };
+    Vector sums[2 * kTileCount];
+#pragma GCC unroll 16
+    for (size_t index = 0; index < 2 * kTileCount; ++index) {
+      sums[index] = block.is_accumulating ? hn::Load(Tag(), get_product(index)) : hn::Zero(Tag());
     }
+#pragma GCC unroll 1
+    for (size_t row = 0; row < kSliceDepth; ++row) {
+      const uint32_t* weights = block.weights + row * kPanelWidth + channel;
+#pragma GCC unroll 16
+      for (size_t index = 0; index < 2 * kTileCount; ++index) {
+        sums[index] = hn::Add(sums[index], hn::Mul(hn::Set(Tag(), block.inputs[index / 2 * kSliceDepth + row]),
+                                                   hn::Load(Tag(), weights + index % 2 * kLaneCount)));
+      }
+    }
+#pragma GCC unroll 16
+    for (size_t index = 0; index < 2 * kTileCount; ++index) {
+      hn::Store(sums[index], Tag(), get_product(index));
+    }
+  }
+}
+
+// A register block has two accumulators per tile. AVX-512 has 32 registers, and AVX2 has 16.
+template <size_t kBlockTileCount = kLaneCount == 16 ? 8 : 4>
+HWY_INLINE void multiply_tiles(SliceProduct product, size_t tile_count) {
+  for (; tile_count >= kBlockTileCount; tile_count -= kBlockTileCount) {
+    multiply_tile_block<kBlockTileCount>(product);
+    product.inputs += kBlockTileCount * kSliceDepth;
+    product.products += kBlockTileCount * kPanelWidth;
+  }
+  if constexpr (kBlockTileCount > 1) {
+    multiply_tiles<kBlockTileCount / 2>(product, tile_count);
   }
 }
 
@@ -86,34 +121,26 @@ class RegionKernel {
         input_rows_(get_input_rows(shape.window.rows, shape.input.height, region.rows)),
         depth_(shape.input.channel_count),
         tiles_per_row_(divide_rounding_up(shape.output.width, kTileSize)),
-        input_stride_(kMaxGroupTileCount * depth_ + kMatrixPaddingWords),
+        tile_count_(divide_rounding_up(region.rows.get_size(), kTileSize) * tiles_per_row_),
+        group_size_(std::min(tile_count_, kMaxGroupTileCount)),
+        input_stride_(group_size_ * kSliceDepth + kMatrixPaddingWords),
+        product_stride_(group_size_ * kPanelWidth + kMatrixPaddingWords),
         zeros_(RingArray::create_zeroed(depth_)),
-        inputs_(kSize * kSize * input_stride_),
-        products_(kSize * kSize * kProductStride) {}
+        inputs_(depth_ / kSliceDepth * kSize * kSize * input_stride_),
+        weights_(kSize * kWeightStride),
+        products_(kSize * kSize * product_stride_) {}
 
   void accumulate_tiles(const uint32_t* weights, const uint32_t* input, uint32_t* output) {
-    const size_t tile_count = divide_rounding_up(region_.rows.get_size(), kTileSize) * tiles_per_row_;
-    std::array<PixelOffsets, kMaxGroupTileCount> offsets;
-    for (size_t index = 0; index < offsets.size(); ++index) {
-      offsets[index] = {index * depth_, index * kPanelWidth};
-    }
-    const Segment segment{.length = depth_};
-    for (size_t first_tile = 0; first_tile < tile_count; first_tile += kMaxGroupTileCount) {
-      const size_t group_size = std::min(kMaxGroupTileCount, tile_count - first_tile);
-      for (size_t index = 0; index < group_size; ++index) {
-        transform_input(input, first_tile + index, &inputs_[index * depth_]);
+    for (size_t first_tile = 0; first_tile < tile_count_; first_tile += kMaxGroupTileCount) {
+      group_size_ = std::min(kMaxGroupTileCount, tile_count_ - first_tile);
+      for (size_t index = 0; index < group_size_; ++index) {
+        transform_input(input, first_tile + index, &inputs_[index * kSliceDepth]);
       }
       for (size_t channel = region_.channels.begin; channel < region_.channels.end; channel += kPanelWidth) {
-        for (size_t point = 0; point < kSize * kSize; ++point) {
-          compute_panel_product({.input = &inputs_[point * input_stride_],
-                                 .panel = weights + (channel * kSize * kSize + point * kPanelWidth) * depth_,
-                                 .output = &products_[point * kProductStride],
-                                 .segments = {&segment, 1},
-                                 .pixels = std::span(offsets).first(group_size),
-                                 .is_accumulating = false,
-                                 .prefetch_distance = depth_ * kPanelWidth});
+        for (size_t slice = 0; slice < depth_ / kSliceDepth; ++slice) {
+          multiply_slice<0>(weights + channel * kTapCount * depth_, slice);
         }
-        for (size_t index = 0; index < group_size; ++index) {
+        for (size_t index = 0; index < group_size_; ++index) {
           transform_output(&products_[index * kPanelWidth], first_tile + index, output + channel);
         }
       }
@@ -123,7 +150,54 @@ class RegionKernel {
  private:
   static constexpr auto kMatrices = create_winograd_matrices<kTileSize>();
   static constexpr size_t kSize = kMatrices.kPointCount;
-  static constexpr size_t kProductStride = kMaxGroupTileCount * kPanelWidth + kMatrixPaddingWords;
+  static constexpr size_t kTapCount = 9;
+  static constexpr size_t kWeightStride = kSliceWordCount + kMatrixPaddingWords;
+
+  // Adds the products of one slice of input channels, for the rows of points from kPointRow on.
+  template <size_t kPointRow>
+  void multiply_slice(const uint32_t* panel, size_t slice) {
+    transform_weights<kPointRow>(panel + slice * kSliceWordCount);
+    for (size_t column = 0; column < kSize; ++column) {
+      const size_t point = kPointRow * kSize + column;
+      prefetch_next_slice(panel, slice, point);
+      multiply_tiles({&inputs_[(slice * kSize * kSize + point) * input_stride_], &weights_[column * kWeightStride],
+                      &products_[point * product_stride_], slice > 0},
+                     group_size_);
+    }
+    if constexpr (kPointRow + 1 < kSize) {
+      multiply_slice<kPointRow + 1>(panel, slice);
+    }
+  }
+
+  // Each point fetches an equal part, so that memory is never idle. After the last slice comes the next panel's first.
+  HWY_INLINE void prefetch_next_slice(const uint32_t* panel, size_t slice, size_t point) const {
+    constexpr size_t kWordsPerPoint = kTapCount * kSliceWordCount / (kSize * kSize);
+    const size_t tap_stride = depth_ * kPanelWidth;
+    const size_t slice_end = (slice + 1) * kSliceWordCount;
+    const auto address = reinterpret_cast<uintptr_t>(panel + (slice_end == tap_stride ? kTapCount : 1) * slice_end);
+    for (size_t word = point * kWordsPerPoint; word < (point + 1) * kWordsPerPoint; word += kCacheLineWordCount) {
+      const size_t offset = word / kSliceWordCount * tap_stride + word % kSliceWordCount;
+      __builtin_prefetch(std::bit_cast<const void*>(address + offset * sizeof(uint32_t)), 0, 2);
+    }
+  }
+
+  template <size_t kPointRow>
+  void transform_weights(const uint32_t* HWY_RESTRICT weights) {
+    const size_t tap_stride = depth_ * kPanelWidth;
+    uint32_t* HWY_RESTRICT transformed = weights_.data();
+    for (size_t index = 0; index < kSliceWordCount; index += kLaneCount) {
+      Vector row[3];
+#pragma GCC unroll 3
+      for (size_t x = 0; x < 3; ++x) {
+        multiply_matrix<Matrix<1, 3>{kMatrices.weight_matrix[kPointRow]}>(
+            [&](size_t y) HWY_ATTR { return hn::Load(Tag(), weights + (y * 3 + x) * tap_stride + index); },
+            [&](size_t, Vector value) HWY_ATTR { row[x] = value; });
+      }
+      multiply_matrix<kMatrices.weight_matrix>(
+          [&](size_t x) HWY_ATTR { return row[x]; },
+          [&](size_t x, Vector value) HWY_ATTR { hn::Store(value, Tag(), transformed + x * kWeightStride + index); });
+    }
+  }
 
   size_t get_first_row(size_t tile) const { return region_.rows.begin + tile / tiles_per_row_ * kTileSize; }
   size_t get_first_column(size_t tile) const { return tile % tiles_per_row_ * kTileSize; }
@@ -142,10 +216,11 @@ class RegionKernel {
     }
     const size_t stride = input_stride_;
     for (size_t channel = 0; channel < depth_; channel += kLaneCount) {
+      uint32_t* slice = transformed + channel / kSliceDepth * kSize * kSize * stride + channel % kSliceDepth;
       transform_tile<kMatrices.input_matrix>(
           [&](size_t y, size_t x) HWY_ATTR { return hn::LoadU(Tag(), pixels[y][x] + channel); },
           [&](size_t y, size_t x, Vector value)
-              HWY_ATTR { hn::Store(value, Tag(), transformed + (y * kSize + x) * stride + channel); });
+              HWY_ATTR { hn::Store(value, Tag(), slice + (y * kSize + x) * stride); });
     }
   }
 
@@ -154,11 +229,14 @@ class RegionKernel {
     const size_t width = shape_.output.width;
     const size_t column_count = width - get_first_column(tile);
     const size_t channel_count = shape_.output.channel_count;
+    const size_t stride = product_stride_;
     output += (get_first_row(tile) * width + get_first_column(tile)) * channel_count;
     for (size_t channel = 0; channel < kPanelWidth; channel += kLaneCount) {
       transform_tile<kMatrices.output_matrix>(
-          [&](size_t y, size_t x)
-              HWY_ATTR { return hn::Load(Tag(), products + (y * kSize + x) * kProductStride + channel); },
+          [&](size_t y, size_t x) HWY_ATTR {
+            return hn::Mul(hn::Load(Tag(), products + (y * kSize + x) * stride + channel),
+                           hn::Set(Tag(), kMatrices.scales[y] * kMatrices.scales[x]));
+          },
           [&](size_t y, size_t x, Vector value) HWY_ATTR {
             if (y < row_count && x < column_count) {
               uint32_t* sum = output + (y * width + x) * channel_count + channel;
@@ -173,16 +251,15 @@ class RegionKernel {
   const Range input_rows_;
   const size_t depth_;
   const size_t tiles_per_row_;
+  const size_t tile_count_;
+  size_t group_size_;  // The tiles of the current group.
   const size_t input_stride_;
+  const size_t product_stride_;
   const RingArray zeros_;
-  RingArray inputs_;    // [point][tile][input channel]
+  RingArray inputs_;    // [slice][point][tile][input channel within the slice]
+  RingArray weights_;   // [point within the row][input channel within the slice][channel within the panel]
   RingArray products_;  // [point][tile][channel within the panel]
 };
-
-void transform_all_weights(const ConvolutionShape& shape, size_t tile_size, const uint32_t* weights,
-                           uint32_t* prepared) {
-  (tile_size == 4 ? transform_weights<4> : transform_weights<2>)(shape, weights, prepared);
-}
 
 void accumulate_region_tiles(const ConvolutionShape& shape, size_t tile_size, const uint32_t* weights,
                              const uint32_t* input, uint32_t* output, const OutputRegion& region) {
@@ -199,23 +276,12 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace twinfer::ring {
 
-HWY_EXPORT(transform_all_weights);
 HWY_EXPORT(accumulate_region_tiles);
 
 bool supports_winograd(const ConvolutionShape& shape) {
   const auto is_dense = [](const WindowAxis& axis) { return axis.size == 3 && axis.stride == 1 && axis.dilation == 1; };
   return is_dense(shape.window.rows) && is_dense(shape.window.columns) && shape.group_count == 1 &&
          shape.input.channel_count % (kPanelWidth / 2) == 0 && shape.output.channel_count % kPanelWidth == 0;
-}
-
-size_t count_winograd_weights(const ConvolutionShape& shape, size_t tile_size) {
-  return (tile_size + 2) * (tile_size + 2) * shape.input.channel_count * shape.output.channel_count;
-}
-
-RingArray prepare_winograd_weights(const ConvolutionShape& shape, size_t tile_size, std::span<const uint32_t> weights) {
-  RingArray prepared(count_winograd_weights(shape, tile_size));
-  HWY_DYNAMIC_DISPATCH(transform_all_weights)(shape, tile_size, weights.data(), prepared.data());
-  return prepared;
 }
 
 void accumulate_winograd(const ConvolutionShape& shape, size_t tile_size, const uint32_t* prepared_weights,

@@ -1,8 +1,8 @@
 // 3x3 convolution in tiles of tile_size x tile_size outputs, with (tile_size + 2)^2 products per tile instead of
-// 9 * tile_size^2. The tile size is 2 or 4. See journal/ring-kernels.md.
+// 9 * tile_size^2. The tile size is 2 or 4. The weights are transformed in the L1 cache at each use, which is faster
+// than loading their larger transforms from memory. See journal/ring-kernels.md.
 #pragma once
 
-#include "base/buffer.h"
 #include "ring/convolution.h"
 
 namespace twinfer::ring {
@@ -11,9 +11,6 @@ namespace twinfer::ring {
 inline constexpr unsigned kMaxWinogradRingBits = 30;
 
 bool supports_winograd(const ConvolutionShape& shape);
-
-size_t count_winograd_weights(const ConvolutionShape& shape, size_t tile_size);
-RingArray prepare_winograd_weights(const ConvolutionShape& shape, size_t tile_size, std::span<const uint32_t> weights);
 
 // `region.channels` consists of whole panels.
 void accumulate_winograd(const ConvolutionShape& shape, size_t tile_size, const uint32_t* prepared_weights,

@@ -1,5 +1,5 @@
-// Winograd's F(m, 3) over the integers: 2 * y = output_matrix * ((weight_matrix * g) . (input_matrix * d)) modulo 2^32,
-// for m outputs y, 3 weights g and m + 2 inputs d.
+// Winograd's F(m, 3) over the integers, for m outputs y, 3 weights g and m + 2 inputs d:
+//   2 * y = output_matrix * (scales . (weight_matrix * g) . (input_matrix * d)) modulo 2^32.
 //
 // Interpolation divides by the differences of the evaluation points. Odd divisors have inverses modulo 2^32. The points
 // are chosen so that each is congruent to at most one other modulo 2, and to none modulo 4, which leaves one factor of
@@ -22,6 +22,7 @@ struct WinogradMatrices {
   Matrix<kPointCount, kPointCount> input_matrix{};
   Matrix<kPointCount, 3> weight_matrix{};
   Matrix<kTileSize, kPointCount> output_matrix{};
+  std::array<uint32_t, kPointCount> scales{};
 };
 
 namespace internal {
@@ -75,8 +76,9 @@ constexpr WinogradMatrices<kTileSize> create_winograd_matrices() {
       }
     }
     for (size_t tap = 0; tap < 3; ++tap) {
-      matrices.weight_matrix[index][tap] = internal::evaluate_monomial(point, tap, 2) * internal::divide_two(value);
+      matrices.weight_matrix[index][tap] = internal::evaluate_monomial(point, tap, 2);
     }
+    matrices.scales[index] = internal::divide_two(value);
     for (size_t output = 0; output < kTileSize; ++output) {
       matrices.output_matrix[output][index] = internal::evaluate_monomial(point, output, kTileSize - 1);
     }

@@ -33,8 +33,8 @@ struct ServerContext {
     return config.node.cluster.pairs[config.location.pair_index]
         .servers[get_party_index(get_partner(config.location.party))];
   }
-  ring::WeightUse get_weight_use() const {
-    return config.scans_per_weight_mask == 1 ? ring::WeightUse::kOnce : ring::WeightUse::kRepeated;
+  protocol::WeightUse get_weight_use() const {
+    return config.scans_per_weight_mask == 1 ? protocol::WeightUse::kOnce : protocol::WeightUse::kRepeated;
   }
   // The part of the memory limit for the input shares of queued attempts.
   size_t get_queue_memory_bytes() const { return config.node.memory_limit_bytes / 16; }

@@ -12,8 +12,7 @@ void load_session_model(ServerContext& server, std::shared_ptr<const ServedModel
 
 Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model) {
   WeightMask mask{.id = id, .model = std::move(model), .seed = session.server.random.generate_seed()};
-  TWINFER_RETURN_IF_ERROR(
-      session.engine.announce_weight_mask(id, mask.model.tiled, mask.seed, session.server.get_weight_use()));
+  TWINFER_RETURN_IF_ERROR(session.engine.announce_weight_mask(id, mask.model.tiled, mask.seed));
   return mask;
 }
 

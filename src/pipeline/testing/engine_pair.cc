@@ -39,12 +39,12 @@ EventLoop& EnginePair::get_loop() {
   return options_.thread_count == 0 ? static_cast<EventLoop&>(simulated_loop_) : system_loop_;
 }
 
-WeightMask EnginePair::announce_weight_mask(ring::WeightUse use) {
+WeightMask EnginePair::announce_weight_mask(protocol::WeightUse use) {
   WeightMask mask{.seeds = {random_.generate_seed(), random_.generate_seed()}};
   random_.fill_bytes(mask.id.bytes);
   mask.dealer_mask = std::make_shared<const protocol::DealerWeightMask>(*plan_, mask.seeds[0], mask.seeds[1], use);
   for (size_t party = 0; party < 2; ++party) {
-    EXPECT_TRUE(engines_[party]->announce_weight_mask(mask.id, models_[party], mask.seeds[party], use).is_ok());
+    EXPECT_TRUE(engines_[party]->announce_weight_mask(mask.id, models_[party], mask.seeds[party]).is_ok());
   }
   return mask;
 }

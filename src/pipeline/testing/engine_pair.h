@@ -40,7 +40,7 @@ class EnginePair {
   // `model` outlives the pair.
   EnginePair(const model::CompiledModel& model, const PairOptions& options);
 
-  WeightMask announce_weight_mask(ring::WeightUse use = ring::WeightUse::kRepeated);
+  WeightMask announce_weight_mask(protocol::WeightUse use = protocol::WeightUse::kRepeated);
   void open_weight_mask(const WeightMask& mask);
   void release_weight_mask(const WeightMask& mask);
 

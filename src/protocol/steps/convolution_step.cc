@@ -10,16 +10,17 @@ namespace {
 
 using Regions = std::shared_ptr<const std::vector<ring::OutputRegion>>;
 
-BufferIndex deal_input_mask(PlanBuilder& builder, ring::StreamId stream, size_t word_count) {
+// A_1 - A_0.
+BufferIndex deal_mask_difference(PlanBuilder& builder, ring::StreamId stream, size_t word_count) {
   const BufferIndex mask = builder.add_dealer_buffer(word_count);
   builder.add_dealer_action({{mask}, 0, [=](DealerState& state, MutableBytes) {
                                visit_pieces({0, count_blocks(word_count)}, [&](ring::Range piece, ring::Range) {
                                  const size_t word_offset = get_block_elements(piece).begin;
-                                 const std::span<uint32_t> sum = state.tensors.get_blocks(mask, piece);
+                                 const std::span<uint32_t> difference = state.tensors.get_blocks(mask, piece);
                                  PieceWords share;
-                                 state.seeded_prg.fill_words(stream, word_offset, sum);
-                                 state.corrected_prg.fill_words(stream, word_offset, share.get_blocks(piece));
-                                 ring::multiply_add(share.get_blocks(piece), 1, sum);
+                                 state.get_prg(Party::kFollower).fill_words(stream, word_offset, difference);
+                                 state.get_prg(Party::kLeader).fill_words(stream, word_offset, share.get_blocks(piece));
+                                 ring::multiply_add(share.get_blocks(piece), ring::kMinusOne, difference);
                                });
                              }});
   return mask;
@@ -30,9 +31,9 @@ BufferIndex deal_product(PlanBuilder& builder, const ring::Shape& shape, uint32_
   builder.add_dealer_action({{mask, product}, 0, [=](DealerState& state, MutableBytes) {
                                const std::span<uint32_t> output = state.tensors.get_buffer(product);
                                std::ranges::fill(output, 0);
-                               state.weight_mask.get_layer(layer_index)
-                                   .accumulate_region(state.tensors.get_buffer(mask), output,
-                                                      {{0, shape.height}, {0, shape.channel_count}});
+                               state.weight_mask.load_layer(layer_index)
+                                   ->accumulate_region(state.tensors.get_buffer(mask), output,
+                                                       {{0, shape.height}, {0, shape.channel_count}});
                              }});
   return product;
 }
@@ -59,12 +60,39 @@ ring::Range find_regions(const std::vector<ring::OutputRegion>& regions, ring::R
   return units;
 }
 
-void write_bias(const RingArray& bias, const ring::Shape& shape, const ring::OutputRegion& region,
-                std::span<uint32_t> output) {
+// Calls `visit` with the region's channels of each of its pixels.
+template <typename Visitor>
+void visit_pixels(std::span<uint32_t> tensor, const ring::Shape& shape, const ring::OutputRegion& region,
+                  const Visitor& visit) {
   for (size_t pixel = region.rows.begin * shape.width; pixel < region.rows.end * shape.width; ++pixel) {
-    std::copy(bias.begin() + region.channels.begin, bias.begin() + region.channels.end,
-              &output[pixel * shape.channel_count + region.channels.begin]);
+    visit(tensor.subspan(pixel * shape.channel_count + region.channels.begin, region.channels.get_size()));
   }
+}
+
+struct ProductStep {
+  model::TensorIndex node_index = 0;
+  uint32_t layer_index = 0;
+  ring::Shape output_shape;
+  std::vector<BufferIndex> operands;  // One for each of the layer's factors.
+  BufferIndex output = 0;
+};
+
+void compute_region(const ProductStep& step, PartyState& state, const ring::OutputRegion& region) {
+  const std::span<uint32_t> share = state.tensors.get_buffer(step.output);
+  const uint32_t* bias = &state.model.get_shares()[step.node_index].bias[region.channels.begin];
+  const unsigned shift = step.operands.size() == 1 ? 1 : 0;
+  const uint32_t rounding = state.holds_corrections ? shift : 0;
+  visit_pixels(share, step.output_shape, region, [=](std::span<uint32_t> values) {
+    std::transform(bias, bias + values.size(), values.begin(),
+                   [=](uint32_t value) { return (value << shift) + rounding; });
+  });
+  for (size_t index = 0; index < step.operands.size(); ++index) {
+    state.weights.get_factors(step.layer_index)[index].accumulate_region(state.tensors.get_buffer(step.operands[index]),
+                                                                         share, region);
+  }
+  visit_pixels(share, step.output_shape, region, [=](std::span<uint32_t> values) {
+    std::ranges::transform(values, values.begin(), [=](uint32_t value) { return value >> shift; });
+  });
 }
 
 }  // namespace
@@ -76,33 +104,43 @@ OpenedInput open_input(PlanBuilder& builder, const Expression& expression, unsig
   const size_t word_count = get_padded_element_count(input.shape);
   const size_t bytes_per_block = ring_bits * ring::kBlockBytesPerBit;
   const ring::StreamId stream{builder.allocate_gate_index(), 0};
-  const BufferIndex mask = builder.add_party_buffer(word_count);
-  const BufferIndex opened = builder.add_party_buffer(word_count);
+  std::vector<BufferIndex> operands(count_products(ring_bits));
+  std::ranges::generate(operands, [&] { return builder.add_party_buffer(word_count); });
 
   const auto mask_blocks = [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes message) {
     visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
-      const std::span<uint32_t> mask_share = state.tensors.get_blocks(mask, piece);
-      const std::span<uint32_t> masked_share = state.tensors.get_blocks(opened, piece);
+      PieceWords mask_words;
+      const std::span<uint32_t> mask_share = mask_words.get_blocks(piece);
+      const std::span<uint32_t> operand = state.tensors.get_blocks(operands[0], piece);
       state.prg.fill_words(stream, get_block_elements(piece).begin, mask_share);
-      evaluate_share(input, state.tensors, state.holds_corrections, piece, masked_share);
-      ring::multiply_add(mask_share, ring::kMinusOne, masked_share);
-      ring::pack_bits(masked_share, ring_bits, select_units(message, relative_piece, bytes_per_block));
+      evaluate_share(input, state.tensors, state.holds_corrections, piece, operand);
+      ring::subtract_in_ring(mask_share, ring_bits, operand);
+      ring::pack_bits(operand, ring_bits, select_units(message, relative_piece, bytes_per_block));
+      if (operands.size() > 1) {
+        const std::span<uint32_t> second_operand = state.tensors.get_blocks(operands[1], piece);
+        std::ranges::copy(mask_share, second_operand.begin());
+        ring::multiply_add(operand, state.holds_corrections, second_operand);
+      }
+      ring::multiply_add(mask_share, 2, operand);
     });
   };
-  const StageIndex mask_stage =
-      builder.add_stage({.name = "send E",
-                         .unit_count = count_blocks(word_count),
-                         .dependencies = list_dependencies(input),
-                         .message_bytes_per_unit = bytes_per_block,
-                         .gate_index = stream.gate_index},
-                        {append_items(list_share_buffers(input), {mask, opened}), mask_blocks});
+  const StageIndex mask_stage = builder.add_stage({.name = "send E",
+                                                   .unit_count = count_blocks(word_count),
+                                                   .dependencies = list_dependencies(input),
+                                                   .message_bytes_per_unit = bytes_per_block,
+                                                   .gate_index = stream.gate_index},
+                                                  {append_items(list_share_buffers(input), operands), mask_blocks});
 
   const auto open_blocks = [=](PartyState& state, ring::Range blocks, Bytes received, MutableBytes) {
     visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
       PieceWords partner_share;
       ring::unpack_bits(select_units(received, relative_piece, bytes_per_block), ring_bits,
                         partner_share.get_blocks(piece));
-      ring::multiply_add(partner_share.get_blocks(piece), 1, state.tensors.get_blocks(opened, piece));
+      ring::multiply_add(partner_share.get_blocks(piece), 1, state.tensors.get_blocks(operands[0], piece));
+      if (operands.size() > 1) {
+        ring::multiply_add(partner_share.get_blocks(piece), state.holds_corrections,
+                           state.tensors.get_blocks(operands[1], piece));
+      }
     });
   };
   const StageIndex open_stage = builder.add_stage({.name = "open E",
@@ -111,21 +149,30 @@ OpenedInput open_input(PlanBuilder& builder, const Expression& expression, unsig
                                                    .gate_index = stream.gate_index,
                                                    .flight_index = 1,
                                                    .received_stage = mask_stage},
-                                                  {{opened}, open_blocks});
+                                                  {operands, open_blocks});
 
-  OpenedInput result{create_block_tensor(input.shape, mask, mask_stage),
-                     create_block_tensor(input.shape, opened, open_stage)};
-  result.mask.offset_buffer = deal_input_mask(builder, stream, word_count);
+  OpenedInput result{create_block_tensor(input.shape, operands[0], open_stage)};
+  result.operand.offset_buffer = deal_mask_difference(builder, stream, word_count);
+  if (operands.size() > 1) {
+    result.second_operand = create_block_tensor(input.shape, operands[1], open_stage);
+  }
   return result;
 }
 
 OpenedInput concatenate_openings(PlanBuilder& builder, std::span<const OpenedInput> parts) {
-  const auto concatenate_member = [&](Tensor OpenedInput::*member) {
-    std::vector<Tensor> tensors(parts.size());
-    std::ranges::transform(parts, tensors.begin(), member);
-    return store_expression(builder, concatenate_tensors(tensors));
-  };
-  return {concatenate_member(&OpenedInput::mask), concatenate_member(&OpenedInput::opened)};
+  std::vector<Tensor> operands;
+  std::vector<Tensor> second_operands;
+  for (const OpenedInput& part : parts) {
+    operands.push_back(part.operand);
+    if (part.second_operand) {
+      second_operands.push_back(*part.second_operand);
+    }
+  }
+  OpenedInput result{store_expression(builder, concatenate_tensors(operands))};
+  if (second_operands.size() == parts.size()) {
+    result.second_operand = store_expression(builder, concatenate_tensors(second_operands));
+  }
+  return result;
 }
 
 Tensor apply_convolution(PlanBuilder& builder, model::TensorIndex node_index, const OpenedInput& input,
@@ -134,38 +181,23 @@ Tensor apply_convolution(PlanBuilder& builder, model::TensorIndex node_index, co
   const auto regions = std::make_shared<const std::vector<ring::OutputRegion>>(ring::split_output(shape));
   const uint32_t layer_index = builder.add_weight_layer(ring_bits);
   const BufferIndex output = builder.add_party_buffer(get_padded_element_count(shape.output));
-  const BufferIndex mask = input.mask.share_buffer;
-  const BufferIndex opened = input.opened.share_buffer;
-
-  const auto multiply_mask = [=](PartyState& state, ring::Range units, Bytes, MutableBytes) {
-    const std::span<uint32_t> share = state.tensors.get_buffer(output);
+  ProductStep step{node_index, layer_index, shape.output, {}, output};
+  Stage stage{
+      .name = "multiply", .kind = StageKind::kConvolution, .unit_count = regions->size(), .weight_layer = layer_index};
+  for (size_t index = 0; index < count_products(ring_bits); ++index) {
+    const Tensor& operand = index == 0 ? input.operand : input.second_operand.value();
+    step.operands.push_back(operand.share_buffer);
+    stage.dependencies.push_back(create_window_dependency(shape, regions, operand));
+  }
+  const auto compute_regions = [=](PartyState& state, ring::Range units, Bytes, MutableBytes) {
     for (const ring::OutputRegion& region : select_units(std::span(*regions), units, 1)) {
-      write_bias(state.model.get_shares()[node_index].bias, shape.output, region, share);
-      state.weights.get_layer(layer_index).accumulate_region(state.tensors.get_buffer(mask), share, region);
+      compute_region(step, state, region);
     }
   };
-  const StageIndex mask_stage =
-      builder.add_stage({.name = "F * A",
-                         .kind = StageKind::kConvolution,
-                         .unit_count = regions->size(),
-                         .dependencies = {create_window_dependency(shape, regions, input.mask)},
-                         .weight_layer = layer_index},
-                        {{mask, output}, multiply_mask});
+  const StageIndex product_stage =
+      builder.add_stage(std::move(stage), {append_items(step.operands, {output}), compute_regions});
 
-  const auto multiply_opened = [=](PartyState& state, ring::Range units, Bytes, MutableBytes) {
-    for (const ring::OutputRegion& region : select_units(std::span(*regions), units, 1)) {
-      state.model.get_layer(layer_index)
-          .accumulate_region(state.tensors.get_buffer(opened), state.tensors.get_buffer(output), region);
-    }
-  };
-  const StageIndex product_stage = builder.add_stage(
-      {.name = "W * E",
-       .kind = StageKind::kConvolution,
-       .unit_count = regions->size(),
-       .dependencies = {create_unit_dependency(mask_stage), create_window_dependency(shape, regions, input.opened)}},
-      {{opened, output}, multiply_opened});
-
-  return {shape.output, output, deal_product(builder, shape.output, layer_index, *input.mask.offset_buffer),
+  return {shape.output, output, deal_product(builder, shape.output, layer_index, *input.operand.offset_buffer),
           product_stage, [shape, regions](ring::Range elements) {
             return find_regions(*regions, get_element_rows(shape.output, elements));
           }};

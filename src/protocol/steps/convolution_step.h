@@ -1,8 +1,17 @@
-// A convolution z = W * y with a Beaver triple (A, B, C = B * A), in one flight.
+// A convolution z = W * y with masks A and B, in one flight and with one product per party.
 //
-//   Inputs:  party i has y_i, W_i, the public F = W - B, and A_i from its bundle's seed.
+//   Inputs:  party i has y_i, the public F = W - B, its share B_i, and A_i from its bundle's seed.
 //   Opened:  E = y - A, modulo the output's ring.
-//   Output:  z_i = bias_i + F * A_i + W_i * E, with the offset C. F * A_i runs while E is in flight.
+//   Output:  z_i = bias_i + (F + 2 B_i) * (E + 2 A_i) / 2, with the offset C = (B_0 - B_1) * (A_1 - A_0).
+//
+// Both parties take F and E as the integer sums of their two messages, and compute the product with one more bit than
+// the ring. Both products then have the parity of F * E, so the halves add up exactly if one party rounds up and the
+// other down. A ring of 32 bits has no spare bit and takes two products, for the same offset:
+//
+//   z_i = bias_i + B_i * (E + 2 A_i) + F * (A_i + E at one party, A_i at the other).
+//
+// Secrecy: the messages are y_i - A_i and W_i - B_i, as in Beaver's protocol, and each product is a local function of
+// them and of the party's own seeds. z_i and C leave their holders only under a fresh mask.
 //
 // Convolutions of the same tensor are one product with their weights stacked, so they share one opening. The same
 // holds for convolutions of concatenations that contain the tensor.
@@ -13,8 +22,8 @@
 namespace twinfer::protocol {
 
 struct OpenedInput {
-  Tensor mask;    // A_i. Its offset buffer holds the dealer's A.
-  Tensor opened;  // E.
+  Tensor operand;                        // E + 2 A_i. Its offset buffer holds the dealer's A_1 - A_0.
+  std::optional<Tensor> second_operand;  // Only in a ring of 32 bits.
 };
 
 OpenedInput open_input(PlanBuilder& builder, const Expression& input, unsigned ring_bits);

@@ -109,8 +109,7 @@ uint32_t PlanBuilder::add_weight_layer(unsigned ring_bits) {
   Cost& cost = plan_->node_costs[node_index_];
   cost.weight_mask_bytes = layer.unit_count * layer.message_bytes_per_unit;
   cost.multiplication_count = shape.get_weight_count() * shape.output.height * shape.output.width;
-  plan_->weights_memory_bytes +=
-      ring::get_prepared_byte_count(shape, ring::select_algorithm(shape, ring_bits, ring::WeightUse::kRepeated));
+  plan_->weights_memory_bytes += count_products(ring_bits) * ring::get_prepared_byte_count(shape);
   plan_->weight_layers.push_back(layer);
   layout_->weight_ring_bits.push_back(ring_bits);
   return static_cast<uint32_t>(plan_->weight_layers.size() - 1);

@@ -88,8 +88,8 @@ Dependency create_unit_dependency(StageIndex stage);
 Tensor create_block_tensor(const ring::Shape& shape, BufferIndex share_buffer, StageIndex producer);
 
 template <typename T>
-std::vector<T> append_items(std::vector<T> items, std::initializer_list<T> more_items) {
-  items.insert(items.end(), more_items);
+std::vector<T> append_items(std::vector<T> items, const std::vector<T>& more_items) {
+  items.insert(items.end(), more_items.begin(), more_items.end());
   return items;
 }
 

@@ -32,7 +32,7 @@ std::array<BundleHalf, 2> deal_bundle(const std::shared_ptr<const Plan>& plan,
   BundleHalf& corrected = halves[get_party_index(corrected_party)];
   corrected.holds_corrections = true;
   BundleGenerator generator(plan, weight_mask, halves[get_party_index(get_partner(corrected_party))].seed,
-                            corrected.seed);
+                            corrected.seed, corrected_party);
   while (generator.has_next_chunk()) {
     corrected.chunks.push_back(generator.generate_next_chunk());
   }
@@ -53,10 +53,9 @@ std::vector<int64_t> combine_outputs(const model::Program& program, std::span<co
 }
 
 std::array<std::shared_ptr<const OpenedWeights>, 2> open_weights(const PartyModels& models,
-                                                                 const std::array<Seed, 2>& mask_seeds,
-                                                                 ring::WeightUse use) {
-  const std::array weights{std::make_shared<OpenedWeights>(models[0], mask_seeds[0], use),
-                           std::make_shared<OpenedWeights>(models[1], mask_seeds[1], use)};
+                                                                 const std::array<Seed, 2>& mask_seeds) {
+  const std::array weights{std::make_shared<OpenedWeights>(models[0], mask_seeds[0]),
+                           std::make_shared<OpenedWeights>(models[1], mask_seeds[1])};
   const std::vector<WeightLayer>& layers = models[0]->get_plan().weight_layers;
   for (size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     const ring::Range units{0, layers[layer_index].unit_count};

@@ -28,7 +28,6 @@ std::vector<int64_t> combine_outputs(const model::Program& program, std::span<co
 
 // Exchanges all masked weights.
 std::array<std::shared_ptr<const OpenedWeights>, 2> open_weights(const PartyModels& models,
-                                                                 const std::array<Seed, 2>& mask_seeds,
-                                                                 ring::WeightUse use);
+                                                                 const std::array<Seed, 2>& mask_seeds);
 
 }  // namespace twinfer::protocol::testing

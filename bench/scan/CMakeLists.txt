@@ -1,0 +1,2 @@
+add_executable(measure_scan main.cc)
+target_link_libraries(measure_scan PRIVATE twinfer_protocol_testing)

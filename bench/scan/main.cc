@@ -1,0 +1,175 @@
+// Times the arithmetic of whole scans on one thread: the dealer and both parties, without a network or a scheduler.
+#include <fmt/core.h>
+
+#include <chrono>
+#include <map>
+
+#include "base/testing/seeded_random.h"
+#include "model/evaluator.h"
+#include "model/model_file.h"
+#include "model/testing/test_models.h"
+#include "protocol/scan_evaluation.h"
+#include "protocol/testing/dealing.h"
+#include "ring/instruction_set.h"
+
+namespace twinfer::protocol {
+namespace {
+
+constexpr size_t kScanCount = 15;
+constexpr size_t kTileBlockCount = 64;
+constexpr std::array<std::string_view, 2> kPartyNames{"Seed only", "With corrections"};
+
+class TaskTimes {
+ public:
+  template <typename Body>
+  void time_task(std::string_view group, std::string_view part, const Body& body) {
+    const auto start_time = std::chrono::steady_clock::now();
+    body();
+    const std::chrono::duration<double, std::milli> duration = std::chrono::steady_clock::now() - start_time;
+    for (const std::string& name : {std::string(group), fmt::format("{}: {}", group, part)}) {
+      Row& row = rows_[name];
+      row.total_ms[scan_index_] += duration.count();
+      row.longest_ms[scan_index_] = std::max(row.longest_ms[scan_index_], duration.count());
+    }
+  }
+
+  void finish_scan() { ++scan_index_; }
+
+  void print_table() {
+    fmt::print("| Per scan | Minimum ms | Median ms | Maximum ms | Longest task, median ms |\n|---|---|---|---|---|\n");
+    for (auto& [name, row] : rows_) {
+      std::ranges::sort(row.total_ms);
+      std::ranges::sort(row.longest_ms);
+      fmt::print("| {} | {:.1f} | {:.1f} | {:.1f} | {:.2f} |\n", name, row.total_ms.front(),
+                 row.total_ms[kScanCount / 2], row.total_ms.back(), row.longest_ms[kScanCount / 2]);
+    }
+  }
+
+ private:
+  struct Row {
+    std::array<double, kScanCount> total_ms{};
+    std::array<double, kScanCount> longest_ms{};
+  };
+
+  std::map<std::string, Row> rows_;
+  size_t scan_index_ = 0;
+};
+
+std::vector<ring::Range> list_tiles(size_t unit_count, size_t tile_unit_count) {
+  std::vector<ring::Range> tiles;
+  for (size_t begin = 0; begin < unit_count; begin += tile_unit_count) {
+    tiles.push_back({begin, std::min(unit_count, begin + tile_unit_count)});
+  }
+  return tiles;
+}
+
+// Times the leader's side. The leader receives its own messages, which takes the same time as the partner's.
+void time_weight_opening(const std::shared_ptr<const PartyModel>& model, const Seed& seed, TaskTimes& times) {
+  constexpr std::string_view kGroup = "Server's fresh weight mask";
+  auto weights = std::make_unique<OpenedWeights>(model, seed);
+  const std::vector<WeightLayer>& layers = model->get_plan().weight_layers;
+  for (size_t index = 0; index < layers.size(); ++index) {
+    for (const ring::Range units : list_tiles(layers[index].unit_count, kTileBlockCount)) {
+      Buffer message(units.get_size() * layers[index].message_bytes_per_unit);
+      times.time_task(kGroup, "write", [&] { weights->write_message(index, units, message); });
+      times.time_task(kGroup, "receive", [&] { weights->receive_message(index, units, message); });
+    }
+    times.time_task(kGroup, "receive", [&] { weights->finish_layer(index); });
+  }
+  times.time_task(kGroup, "wipe", [&] { weights.reset(); });
+}
+
+// The follower gets the corrections.
+std::array<BundleHalf, 2> time_dealer(const std::shared_ptr<const Plan>& plan,
+                                      std::shared_ptr<const DealerWeightMask> mask, std::string_view group,
+                                      RandomSource& random, TaskTimes& times) {
+  std::array<BundleHalf, 2> halves{BundleHalf{random.generate_seed()}, BundleHalf{random.generate_seed(), true}};
+  auto generator =
+      std::make_unique<BundleGenerator>(plan, std::move(mask), halves[0].seed, halves[1].seed, Party::kFollower);
+  while (generator->has_next_chunk()) {
+    times.time_task(group, "chunks", [&] { halves[1].chunks.push_back(generator->generate_next_chunk()); });
+    // A dealer frees each chunk once it is sent, so the next one reuses its memory.
+    halves[1].chunks.back() = Buffer::copy_from(halves[1].chunks.back());
+  }
+  times.time_task(group, "wipe", [&] { generator.reset(); });
+  return halves;
+}
+
+std::string_view classify_stage(const Stage& stage) {
+  if (stage.kind == StageKind::kConvolution) {
+    return "convolutions";
+  }
+  return stage.name.find(" round ") != std::string::npos ? "gates" : "other";
+}
+
+void time_stages(const Plan& plan, const std::array<ScanEvaluation*, 2>& evaluations, TaskTimes& times) {
+  std::map<std::tuple<size_t, StageIndex, size_t>, Buffer> messages;  // By sender, stage and first unit.
+  for (StageIndex index = 0; index < plan.stages.size(); ++index) {
+    const Stage& stage = plan.stages[index];
+    const size_t tile_unit_count = stage.kind == StageKind::kConvolution ? 1 : kTileBlockCount;
+    for (size_t party = 0; party < 2; ++party) {
+      for (const ring::Range units : list_tiles(stage.unit_count, tile_unit_count)) {
+        times.time_task(kPartyNames[party], classify_stage(stage), [&] {
+          const Buffer received =
+              stage.received_stage ? std::move(messages[{1 - party, *stage.received_stage, units.begin}]) : Buffer();
+          Buffer& message = messages[{party, index, units.begin}];
+          message = Buffer(units.get_size() * stage.message_bytes_per_unit);
+          evaluations[party]->run_stage(index, units, received, message);
+        });
+      }
+    }
+  }
+}
+
+Status measure_scans(const std::string& model_path) {
+  TWINFER_RETURN_IF_ERROR(ring::restrict_instruction_set_from_environment());
+  TWINFER_ASSIGN_OR_RETURN(const model::CompiledModel model, model::read_model_file(model_path));
+  const model::Program& program = model.manifest.program;
+  TWINFER_ASSIGN_OR_RETURN(const auto plan, create_plan(program));
+  twinfer::testing::SeededRandom random(1);
+  const testing::PartyModels models = testing::create_party_models(model, random);
+  const std::array seeds{random.generate_seed(), random.generate_seed()};
+  const auto weights = testing::open_weights(models, seeds);
+  const auto mask = std::make_shared<const DealerWeightMask>(*plan, seeds[0], seeds[1], WeightUse::kRepeated);
+  const RingArray input = model::testing::generate_input(program, 1);
+  const std::vector<int64_t> expected = *model::Evaluator::create(program, model.parameters)->evaluate_scan(input);
+
+  TaskTimes times;
+  for (size_t scan_index = 0; scan_index < kScanCount; ++scan_index) {
+    time_weight_opening(models[0], seeds[0], times);
+    constexpr std::string_view kFreshGroup = "Dealer with a fresh weight mask";
+    std::shared_ptr<const DealerWeightMask> fresh_mask;
+    times.time_task(kFreshGroup, "start", [&] {
+      fresh_mask = std::make_shared<const DealerWeightMask>(*plan, seeds[0], seeds[1], WeightUse::kOnce);
+    });
+    time_dealer(plan, std::move(fresh_mask), kFreshGroup, random, times);
+
+    std::array<BundleHalf, 2> halves = time_dealer(plan, mask, "Dealer with a cached weight mask", random, times);
+    std::array<RingArray, 2> shares = testing::share_values(input, random);
+    ScanEvaluation leader(models[0], weights[0], std::move(halves[0]), std::move(shares[0]));
+    ScanEvaluation follower(models[1], weights[1], std::move(halves[1]), std::move(shares[1]));
+    time_stages(*plan, {&leader, &follower}, times);
+    TWINFER_CHECK(testing::combine_outputs(program, leader.get_output_share(), follower.get_output_share()) ==
+                  expected);
+    times.finish_scan();
+  }
+  fmt::print("Kernels: {}\n\n", ring::get_active_target_name());
+  times.print_table();
+  return {};
+}
+
+}  // namespace
+}  // namespace twinfer::protocol
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 2 || arguments[1][0] == '-') {
+    fmt::print(
+        "Times the arithmetic of the dealer and of both servers for a model.\nExample: measure_scan chest.twm\n");
+    return argument_count == 2 && arguments[1] == std::string_view("--help") ? 0 : 2;
+  }
+  const twinfer::Status status = twinfer::protocol::measure_scans(arguments[1]);
+  if (!status.is_ok()) {
+    fmt::print(stderr, "error: {}\n", status.get_error().message);
+  }
+  return status.is_ok() ? 0 : 1;
+}

@@ -1,0 +1,65 @@
+#include "ring/weight_panels.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "ring/panel_product.h"
+
+namespace twinfer::ring {
+
+size_t get_panel_row_count(const ConvolutionShape& shape) {
+  return shape.get_weight_count() / shape.output.channel_count;
+}
+
+bool is_depthwise(const ConvolutionShape& shape) {
+  return shape.group_count > 1 && shape.group_count == shape.input.channel_count &&
+         shape.group_count == shape.output.channel_count;
+}
+
+std::vector<Range> list_panel_channels(const ConvolutionShape& shape) {
+  const size_t channel_count = shape.output.channel_count;
+  if (is_depthwise(shape)) {
+    return {{0, channel_count}};
+  }
+  const size_t group_size = channel_count / shape.group_count;
+  std::vector<Range> panels;
+  for (size_t group_begin = 0; group_begin < channel_count; group_begin += group_size) {
+    for (size_t offset = 0; offset < group_size; offset += kPanelWidth) {
+      panels.push_back({group_begin + offset, group_begin + std::min(offset + kPanelWidth, group_size)});
+    }
+  }
+  return panels;
+}
+
+size_t count_panel_words(const ConvolutionShape& shape) {
+  return is_depthwise(shape) ? shape.get_weight_count()
+                             : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
+}
+
+void write_panels(const ConvolutionShape& shape, size_t first_index, std::span<const uint32_t> weights,
+                  uint32_t* panels) {
+  if (is_depthwise(shape)) {
+    std::ranges::copy(weights, panels + first_index);
+    return;
+  }
+  const size_t row_size = shape.output.channel_count;
+  const size_t end_index = first_index + weights.size();
+  for (const Range& channels : list_panel_channels(shape)) {
+    for (size_t row = first_index / row_size; row * row_size < end_index; ++row) {
+      const Range whole{row * row_size + channels.begin, row * row_size + channels.end};
+      const Range part{std::max(whole.begin, first_index), std::min(whole.end, end_index)};
+      uint32_t* destination = panels + row * kPanelWidth;
+      if (part.begin + kPanelWidth == part.end) {
+        std::memcpy(destination, &weights[part.begin - first_index], kPanelWidth * sizeof(uint32_t));
+      } else if (part.begin < part.end) {
+        std::copy_n(&weights[part.begin - first_index], part.get_size(), destination + (part.begin - whole.begin));
+        if (part.end == whole.end) {
+          std::fill(destination + whole.get_size(), destination + kPanelWidth, 0);
+        }
+      }
+    }
+    panels += get_panel_row_count(shape) * kPanelWidth;
+  }
+}
+
+}  // namespace twinfer::ring

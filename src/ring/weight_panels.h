@@ -1,0 +1,26 @@
+// The layout of the weights for all convolution kernels: [panel][window tap][input channel][kPanelWidth output
+// channels], with zeros after a panel's last channel. Depthwise weights keep the order of ConvolutionShape.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "ring/range.h"
+#include "ring/shape.h"
+
+namespace twinfer::ring {
+
+// Whether each output channel reads only the input channel with the same index.
+bool is_depthwise(const ConvolutionShape& shape);
+
+// The output channels of each panel, in order. No panel spans two groups.
+std::vector<Range> list_panel_channels(const ConvolutionShape& shape);
+
+size_t get_panel_row_count(const ConvolutionShape& shape);
+size_t count_panel_words(const ConvolutionShape& shape);
+
+// Copies `weights`, which start at `first_index` in the order of ConvolutionShape, to their positions in `panels`.
+void write_panels(const ConvolutionShape& shape, size_t first_index, std::span<const uint32_t> weights,
+                  uint32_t* panels);
+
+}  // namespace twinfer::ring
