@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import socket
 import subprocess
 import time
 import urllib.request
@@ -28,6 +29,30 @@ def wait_until(condition, timeout_s=30):
     return result
 
 
+def fetch_text(url):
+    """Ignores the environment's proxies."""
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=20) as response:
+        return response.read().decode()
+
+
+@contextlib.contextmanager
+def reserve_address():
+    """Yields a loopback address that only a listener with SO_REUSEADDR can bind."""
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{reservation.getsockname()[1]}"
+
+
+def parse_json_lines(text):
+    return [json.loads(line) for line in text.splitlines()]
+
+
+def parse_logits(text):
+    """Returns `logits_fixed_point`, or None, for each line of `infer --json` or `reference --json`."""
+    return [line.get("logits_fixed_point") for line in parse_json_lines(text)]
+
+
 class Cluster:
     """A running local cluster."""
 
@@ -50,9 +75,7 @@ class Cluster:
 
     def get_metric(self, node_name, metric_name):
         """Returns the sum over all label values."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(self.get_node(node_name)["metrics_url"], timeout=10) as response:
-            lines = response.read().decode().splitlines()
+        lines = fetch_text(self.get_node(node_name)["metrics_url"]).splitlines()
         return sum(float(line.split()[-1]) for line in lines if line.startswith((metric_name + " ", metric_name + "{")))
 
     def print_logs(self):

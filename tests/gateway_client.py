@@ -26,6 +26,16 @@ class Response:
         return json.loads(self.body)
 
 
+def send_http_request(address, path, body=None, headers=None, method=None):
+    connection = http.client.HTTPConnection(address, timeout=120)
+    try:
+        connection.request(method or ("GET" if body is None else "POST"), path, body, headers or {})
+        response = connection.getresponse()
+        return Response(response.status, response.headers, response.read())
+    finally:
+        connection.close()
+
+
 class Gateway:
     def __init__(self, cluster, name="gateway0"):
         node = cluster.get_node(name)
@@ -35,13 +45,7 @@ class Gateway:
         self.config_file = self.data_directory.parent / "node.toml"
 
     def send_request(self, path, body=None, headers=None, method=None):
-        connection = http.client.HTTPConnection(self.address, timeout=120)
-        try:
-            connection.request(method or ("GET" if body is None else "POST"), path, body, headers or {})
-            response = connection.getresponse()
-            return Response(response.status, response.headers, response.read())
-        finally:
-            connection.close()
+        return send_http_request(self.address, path, body, headers, method)
 
     def submit_scan(self, scan, query="", key=None, model="chest"):
         headers = {"Idempotency-Key": key} if key else {}

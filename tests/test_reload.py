@@ -160,3 +160,37 @@ def test_the_port_of_a_stopped_node_stays_reserved_and_restart_waits_for_readine
         other_socket.bind(("127.0.0.1", port))
     cluster.restart_node("pair0-party1")
     assert cluster.get_node("pair0-party1")["ready"]
+
+
+def test_config_reload_reports_a_refusal_that_config_check_cannot_predict(cluster, run_twinfer):
+    arguments = ["dealer", cluster.directory / "nodes/dealer0/node.toml"]
+    reload_command = ["config", "reload", *arguments, "--pid", cluster.get_node("dealer0")["pid"]]
+    run_twinfer(*reload_command)
+    assert cluster.get_metric("dealer0", "twinfer_reloads_total") == 1
+    edit_file(cluster.file, "region = 'party1'", "region = 'party0'")
+    run_twinfer("config", "check", *arguments)
+    result = run_twinfer(*reload_command, check=False)
+    assert result.returncode == 1
+    assert "dealer0 refused the reload" in result.stderr
+
+
+@pytest.mark.parametrize("prefix", ["", "@"])
+def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, tmp_path, prefix):
+    command = [twinfer_binary, "dealer", "--config", cluster.directory / "nodes/dealer0/node.toml"]
+    socket_name = f"{prefix}{tmp_path}/notify"
+    environment = os.environ | {"NOTIFY_SOCKET": socket_name}
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(re.sub("^@", "\0", socket_name))
+        assert b"cannot listen" in subprocess.run(command, env=environment, capture_output=True).stderr
+        with pytest.raises(BlockingIOError):
+            manager.recv(64, socket.MSG_DONTWAIT)
+
+        os.kill(cluster.get_node("dealer0")["pid"], signal.SIGKILL)
+        wait_until(lambda: cluster.get_node("dealer0")["pid"] is None)
+        with subprocess.Popen(command, env=environment) as process:
+            try:
+                manager.settimeout(30)
+                assert manager.recv(64) == b"READY=1"
+                assert cluster.get_metric("dealer0", "twinfer_ready") == 1
+            finally:
+                process.kill()

@@ -1,141 +1,41 @@
-"""Runs the commands of docs/operations.md, with one directory per machine."""
+"""The runbook's procedures."""
 
+import concurrent.futures
 import contextlib
 import json
 import os
-import re
-import shutil
 import signal
-import socket
-import subprocess
+import threading
 import time
 
 import pytest
-from conftest import REPOSITORY, wait_until
+from conftest import parse_logits, wait_until
+from gateway_client import send_http_request
+from runbook_fleet import SECTIONS, Fleet
 from small_models import compile_linear_model, write_scans
 
-SECTIONS = {
-    section.partition("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
-    for section in (REPOSITORY / "docs/operations.md").read_text().split("\n## ")
-    if "```sh" in section
+ROLES = {
+    "operator0": "server",
+    "operator1": "server",
+    "dealer-operator": "dealer",
+    "vendor": "vendor",
+    "clinic": "hospital",
 }
-UNIT = (REPOSITORY / "deploy/systemd/twinfer@.service").read_text().replace("%i", "$ROLE").replace("/usr/bin/", "")
-# Runs the unit's commands, and stands in for the package's user.
-PRELUDE = """
-chown() {{ :; }}
-start_unit() {{ {start} >>log 2>&1 & echo $! >pid; }}
-stop_unit() {{ kill "$(cat pid)"; while ps -o stat= -p "$(cat pid)" | grep -qv Z; do sleep 0.05; done; rm pid; }}
-systemctl() {{
-  case "$*" in
-    "enable --now twinfer@$ROLE") start_unit ;;
-    "disable --now twinfer@$ROLE") stop_unit ;;
-    "restart twinfer@$ROLE") stop_unit; start_unit ;;
-    "reload twinfer@$ROLE") MAINPID=$(cat pid); {reload} ;;
-    *) return 1 ;;
-  esac
-}}
-""".format(start=re.search("ExecStart=(.*)", UNIT)[1], reload="; ".join(re.findall("ExecReload=(.*)", UNIT)))
-
-
-class Fleet:
-    """A machine is named after its node, client or organisation. The cluster file is edited on "editor"."""
-
-    def __init__(self, root, binary, exit_stack):
-        self.root, self.binary, self.exit_stack = root, binary, exit_stack
-        self.variables = {}
-        self.node_names = []
-        self.executed_sections = set()
-        self.add_machine("editor")
-        self.cluster_file = root / "editor/cluster.toml"
-
-    def reserve_address(self):
-        reservation = self.exit_stack.enter_context(socket.socket())
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        return f"127.0.0.1:{reservation.getsockname()[1]}"
-
-    def add_machine(self, name, **variables):
-        (self.root / name / "etc").mkdir(parents=True)
-        self.variables[name] = {"NAME": name, **variables}
-
-    def run_section(self, title, machine, check=True, **variables):
-        self.executed_sections.add(title)
-        directory = self.root / machine
-        script = (PRELUDE + SECTIONS[title]).replace("/etc/twinfer", f"{directory}/etc")
-        script = script.replace("/var/lib/twinfer", f"{directory}/data")
-        environment = {"PATH": f"{self.binary.parent}:{os.environ['PATH']}", **self.variables[machine], **variables}
-        result = subprocess.run(
-            ["bash", "-euc", script], cwd=directory, env=environment, capture_output=True, text=True, timeout=120
-        )
-        assert not check or result.returncode == 0, f"{title} on {machine}: {result.stderr}"
-        return result
-
-    def send_file(self, source_machine, file_name, destination_machine):
-        assert b"PRIVATE KEY" not in (self.root / source_machine / file_name).read_bytes()
-        shutil.copy(self.root / source_machine / file_name, self.root / destination_machine)
-
-    def add_organisation(self, name, role):
-        self.add_machine(name, ORGANISATION=name, ROLE=role)
-        self.run_section("Create a CA", name)
-        with self.cluster_file.open("a") as file:
-            file.write((self.root / name / "organisation.toml").read_text())
-
-    def certify_machine(self, name):
-        variables = self.variables[name]
-        self.run_section("Request a certificate", name)
-        self.send_file(name, f"{name}.csr", variables["ORGANISATION"])
-        self.run_section("Issue a certificate", variables["ORGANISATION"], **variables)
-        self.send_file(variables["ORGANISATION"], f"{name}.crt", name)
-
-    def add_member(self, name, role, organisation):
-        addresses = {"ADDRESS": self.reserve_address(), "METRICS_ADDRESS": self.reserve_address()}
-        self.add_machine(name, ROLE=role, ORGANISATION=organisation, **addresses)
-        self.certify_machine(name)
-        return addresses["ADDRESS"]
-
-    def add_pair(self, pair):
-        addresses = {
-            f"PARTY{party}_ADDRESS": self.add_member(f"pair{pair}-party{party}", "server", f"operator{party}")
-            for party in (0, 1)
-        }
-        self.run_section("Add a pair", "editor", PAIR_ID=str(pair), **addresses)
-
-    def add_dealer(self, name, region):
-        address = self.add_member(name, "dealer", "dealer-operator")
-        self.run_section("Add a dealer", "editor", NAME=name, ADDRESS=address, REGION=region)
-
-    def start_nodes(self, *names):
-        for name in names:
-            self.send_file("editor", "cluster.toml", name)
-            self.run_section("Start a node", name)
-            self.node_names.append(name)
-        self.wait_until_current()
-
-    def apply_cluster_file(self):
-        for name in self.node_names:
-            self.send_file("editor", "cluster.toml", name)
-            self.run_section("Apply a cluster file", name)
-
-    def wait_until_current(self):
-        def is_current():
-            result = self.run_section("Check the fleet", "status", check=False)
-            return result.returncode == 0 and "another cluster file" not in result.stdout
-
-        self.send_file("editor", "cluster.toml", "status")
-        wait_until(is_current)
-
-    def get_client_flags(self, name):
-        certificate, key = (
-            self.root / name / f"{name}.crt",
-            self.root / name / f"etc/{self.variables[name]['ROLE']}.key",
-        )
-        return ["--cluster", self.cluster_file, "--certificate", certificate, "--private-key", key]
+CA_REPLACEMENT_SECTIONS = {"Start a gateway", "Replace a CA", "Remove the previous CA"}
 
 
 @pytest.fixture
 def fleet(tmp_path, twinfer_binary):
     with contextlib.ExitStack() as exit_stack:
-        yield Fleet(tmp_path / "machines", twinfer_binary, exit_stack)
+        new_fleet = Fleet(tmp_path / "machines", twinfer_binary, exit_stack)
+        for organisation, role in ROLES.items():
+            new_fleet.add_organisation(organisation, role)
+        new_fleet.add_member("status", "monitor", "operator0")
+        new_fleet.add_member("publisher", "vendor", "vendor")
+        new_fleet.add_member("ward", "hospital", "clinic")
+        new_fleet.add_pair(0)
+        new_fleet.add_dealer("dealer0", "party0")
+        yield new_fleet
     for path in tmp_path.glob("machines/*/pid"):
         with contextlib.suppress(ProcessLookupError):
             os.kill(int(path.read_text()), signal.SIGKILL)
@@ -144,17 +44,6 @@ def fleet(tmp_path, twinfer_binary):
 
 
 def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
-    roles = {"operator0": "server", "operator1": "server", "dealer-operator": "dealer"}
-    for organisation, role in (roles | {"vendor": "vendor", "clinic": "hospital"}).items():
-        fleet.add_organisation(organisation, role)
-    for member in [
-        ("status", "monitor", "operator0"),
-        ("publisher", "vendor", "vendor"),
-        ("ward", "hospital", "clinic"),
-    ]:
-        fleet.add_member(*member)
-    fleet.add_pair(0)
-    fleet.add_dealer("dealer0", "party0")
     fleet.start_nodes("dealer0", "pair0-party0", "pair0-party1")
 
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 5)
@@ -164,26 +53,23 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
         flags = ["--model", "linear", "--json", *fleet.get_client_flags("ward")]
         return run_twinfer("infer", scans, *flags, *arguments, **options)
 
-    def get_logits(result):
-        return [json.loads(line).get("logits_fixed_point") for line in result.stdout.splitlines()]
-
     def query_nodes():
         output = run_twinfer("status", "--json", *fleet.get_client_flags("status")).stdout
         return {node["name"]: node for node in json.loads(output)["nodes"]}
 
-    expected_logits = get_logits(run_twinfer("reference", model, scans, "--json"))
-    assert get_logits(infer_scans()) == expected_logits
+    expected_logits = parse_logits(run_twinfer("reference", model, scans, "--json").stdout)
+    assert parse_logits(infer_scans().stdout) == expected_logits
 
     # A renewal with a new key keeps the session.
     expiry_time = query_nodes()["pair0-party1"]["certificate_expiry_unix_time_s"]
-    (fleet.root / "pair0-party1/etc/server.key").unlink()
     wait_until(lambda: time.time() > expiry_time - 365 * 86400 + 1)
     log = fleet.root / "pair0-party1/log"
     line_count = len(log.read_text().splitlines())
-    fleet.certify_machine("pair0-party1")
+    fleet.certify_machine("pair0-party1", "Request a renewal")
+    fleet.apply_cluster_file()  # The node's files stay valid while the renewal is pending.
     fleet.run_section("Renew a certificate", "pair0-party1")
     wait_until(lambda: query_nodes()["pair0-party1"]["certificate_expiry_unix_time_s"] > expiry_time)
-    assert get_logits(infer_scans()) == expected_logits
+    assert parse_logits(infer_scans().stdout) == expected_logits
     assert not [line for line in log.read_text().splitlines()[line_count:] if "session" in line]
 
     # A new pair and dealer replace the first ones.
@@ -201,7 +87,7 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     for name in ("pair1-party0", "pair1-party1", "dealer1"):
         fleet.run_section("Upgrade", name)
     wait_until(lambda: fleet.run_section("Check the fleet", "status", check=False).returncode == 0)
-    assert get_logits(infer_scans()) == expected_logits
+    assert parse_logits(infer_scans().stdout) == expected_logits
 
     # The revoked client keeps its old cluster file, so it is the servers that refuse it.
     serial_number = json.loads((fleet.root / "clinic/issued.txt").read_text())["serial_number"]
@@ -221,6 +107,71 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     report = json.loads(fleet.run_section("Audit", "editor").stdout)
     assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (15, 0)
 
-    assert fleet.executed_sections == set(SECTIONS)
+    assert fleet.executed_sections == set(SECTIONS) - CA_REPLACEMENT_SECTIONS
     for line in log.read_text().splitlines():
         assert list(json.loads(line)) == ["time", "level", "role", "node", "message"]
+
+
+@contextlib.contextmanager
+def repeat_in_background(function, thread_count=4):
+    """Calls `function` until the block ends, and raises its exceptions."""
+    has_ended = threading.Event()
+
+    def repeat_call():
+        while not has_ended.wait(0.05):
+            function()
+
+    with concurrent.futures.ThreadPoolExecutor(thread_count) as executor:
+        futures = [executor.submit(repeat_call) for _ in range(thread_count)]
+        try:
+            yield
+        finally:
+            has_ended.set()
+    for future in futures:
+        future.result()
+
+
+def test_every_organisation_replaces_its_ca_without_a_failed_request(fleet, run_twinfer, tmp_path):
+    fleet.add_pair(1)
+    fleet.add_dealer("dealer1", "party1")
+    server_names = [f"pair{pair}-party{party}" for pair in (0, 1) for party in (0, 1)]
+    fleet.start_nodes("dealer0", "dealer1", *server_names, "ward")
+
+    def run_vendor_command(*arguments):
+        return json.loads(run_twinfer("model", *arguments, "--json", *fleet.get_client_flags("publisher")).stdout)
+
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    retired_version = run_vendor_command("publish", model)["model_version"]
+    active_version = run_vendor_command("publish", model, "--new-version", "--activate")["model_version"]
+    run_vendor_command("retire", retired_version)
+    (expected_logits,) = parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
+    results = []
+
+    def classify_scan():
+        response = send_http_request(fleet.variables["ward"]["ADDRESS"], "/v1/models/linear/infer", scan.read_bytes())
+        assert response.json.get("logits_fixed_point") == expected_logits, response.body
+        results.append(response.json)
+
+    with repeat_in_background(classify_scan):
+        # The vendor precedes the operators, so that every server restarts without the vendor's previous CA.
+        for organisation in reversed(ROLES):
+            fleet.edit_cluster_file("Replace a CA", organisation)
+            fleet.apply_cluster_file()
+            for name, variables in fleet.variables.items():
+                if name != organisation and variables.get("ORGANISATION") == organisation:
+                    fleet.renew_certificate(name)
+                    if variables["ROLE"] == "vendor":
+                        assert run_vendor_command("renew-records")["server_count"] == len(server_names)
+                    elif variables["ROLE"] in ("server", "dealer"):
+                        fleet.run_section("Upgrade", name)
+                        fleet.wait_until_current()
+            fleet.edit_cluster_file("Remove the previous CA", organisation)
+            assert (fleet.root / organisation / "previous/ca.crt").read_text() not in fleet.cluster_file.read_text()
+            fleet.apply_cluster_file()
+            fleet.wait_until_current()
+            classify_scan()
+    print(f"{len(results)} results, the slowest after {max(result['latency_s'] for result in results)} s")
+
+    states = {version["model_version"]: version["state"] for version in run_vendor_command("list")["versions"]}
+    assert states == {active_version: "active", retired_version: "retired"}
+    assert fleet.executed_sections >= CA_REPLACEMENT_SECTIONS

@@ -1,21 +1,24 @@
 // twinfer config check: loads a file as its node would, without opening a port or the data directory.
+// twinfer config reload: makes a running node reread it, and reports the outcome.
 #include <map>
 
 #include "cli/command.h"
 #include "cli/scan_output.h"
 #include "config/node_config.h"
 #include "gateway/config.h"
+#include "launcher/node_http_client.h"
 
 namespace twinfer::cli {
 namespace {
 
-struct CheckOptions {
+struct ConfigOptions {
   std::string kind;
   std::filesystem::path path;
+  int pid = 0;
   bool prints_json = false;
 };
 
-void print_summary(nlohmann::ordered_json fields, const config::ClusterConfig& cluster, const CheckOptions& options) {
+void print_summary(nlohmann::ordered_json fields, const config::ClusterConfig& cluster, const ConfigOptions& options) {
   fields.update({{"pair_count", cluster.pairs.size()},
                  {"draining_pair_count", std::ranges::count_if(cluster.pairs, &config::PairEntry::is_draining)},
                  {"dealer_count", cluster.dealers.size()},
@@ -24,18 +27,32 @@ void print_summary(nlohmann::ordered_json fields, const config::ClusterConfig& c
   print_fields(fields, options.prints_json);
 }
 
-Status check_cluster_file(const CheckOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.path));
-  print_summary(nlohmann::ordered_json::object(), cluster, options);
+template <auto kLoadConfig>
+Result<config::NodeConfig> load_node_file(const std::filesystem::path& path) {
+  TWINFER_ASSIGN_OR_RETURN(const auto config, kLoadConfig(path));
+  TWINFER_RETURN_IF_ERROR(config::load_node_credentials(config.node));
+  return config.node;
+}
+
+const std::map<std::string, Result<config::NodeConfig> (*)(const std::filesystem::path&)> kNodeFileLoaders = {
+    {"server", load_node_file<config::load_server_config>},
+    {"dealer", load_node_file<config::load_dealer_config>},
+    {"gateway", load_node_file<gateway::load_gateway_config>}};
+
+Status run_check(const ConfigOptions& options) {
+  if (options.kind == "cluster") {
+    TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.path));
+    print_summary(nlohmann::ordered_json::object(), cluster, options);
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto node, kNodeFileLoaders.at(options.kind)(options.path));
+  print_summary({{"identity", node.identity.to_string()}}, node.cluster, options);
   return {};
 }
 
-template <auto kLoadConfig>
-Status check_node_file(const CheckOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(const auto config, kLoadConfig(options.path));
-  TWINFER_RETURN_IF_ERROR(config::load_node_credentials(config.node));
-  print_summary({{"identity", config.node.identity.to_string()}}, config.node.cluster, options);
-  return {};
+Status run_reload(const ConfigOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto node, kNodeFileLoaders.at(options.kind)(options.path));
+  return launcher::reload_node(node.identity.name, options.pid, node.metrics_address);
 }
 
 }  // namespace
@@ -43,20 +60,24 @@ Status check_node_file(const CheckOptions& options) {
 void add_config_command(CLI::App& parent) {
   const char* example = "Example:\n  twinfer config check server /etc/twinfer/server.toml";
   CLI::App& group =
-      *parent.add_subcommand("config", "Work with configuration files")->require_subcommand(1)->footer(example);
-  CLI::App& command =
-      *group.add_subcommand("check", "Check a file, and the cluster file and credentials that it names");
-  const std::map<std::string, Status (*)(const CheckOptions&)> checks = {
-      {"cluster", check_cluster_file},
-      {"server", check_node_file<config::load_server_config>},
-      {"dealer", check_node_file<config::load_dealer_config>},
-      {"gateway", check_node_file<gateway::load_gateway_config>}};
-  const auto options = std::make_shared<CheckOptions>();
-  command.add_option("kind", options->kind, "The kind of file")->required()->check(CLI::IsMember(checks));
-  command.add_option("file", options->path, "A TOML file")->required();
-  command.add_flag("--json", options->prints_json, "Print one JSON object");
-  command.footer(example);
-  set_action(command, [options, checks] { return checks.at(options->kind)(*options); });
+      *parent.add_subcommand("config", "Check and reload configuration files")->require_subcommand(1)->footer(example);
+  const auto options = std::make_shared<ConfigOptions>();
+
+  CLI::App& check = *group.add_subcommand("check", "Check a file, and the cluster file and credentials that it names");
+  check.add_option("kind", options->kind, "The kind of file")
+      ->required()
+      ->check(CLI::IsMember({"cluster", "dealer", "gateway", "server"}));
+  check.add_option("file", options->path, "A TOML file")->required();
+  check.add_flag("--json", options->prints_json, "Print one JSON object");
+  check.footer(example);
+  set_action(check, [options] { return run_check(*options); });
+
+  CLI::App& reload = *group.add_subcommand("reload", "Check a running node's file, send SIGHUP, and await the outcome");
+  reload.add_option("kind", options->kind, "The kind of node")->required()->check(CLI::IsMember(kNodeFileLoaders));
+  reload.add_option("file", options->path, "The node's TOML file")->required();
+  reload.add_option("--pid", options->pid, "The node's process id")->required()->check(CLI::PositiveNumber);
+  reload.footer("Example:\n  twinfer config reload server /etc/twinfer/server.toml --pid 4211");
+  set_action(reload, [options] { return run_reload(*options); });
 }
 
 }  // namespace twinfer::cli

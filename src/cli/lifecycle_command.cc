@@ -1,4 +1,4 @@
-// twinfer model publish, list, activate and retire.
+// twinfer model publish, list, activate, retire and renew-records.
 #include "cli/command.h"
 #include "cli/scan_output.h"
 #include "cli/vendor_runtime.h"
@@ -22,19 +22,21 @@ struct ChangeOptions : VendorOptions {
   bool is_forced = false;
 };
 
-void print_outcome(const VendorOptions& options, const std::string& name, ModelVersionId version_id,
-                   std::string_view state, const client::ServerReport& report) {
+void print_report(const VendorOptions& options, std::string_view summary, Json fields,
+                  const client::ServerReport& report) {
   const size_t server_count = report.server_counts[0] + report.server_counts[1];
   if (options.prints_json) {
-    fmt::print("{}\n", format_json_line({{"name", name},
-                                         {"model_version", version_id.to_hex()},
-                                         {"state", state},
-                                         {"server_count", server_count},
-                                         {"failed_server_count", report.failures.size()}}));
+    fields.update({{"server_count", server_count}, {"failed_server_count", report.failures.size()}});
+    fmt::print("{}\n", format_json_line(fields));
   } else {
-    fmt::print("{} version {} is {} on {} of {} servers\n", name, version_id.to_hex(), state, server_count,
-               server_count + report.failures.size());
+    fmt::print("{} on {} of {} servers\n", summary, server_count, server_count + report.failures.size());
   }
+}
+
+void print_outcome(const VendorOptions& options, const std::string& name, ModelVersionId version_id,
+                   std::string_view state, const client::ServerReport& report) {
+  print_report(options, fmt::format("{} version {} is {}", name, version_id.to_hex(), state),
+               {{"name", name}, {"model_version", version_id.to_hex()}, {"state", state}}, report);
 }
 
 Status run_publish(const PublishOptions& options) {
@@ -91,6 +93,14 @@ Status run_change(const ChangeOptions& options) {
   return {};
 }
 
+Status run_renewal(const VendorOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
+  TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+  TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->renew_records(listing));
+  print_report(options, "the records are renewed", Json::object(), report);
+  return {};
+}
+
 void add_publish_command(CLI::App& parent) {
   const auto options = std::make_shared<PublishOptions>();
   CLI::App& command = *parent.add_subcommand("publish", "Split a compiled model and send each operator its share");
@@ -127,6 +137,17 @@ void add_change_command(CLI::App& parent, model::RecordKind kind, const std::str
   set_action(command, [options] { return run_change(*options); });
 }
 
+void add_renewal_command(CLI::App& parent) {
+  const auto options = std::make_shared<VendorOptions>();
+  CLI::App& command =
+      *parent.add_subcommand("renew-records", "Sign this vendor's activations and retirements with a new certificate");
+  add_vendor_options(command, *options);
+  command.footer(
+      "Run this before the cluster file revokes the previous certificate or drops its CA.\n\n"
+      "Example:\n  twinfer model renew-records --cluster cluster.toml --certificate new.crt --private-key new.key");
+  set_action(command, [options] { return run_renewal(*options); });
+}
+
 }  // namespace
 
 void add_lifecycle_commands(CLI::App& parent) {
@@ -136,6 +157,7 @@ void add_lifecycle_commands(CLI::App& parent) {
                      "Serve a published version under its model's name");
   add_change_command(parent, model::RecordKind::kRetirement, "retire",
                      "Stop serving a version permanently and delete its shares");
+  add_renewal_command(parent);
 }
 
 }  // namespace twinfer::cli

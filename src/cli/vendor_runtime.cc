@@ -83,4 +83,10 @@ Result<client::ServerReport> VendorRuntime::change_version(const client::ModelLi
       [&](auto on_done) { publisher_->change_version(listing, kind, version_id, time_ms, on_done); });
 }
 
+Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelListing& listing) {
+  TWINFER_ASSIGN_OR_RETURN(const auto vendor, cluster_.trust_store.authenticate_chain(credentials_.get_chain()));
+  return wait_for_result<client::ServerReport>(
+      [&](auto on_done) { publisher_->renew_records(listing, vendor.organisation, on_done); });
+}
+
 }  // namespace twinfer::cli

@@ -28,6 +28,7 @@ class VendorRuntime {
   Result<client::ModelListing> list_models();
   Result<client::ServerReport> change_version(const client::ModelListing& listing, model::RecordKind kind,
                                               ModelVersionId version_id);
+  Result<client::ServerReport> renew_records(const client::ModelListing& listing);
 
  private:
   VendorRuntime(config::ClusterConfig cluster, identity::Credentials credentials);

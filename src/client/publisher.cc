@@ -239,6 +239,23 @@ void Publisher::change_version(const ModelListing& listing, model::RecordKind ki
     }
   }
   outgoing_records_.push_back(model::sign_lifecycle_record(record, signer_));
+  distribute_records(std::move(on_done));
+}
+
+void Publisher::renew_records(const ModelListing& listing, const std::string& organisation, ReportCallback on_done) {
+  outgoing_records_.clear();
+  for (const auto& [key, entry] : listing.records) {
+    const auto signer = verifier_.verify_record(entry.second.record(), entry.second.signature());
+    if (signer.is_ok() && signer->organisation == organisation) {
+      model::LifecycleRecord record = entry.first;
+      ++record.sequence;  // The smallest step, so that a later change that `listing` lacks still wins.
+      outgoing_records_.push_back(model::sign_lifecycle_record(record, signer_));
+    }
+  }
+  distribute_records(std::move(on_done));
+}
+
+void Publisher::distribute_records(ReportCallback on_done) {
   run_on_servers([this](Server& server) { send_records(server); },
                  [this, on_done = std::move(on_done)](ServerReport report) mutable {
                    on_done(confirm_report(std::move(report)));

@@ -58,6 +58,8 @@ class Publisher {
   // `minimum_sequence` should be the wall-clock time, which orders it after records that only unreachable servers hold.
   void change_version(const ModelListing& listing, model::RecordKind kind, ModelVersionId version_id,
                       uint64_t minimum_sequence, ReportCallback on_done);
+  // Signs again each record of `listing` that `organisation` signed, so that it outlives the previous certificate.
+  void renew_records(const ModelListing& listing, const std::string& organisation, ReportCallback on_done);
 
  private:
   struct Server {
@@ -77,6 +79,7 @@ class Publisher {
   void finish_server(Server& server, const Status& status);
   void begin_upload(Server& server);
   void continue_upload(Server& server);
+  void distribute_records(ReportCallback on_done);
   void send_records(Server& server);
   Result<ServerReport> confirm_report(ServerReport report) const;
   Result<ModelListing> merge_inventories(ServerReport report) const;

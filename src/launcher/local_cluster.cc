@@ -1,16 +1,18 @@
 #include "launcher/local_cluster.h"
 
-#include <google/protobuf/util/json_util.h>
-#include <httplib.h>
 #include <spawn.h>
 #include <sys/file.h>
+#include <unistd.h>
 
+#include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "base/file.h"
 #include "launcher/cluster_layout.h"
-#include "node_status.pb.h"
+#include "launcher/node_http_client.h"
+#include "launcher/polling.h"
 
 namespace twinfer::launcher {
 
@@ -23,7 +25,6 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kFormat = "twinfer processes 1";
 constexpr auto kStartTimeout = 60s;
-constexpr auto kResponseTimeout = 15s;
 constexpr auto kStopTimeout = 15s;
 
 // Returns an empty string if the process has exited.
@@ -119,36 +120,10 @@ Status spawn_port_holder(LocalCluster& cluster, PortReservations& ports) {
   return spawn_process(cluster, holder, "sleep", descriptors);
 }
 
+config::Address get_metrics_address(const LocalProcess& process) { return {"127.0.0.1", process.metrics_port}; }
+
 Result<std::string> fetch_page(const LocalProcess& process, const std::string& path) {
-  httplib::Client client("127.0.0.1", process.metrics_port);
-  client.set_connection_timeout(1);
-  client.set_read_timeout(1);
-  const httplib::Result response = client.Get(path);
-  if (!response || response->status != 200) {
-    return Error{ErrorCode::kUnavailable, response ? response->body : "no answer at its metrics address"};
-  }
-  return response->body;
-}
-
-Result<wire::NodeStatus> fetch_status(const LocalProcess& process) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string page, fetch_page(process, "/status"));
-  wire::NodeStatus status;
-  if (!google::protobuf::util::JsonStringToMessage(page, &status).ok()) {
-    return make_error(ErrorCode::kProtocolViolation, "its /status page is not a node status");
-  }
-  return status;
-}
-
-// Returns whether `condition` became true within `timeout`.
-bool wait_until(std::chrono::seconds timeout, const std::function<bool()>& condition) {
-  const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (!condition()) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return false;
-    }
-    std::this_thread::sleep_for(10ms);
-  }
-  return true;
+  return fetch_node_page(get_metrics_address(process), path);
 }
 
 Error make_exit_error(const LocalCluster& cluster, const LocalProcess& process) {
@@ -212,7 +187,7 @@ NodeStatus query_node_status(const LocalProcess& process) {
   if (!is_process_running(process)) {
     return {Error{ErrorCode::kUnavailable, "stopped"}};
   }
-  const auto status = fetch_status(process);
+  const auto status = fetch_node_status(get_metrics_address(process));
   if (!status.is_ok()) {
     return {status.get_error()};
   }
@@ -285,7 +260,7 @@ Result<NodeStatus> restart_process(const std::filesystem::path& directory, const
     return other.pair >= 0 && other.pair == process->pair &&
            (!is_process_running(other) || (other.role == "server" && !fetch_page(other, "/healthz").is_ok()));
   };
-  wait_until(kResponseTimeout, [&] {
+  wait_until(kNodeResponseTimeout, [&] {
     return fetch_page(*process, "/readyz").is_ok() || std::ranges::any_of(cluster.processes, is_blocking_pair);
   });
   return query_node_status(*process);
@@ -309,30 +284,17 @@ Result<std::string> add_local_dealer(const std::filesystem::path& directory, std
 }
 
 Status reload_local_cluster(const LocalCluster& cluster) {
-  std::vector<std::pair<const LocalProcess*, uint64_t>> reload_counts;
+  Status first_failure;
   for (const LocalProcess& process : cluster.processes) {
     if (process.role != "shaper" && is_process_running(process)) {
-      if (const auto status = fetch_status(process); status.is_ok()) {
-        reload_counts.emplace_back(&process, status->reload_count());
+      const Status status = reload_node(process.name, process.pid, get_metrics_address(process));
+      if (first_failure.is_ok() && !status.is_ok() && status.get_error().code != ErrorCode::kUnavailable &&
+          is_process_running(process)) {
+        first_failure = status;
       }
-      kill(process.pid, SIGHUP);
     }
   }
-  for (const auto& entry : reload_counts) {
-    Result<wire::NodeStatus> status = wire::NodeStatus();
-    if (!wait_until(kResponseTimeout, [&] {
-          status = fetch_status(*entry.first);
-          return status.is_ok() && status->reload_count() > entry.second;
-        })) {
-      return make_error(ErrorCode::kDeadlineExceeded, "{} did not reload within {} s", entry.first->name,
-                        kResponseTimeout.count());
-    }
-    if (!status->reload_error().empty()) {
-      return make_error(ErrorCode::kInvalidArgument, "{} refused the reload: {}", entry.first->name,
-                        status->reload_error());
-    }
-  }
-  return {};
+  return first_failure;
 }
 
 // Gateways stop first and servers next, since each needs the later processes to drain.

@@ -12,6 +12,7 @@
 #include "launcher/node_http_server.h"
 #include "launcher/node_log.h"
 #include "launcher/node_metrics.h"
+#include "launcher/service_manager.h"
 #include "launcher/signal_watcher.h"
 #include "transport/tls_network.h"
 
@@ -66,6 +67,9 @@ class NodeProcess final : private transport::Network {
     TWINFER_RETURN_IF_ERROR(http_server.start_listening(config_.metrics_address));
     spdlog::info("listening at {}, metrics at {}", config_.listen_address.to_string(),
                  config_.metrics_address.to_string());
+    if (const Status status = notify_service_started(); !status.is_ok()) {
+      spdlog::warn("{}", status.get_error().message);
+    }
     signals_.start_delivery(loop_, [this](int signal) { signal == SIGHUP ? handle_reload() : handle_termination(); });
     loop_.run_until_stopped([this](Task task) { threads_.submit_io_task(std::move(task)); });
     signals_.stop_delivery();
