@@ -65,6 +65,11 @@ def read_process_counters(pid: int) -> dict[str, float]:
     }
 
 
+def read_idle_time_s(cores: Sequence[int]) -> list[float]:
+    ticks = {name: values for name, *values in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    return [int(ticks[f"cpu{core}"][3]) / os.sysconf("SC_CLK_TCK") for core in cores]
+
+
 def count_written_bytes(pid: int, metrics: dict[str, float]) -> float:
     """Includes TLS for root only: nodes are not dumpable, so other users cannot read their I/O counters."""
     try:
@@ -79,6 +84,7 @@ class Sample:
 
     time_s: float
     groups: dict[str, list[dict[str, float]]]
+    core_idle_times_s: list[float]
 
     def sum_counter(self, group: str, name: str) -> float:
         return sum(node[name] for node in self.groups[group])
@@ -105,7 +111,7 @@ class Cluster:
             counters = read_metrics(node["metrics_url"]) | read_process_counters(node["pid"])
             counters["written_bytes"] = count_written_bytes(node["pid"], counters)
             groups[group].append(counters)
-        return Sample(time.monotonic(), groups)
+        return Sample(time.monotonic(), groups, read_idle_time_s(self.program.cores))
 
     def wait_until_idle(self) -> None:
         """Waits until every pool holds a bundle, and neither the pools nor the links change for a second."""

@@ -41,6 +41,9 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
     def count_scans(first: Sample, last: Sample) -> float:
         return get_increase(first, last, "leader", "succeeded_attempts_total")
 
+    def sum_other_idle_time_s(sample: Sample) -> float:
+        return sum(sample.core_idle_times_s[-row.other_core_count :])
+
     # The last sample follows the last result, so per-scan figures cover whole scans.
     start, *running, end = samples
     scan_count = count_scans(start, end)
@@ -54,6 +57,10 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
     pool_levels = [sample.sum_counter("leader", "pool_bundle_count") / row.pair_count for sample in steady]
     half_count = len(pool_levels) // 2
     servers = end.groups["leader"] + end.groups["follower"]
+
+    def get_mean(name: str) -> float:
+        return statistics.mean(sample.sum_counter("leader", name) for sample in steady) / row.pair_count
+
     return {
         "served_per_s": count_scans(first, last) / elapsed_s,
         "leader_cpu_s": get_increase(start, end, "leader", "cpu_s") / scan_count,
@@ -62,7 +69,12 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
         "peer_mb": get_increase(start, end, "follower", "written_bytes") / scan_count / 1e6,
         "dealer_mb": get_increase(start, end, "dealer", "written_bytes") / scan_count / 1e6,
         "cpu_idle": 1 - server_cpu_s / (elapsed_s * row.pair_count * row.server_core_count),
+        "other_cpu_idle": (sum_other_idle_time_s(last) - sum_other_idle_time_s(first))
+        / (elapsed_s * row.other_core_count),
         "link_idle": 1 - link_bits / (elapsed_s * row.pair_count * row.bandwidth_mbit_s * 1e6),
+        "running_scans": get_mean("running_scan_count"),
+        "queued_scans": get_mean("queued_scan_count"),
+        "reserved_gib": get_mean("reserved_memory_bytes") / 2**30,
         "pool_min": min(pool_levels),
         "pool_early": statistics.mean(pool_levels[:half_count]),
         "pool_late": statistics.mean(pool_levels[half_count:]),

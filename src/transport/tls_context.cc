@@ -11,7 +11,8 @@ namespace twinfer::transport {
 namespace {
 
 // The bytes per read and write system call. See journal/transport.md.
-constexpr size_t kSocketBufferBytes = 128 << 10;
+constexpr size_t kInputBufferBytes = 128 << 10;
+constexpr size_t kOutputBufferBytes = 256 << 10;
 
 std::string format_protocol_name(int version) { return fmt::format("twinfer/{}", version); }
 
@@ -45,6 +46,13 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
   return peer.is_ok() ? 1 : 0;
 }
 
+BIO* create_buffered_socket(int socket_descriptor, bool is_output) {
+  BIO* buffer = BIO_new(BIO_f_buffer());
+  TWINFER_CHECK(buffer != nullptr && (is_output ? BIO_set_write_buffer_size(buffer, kOutputBufferBytes)
+                                                : BIO_set_read_buffer_size(buffer, kInputBufferBytes)) == 1);
+  return BIO_push(buffer, BIO_new_socket(socket_descriptor, BIO_NOCLOSE));
+}
+
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const identity::Credentials& credentials,
@@ -64,8 +72,6 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
-  SSL_CTX_set_read_ahead(context, 1);
-  SSL_CTX_set_default_read_buffer_len(context, kSocketBufferBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
   result->versions_ = versions;
@@ -92,10 +98,9 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
 
 TlsSession TlsContext::create_session(int socket_descriptor, PeerVerification& verification) const {
   TlsSession session = identity::adopt_pointer(SSL_new(context_.get()), SSL_free);
-  BIO* output_buffer = BIO_new(BIO_f_buffer());
-  TWINFER_CHECK(output_buffer != nullptr && BIO_set_write_buffer_size(output_buffer, kSocketBufferBytes) == 1);
-  SSL_set_bio(session.get(), BIO_new_socket(socket_descriptor, BIO_NOCLOSE),
-              BIO_push(output_buffer, BIO_new_socket(socket_descriptor, BIO_NOCLOSE)));
+  // OpenSSL's own read-ahead would move the rest of its buffer to the front after each record.
+  SSL_set_bio(session.get(), create_buffered_socket(socket_descriptor, /*is_output=*/false),
+              create_buffered_socket(socket_descriptor, /*is_output=*/true));
   SSL_set_app_data(session.get(), &verification);
   if (verification.expected_peer) {
     SSL_set_connect_state(session.get());
