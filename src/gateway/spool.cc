@@ -148,7 +148,7 @@ Result<SpoolUsage> Spool::purge_deleted_data(WallTime now) {
   TWINFER_RETURN_IF_ERROR(database_.run_exclusively([&](Database& database) -> Status {
     // The log is truncated first, which frees space on a full disk.
     if (has_deleted_data_) {
-      TWINFER_RETURN_IF_ERROR(truncate_log(database));
+      TWINFER_RETURN_IF_ERROR(database.truncate_log());
     }
     has_deleted_data_ = false;
     TWINFER_RETURN_IF_ERROR(database.run_statement(

@@ -1,13 +1,12 @@
 #include "gateway/spool_format.h"
 
 #include "base/file.h"
+#include "server/sqlite_format.h"
 
 namespace twinfer::gateway {
 namespace {
 
 using server::SqliteDatabase;
-
-constexpr uint64_t kMagic = 0x54575350;  // "TWSP"
 
 constexpr const char* kSchema = R"(
   CREATE TABLE versions (id BLOB PRIMARY KEY, description BLOB NOT NULL);
@@ -23,23 +22,7 @@ constexpr const char* kSchema = R"(
   CREATE TABLE deliveries (sequence_number INTEGER PRIMARY KEY AUTOINCREMENT, request_id BLOB NOT NULL UNIQUE);
 )";
 
-Status create_or_check_schema(SqliteDatabase& database) {
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t table_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
-  if (table_count == 0) {
-    return database.run_script(
-        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", kSchema, kMagic, kSpoolFormatVersion));
-  }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t magic, database.query_integer("PRAGMA application_id"));
-  if (magic != kMagic) {
-    return make_error(ErrorCode::kDataLoss, "the file is not a twinfer spool");
-  }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t version, database.query_integer("PRAGMA user_version"));
-  if (version != kSpoolFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version,
-                      kSpoolFormatVersion);
-  }
-  return {};
-}
+constexpr server::SqliteFormat kFormat = {"twinfer spool", 0x54575350 /* "TWSP" */, kSpoolFormatVersion, kSchema};
 
 Result<SqliteDatabase> open_database(const std::filesystem::path& path) {
   using std::filesystem::perms;
@@ -54,17 +37,8 @@ Result<SqliteDatabase> open_database(const std::filesystem::path& path) {
   if (!std::filesystem::exists(path, error)) {  // SQLite gives its log the mode of the main file.
     TWINFER_RETURN_IF_ERROR(write_file_durably(path, "", 0600));
   }
-  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, SqliteDatabase::open_file(path, SQLITE_OPEN_READWRITE));
-  TWINFER_RETURN_IF_ERROR(
-      database.run_script("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;"
-                          "PRAGMA temp_store = MEMORY"));
-  TWINFER_RETURN_IF_ERROR(database.run_transaction([&] { return create_or_check_schema(database); }));
-  TWINFER_RETURN_IF_ERROR(database.run_script("PRAGMA journal_mode = WAL"));
-  // A killed process can leave a commit that is written but not synced. It must not be reported before it is durable.
-  TWINFER_RETURN_IF_ERROR(truncate_log(database));
-  TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path()));
-  TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path() / ".."));
-  return database;
+  return server::open_durable_database(
+      path, kFormat, "PRAGMA locking_mode = EXCLUSIVE; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY");
 }
 
 }  // namespace
@@ -77,7 +51,5 @@ Result<SqliteDatabase> open_spool_database(const std::filesystem::path& data_dir
   }
   return database;
 }
-
-Status truncate_log(SqliteDatabase& database) { return database.run_script("PRAGMA wal_checkpoint(TRUNCATE)"); }
 
 }  // namespace twinfer::gateway

@@ -4,6 +4,7 @@ namespace twinfer::server {
 namespace {
 
 constexpr int kLockTimeoutMs = 2000;
+constexpr int kCheckpointTimeoutMs = 60'000;
 
 int bind_parameter(sqlite3_stmt* statement, int index, const SqliteDatabase::Parameter& parameter) {
   if (const auto* bytes = std::get_if<Bytes>(&parameter)) {
@@ -77,6 +78,14 @@ Status SqliteDatabase::run_transaction(const std::function<Status()>& body) {
   if (sqlite3_get_autocommit(connection_.get()) == 0) {
     TWINFER_RETURN_IF_ERROR(run_statement("ROLLBACK"));
   }
+  return status;
+}
+
+Status SqliteDatabase::truncate_log() {
+  sqlite3_busy_timeout(connection_.get(), kCheckpointTimeoutMs);
+  const int code = sqlite3_wal_checkpoint_v2(connection_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  Status status = code == SQLITE_OK ? Status() : get_last_error();
+  sqlite3_busy_timeout(connection_.get(), kLockTimeoutMs);
   return status;
 }
 

@@ -54,6 +54,9 @@ class SqliteDatabase {
   Result<uint64_t> query_integer(const std::string& sql, std::initializer_list<Parameter> parameters = {});
   // Commits the writes of `body` if it succeeds, and otherwise rolls them back.
   Status run_transaction(const std::function<Status()>& body);
+  // Syncs the write-ahead log into the main file and empties it. Waits for readers, such as an audit.
+  Status truncate_log();
+
   // Writes the database `schema_name` to the file `path`, synced.
   Status copy_to_file(const std::string& schema_name, const std::filesystem::path& path);
   // Fails if the open file is no longer at its path, in which case later writes would be lost.

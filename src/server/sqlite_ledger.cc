@@ -2,13 +2,10 @@
 
 #include <optional>
 
-#include "base/file.h"
-#include "server/sqlite_database.h"
+#include "server/sqlite_format.h"
 
 namespace twinfer::server {
 namespace {
-
-constexpr uint64_t kMagic = 0x54574c47;  // "TWLG", stored as SQLite's application_id.
 
 // The unique indices enforce single use. `kind` is a RecordKind.
 constexpr const char* kSchema = R"(
@@ -25,14 +22,12 @@ constexpr const char* kSchema = R"(
     PRIMARY KEY (session_id, sequence_number, reused_id)) STRICT, WITHOUT ROWID;
 )";
 
+constexpr SqliteFormat kFormat = {"twinfer ledger", 0x54574c47 /* "TWLG" */, kLedgerFormatVersion, kSchema};
+
 struct RefusedReuse {
   const LedgerRecord* record = nullptr;
   Bytes reused_id;
 };
-
-Status write_format_version(SqliteDatabase& database) {
-  return database.run_script(fmt::format("PRAGMA user_version = {}", kLedgerFormatVersion));
-}
 
 class SqliteLedger final : public Ledger {
  public:
@@ -96,9 +91,8 @@ class SqliteLedger final : public Ledger {
                                                                record.session_id.to_hex()));
         }
       }
-      // This write forces a sync even if nothing is new. A skipped record may have been written by a process that was
-      // killed before its sync, and an empty call must test the disk.
-      return write_format_version(database_);
+      // This write forces a sync even if nothing is new, since an empty call must test the disk.
+      return database_.run_script(fmt::format("PRAGMA user_version = {}", kFormat.version));
     });
     if (reuse.has_value()) {
       const Status stored =
@@ -157,30 +151,13 @@ class SqliteLedger final : public Ledger {
   std::string context_;
 };
 
-Status create_schema_if_empty(SqliteDatabase& database) {
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t object_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
-  if (object_count > 0) {
-    return check_ledger_format(database, "main");
-  }
-  TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format("{} PRAGMA application_id = {}", kSchema, kMagic)));
-  return write_format_version(database);
-}
-
 Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory) {
   std::error_code error;
   std::filesystem::create_directories(data_directory, error);
   if (error) {
     return make_error(ErrorCode::kIoFailure, "cannot create the data directory: {}", error.message());
   }
-  TWINFER_ASSIGN_OR_RETURN(
-      SqliteDatabase database,
-      SqliteDatabase::open_file(get_ledger_path(data_directory), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
-  TWINFER_RETURN_IF_ERROR(database.run_script("PRAGMA synchronous = FULL"));
-  TWINFER_RETURN_IF_ERROR(database.run_transaction([&] { return create_schema_if_empty(database); }));
-  TWINFER_RETURN_IF_ERROR(database.run_script("PRAGMA journal_mode = WAL"));
-  TWINFER_RETURN_IF_ERROR(sync_directory(data_directory));
-  TWINFER_RETURN_IF_ERROR(sync_directory(data_directory / ".."));
-  return database;
+  return open_durable_database(get_ledger_path(data_directory), kFormat);
 }
 
 }  // namespace
@@ -196,24 +173,13 @@ Result<std::unique_ptr<Ledger>> open_sqlite_ledger(const std::filesystem::path& 
     return add_context(database.get_error(), fmt::format("ledger {}", path.string()));
   }
   std::unique_ptr<Ledger> ledger = std::make_unique<SqliteLedger>(*std::move(database), path);
-  // Makes the recovered records durable before a watermark reports them.
+  // Tests the disk, and takes the extra sync of a new log's header out of the first batch.
   TWINFER_RETURN_IF_ERROR(ledger->append_records({}));
   return ledger;
 }
 
 Status check_ledger_format(SqliteDatabase& database, std::string_view schema_name) {
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t magic,
-                           database.query_integer(fmt::format("PRAGMA {}.application_id", schema_name)));
-  if (magic != kMagic) {
-    return make_error(ErrorCode::kDataLoss, "the file is not a twinfer ledger");
-  }
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t version,
-                           database.query_integer(fmt::format("PRAGMA {}.user_version", schema_name)));
-  if (version != kLedgerFormatVersion) {
-    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version,
-                      kLedgerFormatVersion);
-  }
-  return {};
+  return check_format(database, schema_name, kFormat);
 }
 
 }  // namespace twinfer::server

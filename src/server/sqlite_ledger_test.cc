@@ -127,6 +127,30 @@ TEST_F(SqliteLedgerTest, ReportsAFailedSyncAndRecovers) {
   EXPECT_TRUE(ledger_->append_records(records_).is_ok());
 }
 
+// After a failed sync Linux keeps the pages readable, but never writes them.
+TEST_F(SqliteLedgerTest, CommitsAfterARestartDoNotDependOnFramesWhoseSyncFailed) {
+  const auto read_log = [&](const char* name) { return *read_file(root_ / name / "ledger.sqlite-wal", 1 << 20); };
+  ASSERT_TRUE(ledger_->append_records({records_[0]}).is_ok());
+  const size_t synced_size = read_log("first").size();
+  log_.is_sync_failing = true;
+  ASSERT_FALSE(ledger_->append_records({records_[1]}).is_ok());
+  log_.is_sync_failing = false;
+  const std::string unsynced_frames = read_log("first").substr(synced_size);
+  ASSERT_FALSE(unsynced_frames.empty());
+
+  std::filesystem::copy(directory_, root_ / "restarted");
+  const auto restarted = *open_sqlite_ledger(root_ / "restarted");
+  ASSERT_TRUE(restarted->append_records(records_).is_ok());
+
+  std::filesystem::copy(root_ / "restarted", root_ / "power_loss");
+  std::string log = read_log("power_loss");
+  if (log.find(unsynced_frames) == synced_size) {
+    std::fill_n(&log[synced_size], unsynced_frames.size(), '\0');
+  }
+  ASSERT_TRUE(write_file_durably(root_ / "power_loss/ledger.sqlite-wal", log).is_ok());
+  EXPECT_EQ(*(*open_sqlite_ledger(root_ / "power_loss"))->read_records({session_id_, 0}, 10), records_);
+}
+
 TEST_F(SqliteLedgerTest, FailsAfterItsFileIsDeleted) {
   std::filesystem::remove_all(directory_);
   EXPECT_EQ(ledger_->append_records(records_).get_error().code, ErrorCode::kIoFailure);

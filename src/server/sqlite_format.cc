@@ -1,0 +1,56 @@
+#include "server/sqlite_format.h"
+
+#include "base/file.h"
+
+namespace twinfer::server {
+namespace {
+
+Status create_or_check_schema(SqliteDatabase& database, const SqliteFormat& format) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t object_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
+  if (object_count > 0) {
+    return check_format(database, "main", format);
+  }
+  return database.run_script(fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", format.schema,
+                                         format.magic, format.version));
+}
+
+// SQLite reports a failed change only in the result. With a rollback journal, FULL does not make a commit durable.
+Status enable_write_ahead_log(SqliteDatabase& database) {
+  return database.run_statement("PRAGMA journal_mode = WAL", {}, [](const SqliteDatabase::Row& row) {
+    const std::string_view mode = row.get_bytes(0);
+    return mode == "wal" ? Status() : make_error(ErrorCode::kIoFailure, "journal_mode is '{}', expected 'wal'", mode);
+  });
+}
+
+}  // namespace
+
+Status check_format(SqliteDatabase& database, std::string_view schema_name, const SqliteFormat& format) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t magic,
+                           database.query_integer(fmt::format("PRAGMA {}.application_id", schema_name)));
+  if (magic != format.magic) {
+    return make_error(ErrorCode::kDataLoss, "the file is not a {}", format.name);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t version,
+                           database.query_integer(fmt::format("PRAGMA {}.user_version", schema_name)));
+  if (version != format.version) {
+    return make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", version, format.version);
+  }
+  return {};
+}
+
+Result<SqliteDatabase> open_durable_database(const std::filesystem::path& path, const SqliteFormat& format,
+                                             const std::string& pragmas) {
+  TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database,
+                           SqliteDatabase::open_file(path, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE));
+  TWINFER_RETURN_IF_ERROR(database.run_script(pragmas + "; PRAGMA synchronous = FULL"));
+  TWINFER_RETURN_IF_ERROR(database.run_transaction([&] { return create_or_check_schema(database, format); }));
+  TWINFER_RETURN_IF_ERROR(enable_write_ahead_log(database));
+  // The log may end in a commit that is only in the page cache. If its sync has failed, no later sync writes it, and
+  // a power loss would break the checksum chain of every commit after it. See journal/library-assumptions.md.
+  TWINFER_RETURN_IF_ERROR(database.truncate_log());
+  TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path()));
+  TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path() / ".."));
+  return database;
+}
+
+}  // namespace twinfer::server

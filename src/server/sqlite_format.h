@@ -1,0 +1,23 @@
+// The identification, creation and durable opening of twinfer's SQLite files. See docs/formats.md.
+#pragma once
+
+#include "server/sqlite_database.h"
+
+namespace twinfer::server {
+
+struct SqliteFormat {
+  std::string_view name;  // Completes "the file is not a".
+  uint64_t magic = 0;     // Stored as SQLite's application_id.
+  uint64_t version = 0;   // Stored as SQLite's user_version.
+  std::string_view schema;
+};
+
+// Checks the magic and the version of the attached database `schema_name`.
+Status check_format(SqliteDatabase& database, std::string_view schema_name, const SqliteFormat& format);
+
+// Creates the file if it is absent, and leaves a file of another format unchanged. `pragmas` run first. Every commit
+// that the connection can read or that it makes survives a power loss.
+Result<SqliteDatabase> open_durable_database(const std::filesystem::path& path, const SqliteFormat& format,
+                                             const std::string& pragmas = {});
+
+}  // namespace twinfer::server
