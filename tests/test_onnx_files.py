@@ -52,6 +52,24 @@ def test_reduce_mean_keeps_its_axes(opset, evaluate_onnx, tmp_path):
     assert evaluate_onnx(path, [[1, 3] * 4]).tolist() == [[[1, 3]]] * 2
 
 
+def test_later_opset_is_refused(evaluate_onnx, tmp_path):
+    builder = GraphBuilder()
+    output = builder.add_classifier(builder.add_stem())
+    path = builder.save_model(tmp_path / "model.onnx", output, opset=onnx.defs.onnx_opset_version() + 1)
+    assert "export it with opset 11 to" in evaluate_onnx(path, np.zeros((1, SIZE * SIZE)))
+
+
+@pytest.mark.parametrize(("element_type", "expected"), [(TensorProto.FLOAT, 7), (TensorProto.DOUBLE, 6)])
+def test_constants_are_computed_in_their_element_type(element_type, expected, evaluate_onnx, tmp_path):
+    builder = GraphBuilder(input_shape=[1, 1, 1, 1])
+    factors = [builder.add_node("Cast", builder.add_constant(value), to=element_type) for value in (10, 0.7)]
+    size = builder.add_node("Cast", builder.add_node("Mul", *factors), to=TensorProto.INT64)
+    output = builder.add_node("Add", "image", builder.add_node("Cast", size, to=TensorProto.FLOAT))
+    path = builder.save_model(tmp_path / "model.onnx", output)
+    assert create_session(path).run(None, {"image": np.zeros((1, 1, 1, 1), np.float32)})[0].item() == expected
+    assert evaluate_onnx(path, [0]).ravel().tolist() == [expected] * 2
+
+
 def test_same_upper_pads_the_end(evaluate_onnx, tmp_path):
     builder = GraphBuilder(input_shape=[1, 1, 4, 4])
     sums = builder.add_node(
@@ -192,9 +210,37 @@ def build_division_by_zero(builder):
     return builder.add_node("Div", "image", builder.add_constant(0)), "NaN or infinity"
 
 
+def build_valid_pool_with_ceil_mode(builder):
+    """The specification gives 7 rows and ONNX Runtime 8."""
+    pool = builder.add_node("MaxPool", "image", kernel_shape=[3, 3], strides=[2, 2], auto_pad="VALID", ceil_mode=1)
+    return builder.add_classifier(pool, 1), "runtimes disagree"
+
+
+def build_huge_pad_value(builder):
+    pads, value = builder.add_integers([0, 0, 0, 0, 0, 0, 1, 1]), builder.add_constant(-1e9)
+    pool = builder.add_node("MaxPool", builder.add_node("Pad", builder.add_stem(), pads, value), kernel_shape=[2, 2])
+    return builder.add_classifier(pool), "constant_value is -1e+09"
+
+
+def build_huge_clip_limits(builder):
+    clipped = builder.add_node("Clip", builder.add_stem(), builder.add_constant(-1e9), builder.add_constant(1e9))
+    return builder.add_classifier(clipped), "limit is -1e+09"
+
+
+def test_training_normalization_of_an_early_opset_is_refused(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    normalized = builder.add_normalization(builder.add_stem())
+    builder.nodes[-1].output.extend(["mean", "variance", "saved_mean", "saved_variance"])
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(normalized), opset=13)
+    assert "evaluation mode" in get_refusal(path)
+
+
 @pytest.mark.parametrize(
     "build_graph",
     [
+        build_valid_pool_with_ceil_mode,
+        build_huge_pad_value,
+        build_huge_clip_limits,
         build_huge_initializer,
         build_huge_constant,
         build_huge_tensor,

@@ -63,7 +63,10 @@ std::vector<double> decode_raw_data(const std::string& raw_data) {
 template <typename Element, typename Field>
 Result<ConstantValue> decode_elements(const onnx::TensorProto& tensor, const Field& field,
                                       const std::filesystem::path& model_directory) {
-  ConstantValue value{{tensor.dims().begin(), tensor.dims().end()}, {}, std::is_integral_v<Element>};
+  constexpr ElementType kElementType = std::is_integral_v<Element>       ? ElementType::kInteger
+                                       : std::is_same_v<Element, double> ? ElementType::kDouble
+                                                                         : ElementType::kFloat;
+  ConstantValue value{{tensor.dims().begin(), tensor.dims().end()}, {}, kElementType};
   TWINFER_ASSIGN_OR_RETURN(const int64_t element_count, count_elements(value.dimensions));
   if (tensor.data_location() == onnx::TensorProto::EXTERNAL) {
     TWINFER_ASSIGN_OR_RETURN(const std::string raw_data,
@@ -84,6 +87,13 @@ Result<ConstantValue> decode_elements(const onnx::TensorProto& tensor, const Fie
 }
 
 }  // namespace
+
+double convert_element(double element, ElementType element_type) {
+  if (element_type == ElementType::kInteger) {
+    return std::trunc(element);
+  }
+  return element_type == ElementType::kFloat ? static_cast<float>(element) : element;
+}
 
 Result<int64_t> count_elements(const Dimensions& dimensions) {
   if (dimensions.size() > kMaxRank) {
@@ -127,7 +137,7 @@ Dimensions compute_strides(const Dimensions& dimensions) {
 
 ConstantValue gather_elements(const ConstantValue& source, const Dimensions& dimensions, const Dimensions& strides,
                               int64_t offset) {
-  ConstantValue result{dimensions, std::vector<double>(*count_elements(dimensions)), source.is_integer};
+  ConstantValue result{dimensions, std::vector<double>(*count_elements(dimensions)), source.element_type};
   Dimensions index(dimensions.size());
   for (double& element : result.elements) {
     element = source.elements[offset];

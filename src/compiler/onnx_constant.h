@@ -12,11 +12,13 @@ namespace twinfer::compiler {
 
 using Dimensions = std::vector<int64_t>;
 
+enum class ElementType { kFloat, kDouble, kInteger };
+
 // In ONNX element order. Elements may be infinite, as the limits of a Clip are.
 struct ConstantValue {
   Dimensions dimensions;
   std::vector<double> elements;
-  bool is_integer = false;
+  ElementType element_type = ElementType::kFloat;
 };
 
 inline constexpr int64_t kMaxElementCount = int64_t{1} << 28;
@@ -26,6 +28,9 @@ template <typename... Arguments>
 Error make_model_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   return make_error(ErrorCode::kInvalidArgument, format, std::forward<Arguments>(arguments)...);
 }
+
+// The conversion of ONNX's Cast.
+double convert_element(double element, ElementType element_type);
 
 // Fails if a dimension is negative, or the rank or the product exceeds its limit.
 Result<int64_t> count_elements(const Dimensions& dimensions);

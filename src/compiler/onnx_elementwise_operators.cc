@@ -18,8 +18,7 @@ Result<Value> fold_binary(const OnnxNode& node, BinaryFunction function) {
   ConstantValue result = broadcast_constant(*left, dimensions);
   std::ranges::transform(result.elements, broadcast_constant(*right, dimensions).elements, result.elements.begin(),
                          [&](double left_element, double right_element) {
-                           const double element = function(left_element, right_element);
-                           return result.is_integer ? std::trunc(element) : element;
+                           return convert_element(function(left_element, right_element), result.element_type);
                          });
   return Value(std::move(result));
 }
@@ -27,7 +26,8 @@ Result<Value> fold_binary(const OnnxNode& node, BinaryFunction function) {
 Result<Value> fold_unary(const OnnxNode& node, double (*function)(double)) {
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* input, node.get_constant(0));
   ConstantValue result = *input;
-  std::ranges::transform(result.elements, result.elements.begin(), function);
+  std::ranges::transform(result.elements, result.elements.begin(),
+                         [&](double element) { return convert_element(function(element), result.element_type); });
   return Value(std::move(result));
 }
 
@@ -115,8 +115,10 @@ Result<Value> import_negation(const OnnxNode& node, Graph& graph) {
 
 Result<Value> import_batch_normalization(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
-  if (node.inputs.size() != 5 || node.get_integer("training_mode", 0) != 0) {
-    return make_model_error("needs 5 inputs and training_mode=0; export the model in evaluation mode");
+  // Before opset 14, further outputs select the training mode.
+  const bool has_one_output = node.proto.output_size() - std::ranges::count(node.proto.output(), "") == 1;
+  if (node.inputs.size() != 5 || !has_one_output || node.get_integer("training_mode", 0) != 0) {
+    return make_model_error("needs 5 inputs, 1 output and training_mode=0; export the model in evaluation mode");
   }
   const uint32_t channel_count = graph.nodes[input.node].shape.channel_count;
   TWINFER_ASSIGN_OR_RETURN(const std::vector<Axes> groups, group_axes(input));
@@ -165,6 +167,7 @@ Result<Value> import_clip(const OnnxNode& node, Graph& graph) {
   }
   const float sign = std::abs(minimum) <= std::abs(maximum) ? 1 : -1;
   const auto origin = static_cast<float>(sign > 0 ? minimum : maximum);
+  TWINFER_RETURN_IF_ERROR(check_offset("the nearer limit", origin));
   const NodeIndex shifted = graph.add_affine_map(node.name + "/shift", input.node, sign, -sign * origin);
   return Value(input.replace_node(
       graph.add_affine_map(node.name + "/restore", add_relu(graph, node.name, shifted, width), sign, origin)));

@@ -12,6 +12,8 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr int64_t kMinOpset = 11;
+// A later opset may change an operator. Compare their schemas before raising this.
+constexpr int64_t kMaxOpset = 29;
 constexpr int kMaxOnnxNodeCount = 1 << 16;
 constexpr size_t kMaxListedProblemCount = 200;
 constexpr int64_t kMaxBatchSize = 4096;
@@ -231,8 +233,8 @@ Result<Graph> import_onnx_file(const std::filesystem::path& path) {
   }
   const auto opset = std::ranges::find_if(proto.opset_import(), is_default_domain, &onnx::OperatorSetIdProto::domain);
   const int64_t version = opset == proto.opset_import().end() ? 0 : opset->version();
-  if (version < kMinOpset) {
-    return make_model_error("the model uses opset {}; export it with opset {} or later", version, kMinOpset);
+  if (version < kMinOpset || version > kMaxOpset) {
+    return make_model_error("the model uses opset {}; export it with opset {} to {}", version, kMinOpset, kMaxOpset);
   }
   TWINFER_RETURN_IF_ERROR(validate_sizes(proto.graph()));
   return Importer(version, path.parent_path()).import_graph(proto.graph());

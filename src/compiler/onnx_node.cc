@@ -117,6 +117,14 @@ Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t c
                     .replicate(1, channel_count / element_count));
 }
 
+Status check_offset(std::string_view name, double offset) {
+  constexpr double kMaxOffset = 1 << 16;
+  if (std::abs(offset) > kMaxOffset) {
+    return make_model_error("{} is {:g}, expected a magnitude of at most {}", name, offset, kMaxOffset);
+  }
+  return {};
+}
+
 int64_t convert_to_index(double value) { return static_cast<int64_t>(std::clamp(value, -0x1p40, 0x1p40)); }
 
 Result<Dimensions> normalize_axes(Dimensions axes, size_t rank) {

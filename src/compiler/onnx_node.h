@@ -43,6 +43,9 @@ struct OnnxNode {
 // One row with a value per channel, from a scalar or a vector. Zeros if the input is omitted.
 Result<Matrix> read_channel_values(const OnnxNode& node, size_t index, int64_t channel_count);
 
+// Fails if subtracting `offset` from an activation and adding it again would lose the activation in float32.
+Status check_offset(std::string_view name, double offset);
+
 // Saturates at +-2^40, which keeps the sums and products of indices within 64 bits.
 int64_t convert_to_index(double value);
 

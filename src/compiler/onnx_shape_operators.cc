@@ -38,29 +38,35 @@ Result<Value> import_dropout(const OnnxNode& node, Graph& graph) {
   return import_identity(node, graph);
 }
 
-Result<Value> cast_input(const OnnxNode& node, Graph& graph, bool is_integer) {
+Result<Value> cast_input(const OnnxNode& node, Graph& graph, ElementType element_type) {
   if (!node.is_constant(0)) {
-    return is_integer ? make_model_error("a computed tensor must stay float32") : import_identity(node, graph);
+    return element_type == ElementType::kInteger ? make_model_error("a computed tensor must stay float32")
+                                                 : import_identity(node, graph);
   }
   ConstantValue result = **node.get_constant(0);
-  result.is_integer = is_integer;
+  result.element_type = element_type;
   for (double& element : result.elements) {
-    element = is_integer ? std::trunc(element) : element;
+    element = convert_element(element, element_type);
   }
   return Value(std::move(result));
 }
 
 Result<Value> import_cast(const OnnxNode& node, Graph& graph) {
-  const int64_t type = node.get_integer("to", 0);
-  const bool is_integer = type == onnx::TensorProto::INT32 || type == onnx::TensorProto::INT64;
-  if (!is_integer && type != onnx::TensorProto::FLOAT && type != onnx::TensorProto::DOUBLE) {
-    return make_model_error("element type {} is not supported; export the model in float32", type);
+  switch (const int64_t type = node.get_integer("to", 0)) {
+    case onnx::TensorProto::FLOAT:
+      return cast_input(node, graph, ElementType::kFloat);
+    case onnx::TensorProto::DOUBLE:
+      return cast_input(node, graph, ElementType::kDouble);
+    case onnx::TensorProto::INT32:
+    case onnx::TensorProto::INT64:
+      return cast_input(node, graph, ElementType::kInteger);
+    default:
+      return make_model_error("element type {} is not supported; export the model in float32", type);
   }
-  return cast_input(node, graph, is_integer);
 }
 
 Result<Value> import_cast_like(const OnnxNode& node, Graph& graph) {
-  return cast_input(node, graph, node.is_constant(1) && (*node.get_constant(1))->is_integer);
+  return cast_input(node, graph, node.is_constant(1) ? (*node.get_constant(1))->element_type : ElementType::kFloat);
 }
 
 Result<Value> import_reshape(const OnnxNode& node, Graph& /*graph*/) {
@@ -173,7 +179,7 @@ Result<Value> import_concatenation(const OnnxNode& node, Graph& graph) {
     return concatenate_tensors(node, graph, axis, total_size);
   }
   TWINFER_RETURN_IF_ERROR(node.check_result_size(dimensions));
-  ConstantValue result{dimensions, {}, (*node.get_constant(0))->is_integer};
+  ConstantValue result{dimensions, {}, (*node.get_constant(0))->element_type};
   const int64_t outer_count = multiply_dimensions(std::span(dimensions).first(axis));
   for (int64_t outer = 0; std::ssize(result.elements) < multiply_dimensions(dimensions); ++outer) {
     for (size_t index = 0; index < node.inputs.size(); ++index) {
@@ -195,14 +201,14 @@ Result<Value> import_shape(const OnnxNode& node, Graph& /*graph*/) {
   const int64_t rank = std::ssize(input);
   const int64_t start = clamp_index(node.get_integer("start", 0), rank, 0, rank);
   const int64_t end = clamp_index(node.get_integer("end", rank), rank, start, rank);
-  return Value(ConstantValue{{end - start}, {input.begin() + start, input.begin() + end}, true});
+  return Value(ConstantValue{{end - start}, {input.begin() + start, input.begin() + end}, ElementType::kInteger});
 }
 
 Result<Value> import_gather(const OnnxNode& node, Graph& /*graph*/) {
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* data, node.get_constant(0));
   TWINFER_ASSIGN_OR_RETURN(const ConstantValue* indices, node.get_constant(1));
   TWINFER_ASSIGN_OR_RETURN(const size_t axis, normalize_axis(node.get_integer("axis", 0), data->dimensions.size()));
-  ConstantValue result{data->dimensions, {}, data->is_integer};
+  ConstantValue result{data->dimensions, {}, data->element_type};
   result.dimensions.insert(result.dimensions.erase(result.dimensions.begin() + axis), indices->dimensions.begin(),
                            indices->dimensions.end());
   TWINFER_RETURN_IF_ERROR(node.check_result_size(result.dimensions));
@@ -273,13 +279,14 @@ Result<Value> import_constant(const OnnxNode& node, Graph& /*graph*/) {
     return Value(ConstantValue{{}, {attribute->f()}});
   }
   if (const auto* attribute = node.find_attribute("value_int")) {
-    return Value(ConstantValue{{}, {static_cast<double>(attribute->i())}, true});
+    return Value(ConstantValue{{}, {static_cast<double>(attribute->i())}, ElementType::kInteger});
   }
   if (const auto* attribute = node.find_attribute("value_floats")) {
     return Value(ConstantValue{{attribute->floats_size()}, {attribute->floats().begin(), attribute->floats().end()}});
   }
   if (const auto* attribute = node.find_attribute("value_ints")) {
-    return Value(ConstantValue{{attribute->ints_size()}, {attribute->ints().begin(), attribute->ints().end()}, true});
+    return Value(ConstantValue{
+        {attribute->ints_size()}, {attribute->ints().begin(), attribute->ints().end()}, ElementType::kInteger});
   }
   return make_model_error("the value must be dense and numeric");
 }

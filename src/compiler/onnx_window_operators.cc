@@ -64,6 +64,10 @@ Result<AxisGeometry> read_axis(const OnnxNode& node, const Dimensions& default_k
   int64_t last_index = slack / stride;
   if (node.get_integer("ceil_mode", 0) != 0 && slack % stride != 0 &&
       (last_index + 1) * stride < input_size + pad_begin) {
+    if (auto_pad == "VALID") {
+      return make_model_error(
+          "runtimes disagree on the output size for auto_pad 'VALID' with ceil_mode=1; remove one of them");
+    }
     ++last_index;
   }
   AxisGeometry geometry{{static_cast<uint32_t>(kernel[axis]), static_cast<uint32_t>(stride),
@@ -233,6 +237,7 @@ Result<Value> import_pad(const OnnxNode& node, Graph& graph) {
   TWINFER_ASSIGN_OR_RETURN(const TensorValue input, node.get_tensor(0));
   TWINFER_ASSIGN_OR_RETURN(const Dimensions pads, node.get_list(1));
   TWINFER_ASSIGN_OR_RETURN(const auto value, node.get_scalar(2, 0));
+  TWINFER_RETURN_IF_ERROR(check_offset("constant_value", value));
   TWINFER_ASSIGN_OR_RETURN(Dimensions axes, node.get_list(3));
   TWINFER_ASSIGN_OR_RETURN(std::vector<Axes> groups, group_axes(input));
   if (!node.has_input(3)) {
