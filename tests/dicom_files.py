@@ -6,6 +6,8 @@ import numpy as np
 import pydicom
 from pydicom.dataset import Dataset, FileMetaDataset
 from pydicom.encaps import generate_frames
+from pydicom.filebase import DicomBytesIO
+from pydicom.filewriter import write_data_element
 from pydicom.uid import ComputedRadiographyImageStorage, ExplicitVRLittleEndian, generate_uid
 
 
@@ -44,6 +46,24 @@ def create_image_dataset(samples, bits_stored, **attributes):
 
 def write_dataset(dataset, path):
     dataset.save_as(path, enforce_file_format=True)
+    return path
+
+
+def encode_element(element, is_implicit):
+    output = DicomBytesIO()
+    output.is_little_endian, output.is_implicit_VR = True, is_implicit
+    write_data_element(output, element)
+    return output.getvalue()
+
+
+def write_with_unknown_representations(dataset, path, keywords):
+    """Gives the attributes `keywords` the VR UN, as a node does whose dictionary lacks them."""
+    contents = write_dataset(dataset, path).read_bytes()
+    for keyword in keywords:
+        explicit, implicit = (encode_element(dataset[keyword], is_implicit) for is_implicit in (False, True))
+        assert contents.count(explicit) == 1
+        contents = contents.replace(explicit, implicit[:4] + b"UN\0\0" + implicit[4:])
+    path.write_bytes(contents)
     return path
 
 

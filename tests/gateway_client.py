@@ -84,3 +84,12 @@ def publish_model(run_twinfer, cluster, model):
     """Returns the activated version."""
     output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
     return json.loads(output)["model_version"]
+
+
+def create_certificate(directory, name, address="127.0.0.1", issuer=None):
+    """Returns the key and the certificate, which can be the `issuer` of others. It is self-signed without one."""
+    key, certificate = directory / f"{name}.key", directory / f"{name}.crt"
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", certificate]
+    command += ["-CAkey", issuer[0], "-CA", issuer[1]] if issuer else []
+    subprocess.run([*command, "-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{address}"], check=True)
+    return key, certificate

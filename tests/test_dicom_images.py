@@ -1,5 +1,6 @@
 """DICOM decoding against an independent rendering with pydicom, whose codecs are not the product's."""
 
+import io
 import json
 import subprocess
 from pathlib import Path
@@ -7,7 +8,14 @@ from pathlib import Path
 import numpy as np
 import pydicom
 import pytest
-from dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame, write_dataset
+from dicom_files import (
+    convert_with_dcmtk,
+    create_image_dataset,
+    read_compressed_frame,
+    write_dataset,
+    write_with_unknown_representations,
+)
+from PIL import Image
 from pydicom import uid
 from pydicom.dataset import Dataset
 from pydicom.encaps import encapsulate
@@ -212,6 +220,45 @@ def test_file_truncated_anywhere_is_refused(run_reference, tmp_path, syntax):
     results = run_reference(tmp_path / "scans")
     assert len(results) > 130
     assert all("crashed" not in get_error(result) for result in results.values())
+
+
+def test_rle_frame_with_more_pixels_than_declared_is_refused(run_reference, tmp_path):
+    dataset = pydicom.dcmread(write_compressed_file(create_image_dataset(NOISE, 12), tmp_path, "rle"))
+    dataset.Columns -= 1
+    assert "cannot decode RLE" in get_error(run_reference(write_dataset(dataset, tmp_path / "scan"))["scan"])
+
+
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_jpeg_2000_frame_with_a_missing_tile_is_refused(run_reference, render_dataset, tmp_path, is_bare):
+    samples, output = (RAMP >> 4).astype(np.uint8), io.BytesIO()
+    Image.fromarray(samples).save(output, "JPEG2000", no_jp2=is_bare, tile_size=(32, 32))
+    dataset = create_image_dataset(samples, 8, PixelData=encapsulate([output.getvalue()]))
+    dataset.file_meta.TransferSyntaxUID = uid.JPEG2000Lossless
+    assert np.array_equal(render_dataset(dataset), samples)
+    tile_marker = b"\xff\x90"
+    header, _, *other_tiles = output.getvalue().split(tile_marker)
+    dataset.PixelData = encapsulate([tile_marker.join([header, *other_tiles])])
+    assert "3 of 4 tiles" in get_error(run_reference(write_dataset(dataset, tmp_path / "scan"))["scan"])
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [
+        {"VOILUTSequence": create_lookup_table(np.arange(1000) ** 2 // 250, 300, 12)},
+        {"ModalityLUTSequence": create_lookup_table(np.arange(1000) ** 2 // 16, 300, 16)},
+        {"WindowCenter": 40, "WindowWidth": 400, "RescaleSlope": 0.5, "RescaleIntercept": -300},
+    ],
+)
+def test_attributes_of_unknown_representation_apply(render_dataset, render_file, tmp_path, attributes):
+    dataset = create_image_dataset(RAMP, 12, **attributes)
+    path = write_with_unknown_representations(dataset, tmp_path / "unknown", attributes)
+    assert np.array_equal(render_file(path, RAMP.shape), render_dataset(dataset))
+
+
+def test_missing_data_dictionary_is_reported(run_reference, tmp_path, monkeypatch):
+    monkeypatch.setenv("DCMDICTPATH", str(tmp_path / "absent.dic"))
+    path = write_dataset(create_image_dataset(RAMP, 12), tmp_path / "scan")
+    assert "DCMDICTPATH" in get_error(run_reference(path)["scan"])
 
 
 def test_files_without_preamble_or_meta_information(run_reference, tmp_path):

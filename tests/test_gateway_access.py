@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway
+from gateway_client import Gateway, create_certificate
 
 TOKEN = "0123456789abcdef-token"
 TLS_KEYS = "certificate = 'server.crt'\nprivate_key = 'server.key'\n"
@@ -22,9 +22,8 @@ def cluster(start_cluster):
 def directory(cluster):
     """The gateway's directory, with self-signed certificates and a token file as a Windows editor saves it."""
     path = Gateway(cluster).config_file.parent
-    for name in ["server", "client", "stranger"]:
-        command = f"openssl req -x509 -newkey ed25519 -nodes -subj /CN={name} -addext subjectAltName=IP:127.0.0.1"
-        subprocess.run([*command.split(), "-keyout", f"{name}.key", "-out", f"{name}.crt"], cwd=path, check=True)
+    for name in ["server", "client", "untrusted"]:
+        create_certificate(path, name)
     (path / "tokens").write_bytes(f"\ufeff{TOKEN}\r\n\r\nanother-token-of-some-length\r\n".encode())
     (path / "short_tokens").write_text("secret\n")
     (path / "original.toml").write_text((path / "node.toml").read_text())
@@ -59,8 +58,17 @@ def test_tls_with_tokens(cluster, directory):
 def test_tls_with_client_certificates(cluster, directory):
     restart_with_http_table(cluster, directory, TLS_KEYS + "client_ca_certificate = 'client.crt'")
     assert fetch_status_code(cluster, directory, "--cert", "client.crt", "--key", "client.key") == 200
-    assert fetch_status_code(cluster, directory, "--cert", "stranger.crt", "--key", "stranger.key") == 0
+    assert fetch_status_code(cluster, directory, "--cert", "untrusted.crt", "--key", "untrusted.key") == 0
     assert fetch_status_code(cluster, directory) == 0
+
+
+def test_intermediate_client_authority_is_trusted_without_its_root(cluster, directory):
+    root = create_certificate(directory, "root")
+    create_certificate(directory, "employee", issuer=create_certificate(directory, "intermediate", issuer=root))
+    create_certificate(directory, "other_employee", issuer=root)
+    restart_with_http_table(cluster, directory, TLS_KEYS + "client_ca_certificate = 'intermediate.crt'")
+    assert fetch_status_code(cluster, directory, "--cert", "employee.crt", "--key", "employee.key") == 200
+    assert fetch_status_code(cluster, directory, "--cert", "other_employee.crt", "--key", "other_employee.key") == 0
 
 
 @pytest.mark.parametrize(

@@ -1,21 +1,29 @@
 """The gateway's DICOM interface on a running cluster, with DCMTK's tools and Orthanc as its peers."""
 
 import concurrent.futures
+import contextlib
 import itertools
 import json
 import os
 import re
 import signal
 import socket
-import subprocess
+import struct
 import urllib.request
 
 import numpy as np
 import pytest
 from conftest import wait_until
-from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
+from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset, write_with_unknown_representations
 from dicom_peers import Orthanc, find_free_port, parse_report, run_dcmtk, run_server
-from gateway_client import Gateway, compile_chest_model, compute_references, publish_model, select_result
+from gateway_client import (
+    Gateway,
+    compile_chest_model,
+    compute_references,
+    create_certificate,
+    publish_model,
+    select_result,
+)
 from PIL import Image
 
 LOCAL_LINKS = {"gateways": 1, "round_trip_ms": 0, "bandwidth_mbit_s": 0}
@@ -204,6 +212,44 @@ def test_stow(gateway, running_pacs, create_scan, get_reference):
     assert gateway.send_request("/dicomweb/studies", body, {"Content-Type": "image/png"}).status == 415
 
 
+def test_attributes_of_unknown_representation_reach_the_report(gateway, running_pacs, create_scan):
+    dataset, path = create_scan(IssuerOfPatientID="TESTISSUER")
+    write_with_unknown_representations(dataset, path, ["PatientID", "IssuerOfPatientID"])
+    assert gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE).status == 200
+    report = parse_report(running_pacs.wait_for_report(dataset))[0]
+    assert (report.PatientID, report.IssuerOfPatientID) == (PATIENT_ID, "TESTISSUER")
+
+
+def encode_item(item_type, value):
+    return struct.pack(">BxH", item_type, len(value)) + value
+
+
+def encode_pdu(pdu_type, value):
+    return struct.pack(">BxI", pdu_type, len(value)) + value
+
+
+def test_oversized_command_ends_only_its_association(gateway):
+    """DCMTK parses a command recursively, in the gateway's own process."""
+    syntaxes = encode_item(0x30, b"1.2.840.10008.1.1") + encode_item(0x40, b"1.2.840.10008.1.2")
+    request = [
+        struct.pack(">Hxx16s16s32x", 1, gateway.ae_title.encode().ljust(16), b"ECHOSCU".ljust(16)),
+        encode_item(0x10, b"1.2.840.10008.3.1.1.1"),
+        encode_item(0x20, b"\x01\0\0\0" + syntaxes),
+        encode_item(0x50, encode_item(0x51, struct.pack(">I", 16384))),
+    ]
+    nested_sequences = b"\x08\x00\x40\x11\xff\xff\xff\xff\xfe\xff\x00\xe0\xff\xff\xff\xff" * 250
+    command_fragment = encode_pdu(4, struct.pack(">IBB", len(nested_sequences) + 2, 1, 1) + nested_sequences)
+    aborted_count = gateway.get_count("associations", "aborted")
+    with socket.create_connection(("127.0.0.1", gateway.port), timeout=30) as connection:
+        connection.sendall(encode_pdu(1, b"".join(request)))
+        assert connection.recv(4096)[0] == 2
+        with contextlib.suppress(ConnectionError):
+            connection.sendall(command_fragment * 400)
+            connection.recv(4096)
+    wait_until(lambda: gateway.get_count("associations", "aborted") > aborted_count)
+    assert gateway.run_tool("echoscu")[0] == 0
+
+
 def test_silent_connections_block_no_sender_and_are_limited(gateway):
     connections = [socket.create_connection(("127.0.0.1", gateway.port)) for _ in range(4)]
     assert gateway.run_tool("echoscu", "--acse-timeout", 5)[0] == 0
@@ -310,25 +356,19 @@ def test_sample_files_with_the_filter_off(run_twinfer, start_cluster, compiled, 
                 assert result == get_reference(path), entry["file"]
 
 
-def create_certificate(directory, name, address="127.0.0.1"):
-    """Returns the key and the self-signed certificate."""
-    key, certificate = directory / f"{name}.key", directory / f"{name}.pem"
-    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", certificate]
-    subprocess.run([*command, "-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{address}"], check=True)
-    return key, certificate
-
-
 def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_scan, get_reference, tmp_path):
-    own, peer, unknown = (create_certificate(tmp_path, name) for name in ["gateway", "pacs", "unknown"])
+    own, root = (create_certificate(tmp_path, name) for name in ["gateway", "root"])
+    intermediate, unknown = (create_certificate(tmp_path, name, issuer=root) for name in ["intermediate", "unknown"])
+    peer = create_certificate(tmp_path, "pacs", issuer=intermediate)
     other_host = create_certificate(tmp_path, "other_host", "127.0.0.2")
-    (tmp_path / "trusted.pem").write_text(peer[1].read_text() + other_host[1].read_text())
+    (tmp_path / "trusted.pem").write_text(intermediate[1].read_text() + other_host[1].read_text())
     (tmp_path / "reports").mkdir()
     port = find_free_port()
     settings = [
         *describe_destination(port, "STORESCP"),
         *(f"{table}.private_key={own[0]}" for table in ["dicom", "dicom.reports"]),
         *(f"{table}.certificate={own[1]}" for table in ["dicom", "dicom.reports"]),
-        f"dicom.client_ca_certificate={peer[1]}",
+        f"dicom.client_ca_certificate={intermediate[1]}",
         f"dicom.reports.ca_certificate={tmp_path / 'trusted.pem'}",
     ]
 

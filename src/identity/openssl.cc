@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 
 namespace twinfer::identity {
 namespace {
@@ -15,9 +16,6 @@ std::string get_written_text(BIO* output) {
   const size_t size = BIO_get_mem_data(output, &data);
   return {data, size};
 }
-
-// Replaces OpenSSL's prompt on the terminal.
-int refuse_passphrase(char*, int, int, void*) { return -1; }
 
 }  // namespace
 
@@ -70,6 +68,12 @@ std::string encode_private_key(const PrivateKey& key) {
   const auto output = adopt_pointer(BIO_new(BIO_s_mem()), BIO_free_all);
   TWINFER_CHECK(PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr) == 1);
   return get_written_text(output.get());
+}
+
+int refuse_passphrase(char*, int, int, void*) { return -1; }
+
+void trust_intermediate_authorities(SSL_CTX* context) {
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
 }
 
 std::string take_openssl_error() {

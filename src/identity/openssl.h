@@ -40,6 +40,12 @@ Result<T> load_pem_file(const std::filesystem::path& path, Result<T> (*parse_pem
   return parsed.is_ok() ? std::move(parsed) : add_context(parsed.get_error(), path.string());
 }
 
+// A pem_password_cb that replaces OpenSSL's prompt on the terminal.
+int refuse_passphrase(char*, int, int, void*);
+
+// By default, OpenSSL trusts a listed CA only if it is self-signed or its root is listed too.
+void trust_intermediate_authorities(SSL_CTX* context);
+
 // Returns the first reason in this thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();
 

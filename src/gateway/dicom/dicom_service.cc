@@ -16,7 +16,7 @@ DicomService::DicomService(const DicomConfig& config, RequestService& service, i
 DicomService::~DicomService() = default;
 
 Status DicomService::start_interfaces(HttpServer& http_server) {
-  imaging::disable_dcmtk_logging();
+  TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
   http_server.add_route(HttpServer::Method::kPost, "/dicomweb/studies(?:/([^/]+))?", [this](HttpRequest& request) {
     if (config_.model_name.empty()) {
       return make_error_response(404, "STOW-RS needs dicom.model or default_model in the gateway's configuration");

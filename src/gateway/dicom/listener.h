@@ -1,13 +1,11 @@
 // The DICOM port: accepts connections, and serves each association on its own thread.
 #pragma once
 
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
 #include <future>
 #include <list>
-#include <thread>
 
 #include "gateway/dicom/association.h"
+#include "gateway/socket_acceptor.h"
 
 namespace twinfer::gateway {
 
@@ -27,14 +25,12 @@ class DicomListener {
     std::future<void> thread;
   };
 
-  void accept_connections(const std::stop_token& stop_token);
+  void start_association(int socket);
 
   AssociationContext context_;
   std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
-  asio::io_context io_context_;
-  asio::ip::tcp::acceptor acceptor_;
   std::list<Connection> connections_;
-  std::jthread accept_thread_;
+  SocketAcceptor acceptor_;
 };
 
 }  // namespace twinfer::gateway

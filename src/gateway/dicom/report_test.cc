@@ -15,7 +15,7 @@ using ::testing::HasSubstr;
 class ReportTest : public ::testing::Test {
  protected:
   ReportTest() {
-    imaging::disable_dcmtk_logging();
+    EXPECT_TRUE(imaging::initialize_dcmtk().is_ok());
     version_->manifest = model::testing::build_tiny_model(1).manifest;
     record_.logits_fixed_point.resize(version_->manifest.labels.size());
   }

@@ -6,6 +6,8 @@
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
+#include "gateway/dicom/command_size_limiter.h"
+
 namespace twinfer::gateway {
 namespace {
 
@@ -16,19 +18,28 @@ void enable_tcp_option(int socket, int option) {
   setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof(is_enabled));
 }
 
-// DCMTK peers write a PDU's header and body separately, with Nagle's algorithm on. The body then waits for the
-// acknowledgement of the header, which the kernel would delay by 40 ms.
-template <typename Connection>
-struct QuickAckConnection final : Connection {
-  using Connection::Connection;
+template <typename Base>
+class Connection final : public Base {
+ public:
+  using Base::Base;
 
   ssize_t read(void* buffer, size_t byte_count) override {
-    const ssize_t result = Connection::read(buffer, byte_count);
-    if (result > 0) {
-      enable_tcp_option(this->getSocket(), TCP_QUICKACK);
+    const ssize_t result = Base::read(buffer, byte_count);
+    if (result <= 0) {
+      return result;
     }
+    if (!limiter_.check_input({static_cast<const uint8_t*>(buffer), size_t(result)})) {
+      errno = EMSGSIZE;
+      return -1;
+    }
+    // DCMTK peers write a PDU's header and body separately, with Nagle's algorithm on. The body then waits for the
+    // acknowledgement of the header, which the kernel would delay by 40 ms.
+    enable_tcp_option(this->getSocket(), TCP_QUICKACK);
     return result;
   }
+
+ private:
+  CommandSizeLimiter limiter_;
 };
 
 Status check_file(const OFCondition& condition, const std::filesystem::path& path) {
@@ -59,6 +70,7 @@ Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFil
   const std::filesystem::path& authority = files.peer_ca_certificate;
   layer->setCertificateVerification(authority.empty() ? DCV_ignoreCertificate : DCV_requireCertificate);
   if (!authority.empty()) {
+    identity::trust_intermediate_authorities(layer->getNativeHandle());
     TWINFER_RETURN_IF_ERROR(
         check_file(layer->addTrustedCertificateFile(authority.c_str(), DCF_Filetype_PEM), authority));
   }
@@ -79,11 +91,11 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
     shutdown(socket, SHUT_RD);
   }
   if (!tls_layer_) {
-    return new QuickAckConnection<DcmTCPConnection>(socket);
+    return new Connection<DcmTCPConnection>(socket);
   }
   SSL* session = SSL_new(tls_layer_->getNativeHandle());
   TWINFER_CHECK(session != nullptr && SSL_set_fd(session, socket) == 1);
-  return new QuickAckConnection<DcmTLSConnection>(socket, session);
+  return new Connection<DcmTLSConnection>(socket, session);
 }
 
 OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {

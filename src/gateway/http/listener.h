@@ -6,9 +6,10 @@
 
 #include <httplib.h>
 
-#include <future>
+#include <semaphore>
 
 #include "gateway/http/server.h"
+#include "gateway/socket_acceptor.h"
 
 namespace twinfer::gateway {
 
@@ -27,11 +28,14 @@ class HttpListener final : public httplib::Server {
 
  private:
   Status create_tls_context(const identity::CredentialFiles& credentials);
-  bool process_and_close_socket(socket_t descriptor) override;
+  void serve_connection(int socket);
 
   const HttpOptions options_;
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> tls_context_{nullptr, SSL_CTX_free};
-  std::future<void> accept_thread_;
+  std::atomic<bool> is_stopping_ = false;
+  std::counting_semaphore<> idle_threads_{ptrdiff_t(options_.thread_count)};
+  httplib::ThreadPool threads_{options_.thread_count};
+  SocketAcceptor acceptor_;  // The library's own loop closes the port after most errors of accept().
 };
 
 }  // namespace twinfer::gateway

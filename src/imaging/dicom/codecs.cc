@@ -9,9 +9,12 @@
 #include <array>
 #include <cstring>
 #include <memory>
+#include <set>
 
 namespace twinfer::imaging {
 namespace {
+
+constexpr std::string_view kCodestreamStart = "\xff\x4f\xff\x51";  // JPEG 2000's SOC and SIZ markers.
 
 Status check_frame(uint32_t height, uint32_t width, uint32_t channel_count, uint32_t bit_depth) {
   if (channel_count != 1 || bit_depth > 16) {
@@ -59,6 +62,39 @@ void keep_first_message(const char* message, void* context) {
   }
 }
 
+// ISO 15444-1 A.4.2: after the main header, each tile-part starts with SOT, its tile's index and its own length.
+size_t count_present_tiles(std::string_view stream) {
+  constexpr size_t kTilePartMarker = 0xff90;
+  constexpr size_t kTilePartHeaderBytes = 12;
+  const auto read_word = [&](size_t offset) -> size_t {
+    return uint8_t(stream[offset]) << 8 | uint8_t(stream[offset + 1]);
+  };
+  std::set<size_t> tile_indices;
+  for (size_t offset = stream.find(kCodestreamStart) + 2; offset + kTilePartHeaderBytes <= stream.size();) {
+    if (read_word(offset) != kTilePartMarker) {
+      offset += tile_indices.empty() ? 2 + read_word(offset + 2) : stream.size();
+      continue;
+    }
+    tile_indices.insert(read_word(offset + 4));
+    const size_t length = read_word(offset + 6) << 16 | read_word(offset + 8);
+    offset += length == 0 ? stream.size() : length;
+  }
+  return tile_indices.size();
+}
+
+// Even in strict mode, OpenJPEG fills a tile that the codestream lacks with zeros.
+Status check_tiles(opj_codec_t* codec, std::string_view stream) {
+  opj_codestream_info_v2_t* information = opj_get_cstr_info(codec);
+  TWINFER_CHECK(information != nullptr);
+  const size_t tile_count = size_t{information->tw} * information->th;
+  opj_destroy_cstr_info(&information);
+  if (const size_t present_count = count_present_tiles(stream); present_count < tile_count) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG 2000: the codestream has only {} of {} tiles",
+                      present_count, tile_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<RawImage> decode_jpeg_ls(std::string_view stream) {
@@ -81,7 +117,7 @@ Result<RawImage> decode_jpeg_ls(std::string_view stream) {
 
 Result<RawImage> decode_jpeg_2000(std::string_view stream) {
   // The standard demands a bare codestream, but some writers wrap it in a JP2 file.
-  const OPJ_CODEC_FORMAT format = stream.starts_with("\xff\x4f") ? OPJ_CODEC_J2K : OPJ_CODEC_JP2;
+  const OPJ_CODEC_FORMAT format = stream.starts_with(kCodestreamStart) ? OPJ_CODEC_J2K : OPJ_CODEC_JP2;
   std::string message;
   const auto make_decoding_error = [&] {
     return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG 2000: {}",
@@ -101,6 +137,7 @@ Result<RawImage> decode_jpeg_2000(std::string_view stream) {
     return make_decoding_error();
   }
   TWINFER_RETURN_IF_ERROR(check_frame(frame->comps->h, frame->comps->w, frame->numcomps, frame->comps->prec));
+  TWINFER_RETURN_IF_ERROR(check_tiles(codec.get(), stream));
   if (!opj_decode(codec.get(), source.get(), frame.get()) || !opj_end_decompress(codec.get(), source.get()) ||
       frame->comps->data == nullptr) {
     return make_decoding_error();
@@ -126,9 +163,11 @@ Result<RawImage> decode_rle(std::string_view stream, uint32_t height, uint32_t w
       return corrupt;
     }
     // The decoder only reads its input. It reports the padding byte as an incomplete run, so its status is not used.
-    DcmRLEDecoder decoder(image.samples.size());
+    // As in an uncompressed frame, a whole extra row means wrong dimensions.
+    const size_t excessive_size = image.samples.size() + std::max<size_t>(width, 2);
+    DcmRLEDecoder decoder(excessive_size);
     decoder.decompress(const_cast<char*>(stream.data()) + begin, end - begin);
-    if (decoder.size() != image.samples.size()) {
+    if (decoder.size() < image.samples.size() || decoder.size() == excessive_size) {
       return corrupt;
     }
     const auto* bytes = static_cast<const uint8_t*>(decoder.getOutputBuffer());

@@ -4,8 +4,6 @@
 #include <dcmtk/dcmdata/dcmetinf.h>
 #include <dcmtk/oflog/oflog.h>
 
-#include <mutex>
-
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::imaging {
@@ -39,13 +37,22 @@ bool is_dicom(std::string_view file_contents) {
          file_contents.starts_with("\x08\x00"sv) || file_contents.starts_with("\x00\x08"sv);
 }
 
-void disable_dcmtk_logging() {
-  static std::once_flag flag;
-  std::call_once(flag, [] { OFLog::configure(OFLogger::OFF_LOG_LEVEL); });
+Status initialize_dcmtk() {
+  static const bool kHasDictionary = [] {
+    OFLog::configure(OFLogger::OFF_LOG_LEVEL);  // Its messages quote attribute values.
+    // Otherwise an attribute with the VR UN reads as hexadecimal text, and such a sequence as absent.
+    dcmEnableUnknownVRConversion.set(OFTrue);
+    return DcmTag(DCM_PatientID).getEVR() == EVR_LO;
+  }();
+  if (!kHasDictionary) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "cannot load DCMTK's data dictionary: unset DCMDICTPATH, or set it to the path of dicom.dic");
+  }
+  return {};
 }
 
 Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_contents, const DcmTagKey& stop_tag) {
-  disable_dcmtk_logging();
+  TWINFER_RETURN_IF_ERROR(initialize_dcmtk());
   if (!is_dicom(file_contents)) {
     return make_error(ErrorCode::kInvalidArgument, "the file is not DICOM");
   }

@@ -12,8 +12,8 @@
 
 namespace twinfer::imaging {
 
-// Call before any other use of DCMTK, whose messages quote attribute values. Thread-safe.
-void disable_dcmtk_logging();
+// Call before any other use of DCMTK. Thread-safe.
+Status initialize_dcmtk();
 
 // Parses the top-level elements before `stop_tag`, or all of them. Leaves compressed pixel data as it is.
 Result<std::unique_ptr<DcmFileFormat>> parse_dicom_file(std::string_view file_contents,

@@ -1,0 +1,31 @@
+// A listening TCP socket and the thread that accepts its connections.
+#pragma once
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+#include <functional>
+#include <thread>
+
+#include "base/result.h"
+#include "config/endpoint.h"
+
+namespace twinfer::gateway {
+
+class SocketAcceptor {
+ public:
+  ~SocketAcceptor() { stop_accepting(); }
+
+  // Called once. `on_accepted` runs on the accepting thread and owns the socket, which has TCP_NODELAY.
+  Status start_accepting(const config::Address& address, std::function<void(int socket)> on_accepted);
+  // Waits for a running `on_accepted`.
+  void stop_accepting();
+
+ private:
+  Status bind_socket(const config::Address& address);
+
+  asio::io_context context_;
+  asio::ip::tcp::acceptor acceptor_{context_};
+  std::jthread thread_;
+};
+
+}  // namespace twinfer::gateway
