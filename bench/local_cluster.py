@@ -118,9 +118,11 @@ class Cluster:
         deadline_s = time.monotonic() + POOL_TIMEOUT_S
         previous_state = None
         while time.monotonic() < deadline_s:
-            leaders = self.take_sample().groups["leader"]
-            state = [(leader["pool_bundle_count"], leader["peer_sent_bytes_total"]) for leader in leaders]
-            if state == previous_state and all(bundle_count > 0 for bundle_count, _ in state):
+            sample = self.take_sample()
+            bundle_counts = [leader["pool_bundle_count"] for leader in sample.groups["leader"]]
+            peer_bytes = sample.sum_counter("leader", "peer_sent_bytes_total")
+            state = (bundle_counts, peer_bytes, sample.sum_counter("dealer", "dealer_correction_bytes_total"))
+            if state == previous_state and min(bundle_counts) > 0:
                 return
             previous_state = state
             time.sleep(1)
