@@ -46,7 +46,7 @@ class ModelLifecycleTest : public ::testing::Test {
     publisher_ = std::make_unique<client::Publisher>(loop_, *network_, pairs_, signer_, verifier_);
   }
 
-  void restart_server(size_t index) {
+  void start_process(size_t index) {
     const config::Endpoint& endpoint = pairs_[index / 2].servers[index % 2];
     processes_[index] = std::make_unique<Process>();
     Process& process = *processes_[index];
@@ -57,6 +57,9 @@ class ModelLifecycleTest : public ::testing::Test {
     process.service = std::make_unique<server::ModelService>(loop_, *process.store, endpoint.identity.organisation);
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
+  }
+  void restart_server(size_t index) {
+    start_process(index);
     loop_.run_for(1ms);
   }
   void start_replication(size_t index) {
@@ -137,6 +140,28 @@ TEST_F(ModelLifecycleTest, ConfirmedChangesSurvivePowerLossAndEachPartyHoldsOnly
     EXPECT_EQ(disks_[index]->files.at(first_[0].version->id.to_hex() + ".share"),
               model::view_as_text(model::serialize_share(first_[index % 2])));
   }
+}
+
+TEST_F(ModelLifecycleTest, AVersionIsUnavailableAndNotUnknownWhileItIsLoadedOrCopied) {
+  const auto expect_query_errors = [&](ErrorCode expected_code) {
+    for (const std::string& version_id : {std::string(), first_[0].version->id.to_bytes()}) {
+      wire::ModelQuery query;
+      query.set_model_name(first_[0].version->manifest.name);
+      query.set_version_id(version_id);
+      const wire::ModelAnswer answer = server::answer_model_query(processes_[0]->catalog, query).answer;
+      EXPECT_EQ(answer.error().code(), static_cast<uint32_t>(expected_code));
+    }
+  };
+  expect_query_errors(ErrorCode::kNotFound);
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  start_process(0);
+  expect_query_errors(ErrorCode::kUnavailable);
+  disks_[0]->files.erase(first_[0].version->id.to_hex() + ".share");
+  restart_server(0);
+  expect_query_errors(ErrorCode::kUnavailable);
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, first_).is_ok());
+  expect_query_errors(ErrorCode::kNotFound);
 }
 
 TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {

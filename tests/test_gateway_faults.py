@@ -184,6 +184,25 @@ def test_request_keeps_its_version_across_an_activation_and_a_restart(run_twinfe
             assert select_result(result) == compute_references(run_twinfer, model, [scan])[scan]
 
 
+def test_scans_wait_while_the_servers_lack_the_active_share(run_twinfer, start_cluster, compiled, references):
+    model, (scan, *_) = compiled
+    with start_cluster(gateways=1, round_trip_ms=0) as cluster, ThreadPoolExecutor() as executor:
+        version = publish_model(run_twinfer, cluster, model)
+        signal_node(cluster, "gateway0")
+        for name in ("pair0-party0", "pair0-party1"):
+            signal_node(cluster, name)
+            os.remove(f"{cluster.get_node(name)['data_directory']}/models/{version}.share")
+            cluster.restart_node(name)
+        cluster.restart_node("gateway0")
+        gateway = Gateway(cluster)
+        assert gateway.submit_scan(scan).status == 503
+        submission = executor.submit(gateway.submit_scan, scan)
+        with pytest.raises(TimeoutError):
+            submission.result(timeout=1)
+        publish_model(run_twinfer, cluster, model)
+        assert select_result(gateway.wait_for_result(submission.result().json["request_id"])) == references[scan]
+
+
 def test_timeout_is_an_explicit_and_final_failure(run_twinfer, start_cluster, compiled):
     model, (scan, *_) = compiled
     settings = ["live_timeout_s=2", "http.synchronous_timeout_s=0.2"]

@@ -3,7 +3,7 @@
 namespace twinfer::client {
 namespace {
 
-// One server may lack a version that others have, so several must deny it.
+// One server may lack a version that others have, so several must deny it. kUnavailable is no denial.
 constexpr uint32_t kMaxErrorCount = 6;
 constexpr Duration kIdleEntryTimeout = std::chrono::hours(1);
 
@@ -77,7 +77,7 @@ void ModelResolver::handle_answer(const wire::ModelAnswer& answer, Bytes descrip
     post_result(entry, version);
   } else if (!entry.version) {
     entry.last_error = version.get_error();
-    ++entry.error_count;
+    entry.error_count += version.get_error().code == ErrorCode::kUnavailable ? 0 : 1;
     entry.next_query_time = loop_.get_time();
   }
 }

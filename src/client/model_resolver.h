@@ -23,7 +23,7 @@ class ModelResolver {
   ModelResolver(EventLoop& loop, RandomSource& random, const PairPool& pool)
       : loop_(loop), random_(random), pool_(pool) {}
 
-  // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server answered.
+  // Calls `on_done` once, within kResolveTimeout. kUnavailable means that no server can answer yet.
   void resolve_model(const std::string& name, std::optional<ModelVersionId> version_id, VersionCallback on_done);
 
   // Sends the queries that are due, and applies the timeouts. Called periodically.

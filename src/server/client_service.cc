@@ -223,8 +223,9 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
 
   const std::shared_ptr<const ServedModel> model = server_.catalog.find_version(version_id);
   if (model == nullptr) {
-    attempt->send_refusal(make_error(ErrorCode::kNotFound, "{} does not serve model version {}",
-                                     server_.config.node.identity.name, version_id.to_hex()));
+    attempt->send_refusal(make_error(server_.catalog.classify_missing_version(version_id),
+                                     "{} does not serve model version {}", server_.config.node.identity.name,
+                                     version_id.to_hex()));
   } else if (const Status validity = check_attempt(message, *model, payload.size() + share.discarded_payload_bytes);
              !validity.is_ok()) {
     attempt->send_refusal(validity.get_error(), {});

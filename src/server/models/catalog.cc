@@ -1,5 +1,7 @@
 #include "server/models/catalog.h"
 
+#include <algorithm>
+
 namespace twinfer::server {
 
 Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share) {
@@ -29,6 +31,13 @@ bool ModelCatalog::is_active(const ServedModel& model) const {
   return active_model && active_model->version->id == model.version->id;
 }
 
+ErrorCode ModelCatalog::classify_missing_version(std::optional<ModelVersionId> version_id) const {
+  const bool is_expected =
+      version_id && !retired_version_ids_.contains(*version_id) &&
+      std::ranges::any_of(activations_, [&](const auto& entry) { return entry.second.version_id == *version_id; });
+  return !is_loaded_ || is_expected ? ErrorCode::kUnavailable : ErrorCode::kNotFound;
+}
+
 void ModelCatalog::add_change_listener(Callback<void()> listener) { listeners_.push_back(std::move(listener)); }
 
 void ModelCatalog::add_version(std::shared_ptr<const ServedModel> model) {
@@ -39,6 +48,7 @@ void ModelCatalog::add_version(std::shared_ptr<const ServedModel> model) {
 }
 
 void ModelCatalog::remove_version(ModelVersionId version_id) {
+  retired_version_ids_.insert(version_id);
   if (versions_.erase(version_id) > 0) {
     notify_listeners();
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,9 @@ class ModelCatalog {
   std::shared_ptr<const ServedModel> find_active_version(const std::string& name) const;
   std::optional<Activation> find_activation(const std::string& name) const;
   bool is_active(const ServedModel& model) const;
+  // For a version that is not served: kUnavailable while the disk is being read, or if the version is activated and its
+  // share has yet to be copied, and otherwise kNotFound. `version_id` is empty for a name without an activation.
+  ErrorCode classify_missing_version(std::optional<ModelVersionId> version_id) const;
   const std::map<ModelVersionId, std::shared_ptr<const ServedModel>>& get_versions() const { return versions_; }
 
   // `listener` runs inside each of the calls below that changes the catalog.
@@ -50,12 +54,15 @@ class ModelCatalog {
   void remove_version(ModelVersionId version_id);
   // Ignores an activation that is not greater than the name's current one.
   void apply_activation(const std::string& name, Activation activation);
+  void mark_loaded() { is_loaded_ = true; }
 
  private:
   void notify_listeners();
 
   std::map<ModelVersionId, std::shared_ptr<const ServedModel>> versions_;
   std::map<std::string, Activation> activations_;
+  std::set<ModelVersionId> retired_version_ids_;
+  bool is_loaded_ = false;
   std::vector<Callback<void()>> listeners_;
 };
 

@@ -33,6 +33,13 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
     if (auto model = catalog.find_active_version(name)) {
       return model;
     }
+    const std::optional<Activation> activation = catalog.find_activation(name);
+    if (catalog.classify_missing_version(activation ? std::optional(activation->version_id) : std::nullopt) ==
+        ErrorCode::kUnavailable) {
+      return make_error(
+          ErrorCode::kUnavailable,
+          "model '{}' has no active version on this server until its share is loaded, copied or published again", name);
+    }
     return make_error(ErrorCode::kNotFound,
                       "model '{}' has no active version on this server; its vendor must publish and activate one",
                       name);
@@ -41,7 +48,8 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
   if (auto model = catalog.find_version(version_id); model && model->version->manifest.name == name) {
     return model;
   }
-  return make_error(ErrorCode::kNotFound, "model '{}' has no version {} on this server", name, version_id.to_hex());
+  return make_error(catalog.classify_missing_version(version_id), "model '{}' has no version {} on this server", name,
+                    version_id.to_hex());
 }
 
 }  // namespace

@@ -195,6 +195,7 @@ void ModelStore::adopt_contents(Contents contents) {
     }
   }
   is_loaded_ = true;
+  catalog_.mark_loaded();
   run_on_disk(
       [retired_ids](ModelDisk& disk) {
         std::ranges::for_each(retired_ids, [&](ModelVersionId id) { remove_version_files(disk, id); });
