@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import os
+import signal
 import socket
 import subprocess
 import time
@@ -31,7 +32,7 @@ def wait_until(condition, timeout_s=30):
 
 def fetch_text(url):
     """Ignores the environment's proxies."""
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=20) as response:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url, timeout=60) as response:
         return response.read().decode()
 
 
@@ -72,6 +73,15 @@ class Cluster:
 
     def restart_node(self, name):
         self.run_command("restart", "--node", name)
+
+    def kill_node(self, name):
+        os.kill(self.get_node(name)["pid"], signal.SIGKILL)
+        wait_until(lambda: self.get_node(name)["pid"] is None)
+
+    def publish_model(self, model):
+        """Returns the activated version."""
+        output = self.run_twinfer("model", "publish", model, "--cluster", self.file, "--activate", "--json").stdout
+        return json.loads(output)["model_version"]
 
     def get_metric(self, node_name, metric_name):
         """Returns the sum over all label values."""

@@ -101,6 +101,20 @@ def test_config_check_names_the_file_line_and_key(fleet, run_twinfer):
     assert f"cluster.toml:{line_number}: key 'pairs[0].draining': expected true or false" in result.stderr
 
 
+def test_the_cluster_file_digest_ignores_only_what_editors_change(fleet, run_twinfer):
+    def compute_digest(text):
+        (fleet / "copy.toml").write_bytes(text.encode())
+        return json.loads(run_twinfer("config", "check", "cluster", "copy.toml", "--json").stdout)[
+            "cluster_file_digest"
+        ]
+
+    text = (fleet / "cluster.toml").read_text()
+    variants = [text, "\ufeff" + text.replace("\n", "\r\n"), text.rstrip(), text.replace("id = 0", "id = 0 \n")]
+    (digest,) = set(map(compute_digest, variants))
+    assert len(digest) == 32
+    assert compute_digest(text.replace("id = 0", "id = 1")) != digest
+
+
 def test_status_reports_a_paused_node_and_needs_a_monitor(start_cluster, run_twinfer):
     with start_cluster() as cluster:
         hospital = tomllib.loads(cluster.file.read_text())["hospital_credentials"][0]
@@ -116,7 +130,7 @@ def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 3)
     exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
     with start_cluster(round_trip_ms=0) as cluster:
-        run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate")
+        cluster.publish_model(model)
         run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear")
     for party, path in enumerate(exports):
         run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)

@@ -1,7 +1,5 @@
 // twinfer model compile
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-#include <absl/strings/strip.h>
 
 #include <map>
 #include <memory>
@@ -9,6 +7,7 @@
 #include "base/file.h"
 #include "cli/command.h"
 #include "compiler/compiler.h"
+#include "config/text_lines.h"
 #include "model/model_file.h"
 
 namespace twinfer::cli {
@@ -46,8 +45,7 @@ Result<std::vector<std::string>> read_labels(const std::string& path) {
   if (text.find('\0') != std::string::npos) {
     return make_error(ErrorCode::kInvalidArgument, "--labels-file {} is not UTF-8 text; convert it from UTF-16", path);
   }
-  std::vector<std::string> labels =
-      absl::StrSplit(absl::StripPrefix(text, "\xef\xbb\xbf"), absl::ByAnyChar("\r\n"), absl::SkipWhitespace());
+  std::vector<std::string> labels = config::split_text_lines(text);
   if (labels.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "--labels-file {} is empty, expected one label per line", path);
   }

@@ -4,16 +4,20 @@
 #include <openssl/sha.h>
 
 #include "base/file.h"
+#include "config/text_lines.h"
 
 namespace twinfer::config {
 namespace {
 
 constexpr size_t kMaxFileBytes = 16 << 20;
 
-std::string compute_short_digest(std::string_view text) {
+// Ignores the whitespace that editors and version control change. At 128 bits, nobody can construct two files that
+// organisations would confirm as equal.
+std::string compute_digest(const std::string& file_text) {
+  const std::string text = fmt::format("{}", fmt::join(split_text_lines(file_text), "\n"));
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 8, ""));
+  return fmt::format("{:02x}", fmt::join(digest.begin(), digest.begin() + 16, ""));
 }
 
 Error make_key_error(const std::filesystem::path& path, const toml::node& node, std::string_view prefix,
@@ -31,7 +35,7 @@ TableReader::TableReader(std::shared_ptr<Document> document, const toml::table& 
 
 Result<TableReader> TableReader::open_file(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
-  const auto document = std::make_shared<Document>(Document{path, compute_short_digest(text)});
+  const auto document = std::make_shared<Document>(Document{path, compute_digest(text)});
   try {
     document->root = toml::parse(text);
   } catch (const toml::parse_error& error) {

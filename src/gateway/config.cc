@@ -1,11 +1,11 @@
 #include "gateway/config.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
 
 #include "base/file.h"
 #include "base/worker_pool.h"
 #include "config/table_reader.h"
+#include "config/text_lines.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -16,13 +16,9 @@ constexpr size_t kMaxDefaultDecoderCount = 8;
 
 // One token per line.
 Result<std::vector<std::string>> read_tokens(const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(std::string text, read_file(path, kMaxTokenFileBytes));
-  if (constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF"; text.starts_with(kByteOrderMark)) {
-    text.erase(0, kByteOrderMark.size());
-  }
-  std::vector<std::string> tokens = absl::StrSplit(text, '\n', absl::SkipWhitespace());
-  for (std::string& token : tokens) {
-    absl::StripAsciiWhitespace(&token);
+  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxTokenFileBytes));
+  std::vector<std::string> tokens = config::split_text_lines(text);
+  for (const std::string& token : tokens) {
     const auto is_token_character = [](char character) { return absl::ascii_isgraph(character) && character != '%'; };
     if (token.size() < kMinTokenLength || !std::ranges::all_of(token, is_token_character)) {
       return make_error(ErrorCode::kInvalidArgument,

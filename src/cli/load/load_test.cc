@@ -38,6 +38,8 @@ TEST(WorkloadTest, RefusesAMalformedRequestAndAcceptsIntegersWithADecimalPoint) 
               ::testing::HasSubstr("line 2 is not valid JSON"));
   EXPECT_THAT(parse_trace(R"({"time_s": 1, "hospital": 3.5, "scan_index": 7, "model": "a"})").get_error().message,
               ::testing::HasSubstr("hospital is 3.5"));
+  EXPECT_THAT(parse_trace(line + "\n" + R"({"time_s": 1, "hospital": 3, "scan_index": 7})").get_error().message,
+              ::testing::HasSubstr("line 2 lacks the key model"));
 }
 
 TEST(LoadReportTest, MissesRankLast) {

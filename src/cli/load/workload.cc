@@ -81,7 +81,13 @@ Result<std::vector<ScheduledRequest>> parse_trace(std::string_view text) {
       return make_error(ErrorCode::kInvalidArgument, "trace line {} is not valid JSON, expected one object per line",
                         line_number);
     }
-    if (!std::ranges::all_of(kRequestKeys, [&](const char* key) { return line.contains(key); })) {
+    const auto lacks_key = [&](const char* key) { return !line.contains(key); };
+    const auto missing_key_count = std::ranges::count_if(kRequestKeys, lacks_key);
+    if (missing_key_count == 1) {
+      return make_error(ErrorCode::kInvalidArgument, "trace line {} lacks the key {}", line_number,
+                        *std::ranges::find_if(kRequestKeys, lacks_key));
+    }
+    if (missing_key_count > 1) {
       if (line_text.find_first_not_of(" \t\r") != std::string::npos && skipped_line_count++ == 0) {
         first_skipped_line_number = line_number;
       }
