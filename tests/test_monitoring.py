@@ -5,18 +5,16 @@ import math
 import os
 import re
 import signal
-import socket
 import subprocess
 import urllib.error
 import urllib.parse
-import urllib.request
 
 import pytest
-from conftest import REPOSITORY, wait_until
+from conftest import REPOSITORY, fetch_text, reserve_address, wait_until
+from gateway_client import Gateway
 from small_models import compile_linear_model, write_scans
 
 PROMETHEUS_FILES = REPOSITORY / "deploy/prometheus"
-OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @pytest.fixture(scope="module")
@@ -33,16 +31,12 @@ def query(cluster, tmp_path_factory):
     (directory / "rules.yml").symlink_to(PROMETHEUS_FILES / "rules.yml")
     targets = [urllib.parse.urlparse(node["metrics_url"]).netloc for node in cluster.get_status()["nodes"]]
     (directory / "targets.json").write_text(json.dumps([{"targets": targets}]))
-    with socket.socket() as reservation:
-        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
-        address = f"127.0.0.1:{reservation.getsockname()[1]}"
+    with reserve_address() as address:
 
         def run_query(expression):
             url = f"http://{address}/api/v1/query?" + urllib.parse.urlencode({"query": expression})
             try:
-                with OPENER.open(url, timeout=10) as response:
-                    return [float(series["value"][1]) for series in json.load(response)["data"]["result"]]
+                return [float(series["value"][1]) for series in json.loads(fetch_text(url))["data"]["result"]]
             except urllib.error.URLError as error:
                 assert getattr(error, "code", 503) == 503, f"invalid query: {expression}"
                 return []  # Prometheus is starting.
@@ -56,11 +50,6 @@ def query(cluster, tmp_path_factory):
                 process.kill()
 
 
-def fetch_metrics(node):
-    with OPENER.open(node["metrics_url"], timeout=10) as response:
-        return response.read().decode()
-
-
 def test_the_rules_pass_their_unit_tests_and_each_alert_is_tested_and_documented():
     subprocess.run(["promtool", "test", "rules", "rules_test.yml"], cwd=PROMETHEUS_FILES, check=True)
     for alert in re.findall(r"alert: (\w+)", (PROMETHEUS_FILES / "rules.yml").read_text()):
@@ -69,19 +58,22 @@ def test_the_rules_pass_their_unit_tests_and_each_alert_is_tested_and_documented
 
 
 def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
-    pages = "".join(fetch_metrics(node) for node in cluster.get_status()["nodes"] if node["role"] != "gateway")
+    Gateway(cluster).send_request("/v1/models/absent/requests", b"counts as an invalid submission")
+    pages = "".join(fetch_text(node["metrics_url"]) for node in cluster.get_status()["nodes"])
     sample_names = set(re.findall(r"(?m)^\w+", pages))
+    sample_names.add("twinfer_gateway_dicom_report_attempts_total")  # Needs a PACS, so test_gateway_dicom.py reads it.
     assert (
         set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))
         <= sample_names
     )
-    manual = (REPOSITORY / "docs/monitoring.md").read_text()
-    assert not [name for name in re.findall(r"# TYPE (?:twinfer_)?(\w+)", pages) if f"`{name}" not in manual]
+    manual = "".join((REPOSITORY / f"docs/{name}.md").read_text() for name in ("monitoring", "gateway", "dicom"))
+    names = re.findall(r"# TYPE (?:twinfer_)?(?:gateway_)?(\w+)", pages)
+    assert not [name for name in names if f"`{name}" not in manual.replace("twinfer_gateway_", "")]
 
 
 def test_prometheus_counts_the_scans_and_answers_every_dashboard_query(cluster, query, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 30)
-    run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate")
+    cluster.publish_model(model)
     arguments = ["infer", scans, "--cluster", cluster.file, "--model", "linear"]
     run_twinfer(*arguments)
     wait_until(lambda: query("twinfer_attempt_seconds_count") == [30, 30])

@@ -86,3 +86,15 @@ groups:
         expr: min by (organisation) (twinfer_authority_expiry_timestamp_seconds) - time() < 90 * 86400
         labels: {severity: warning}
         annotations: {summary: "The CA of {{ $labels.organisation }} expires within 90 days"}
+      - alert: TwinferGatewayRefusesScans
+        expr: sum without (interface) (rate(twinfer_gateway_submissions_total{outcome=~"spool_full|unavailable"}[5m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses scans: {{ $labels.outcome }}"}
+      - alert: TwinferReportsUndelivered
+        expr: >
+          twinfer_gateway_undelivered_result_count > 0
+          unless on (instance) rate(twinfer_gateway_dicom_report_attempts_total{outcome="delivered"}[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The PACS takes no reports from {{ $labels.instance }}"}

@@ -152,3 +152,23 @@ tests:
         exp_alerts:
           - exp_labels: {organisation: vendor, severity: warning}
             exp_annotations: {summary: "The CA of vendor expires within 90 days"}
+
+  - name: gateways
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_gateway_submissions_total{instance="a", interface="dicom", outcome="spool_full"}', values: '0+1x60'}
+      - {series: 'twinfer_gateway_submissions_total{instance="b", interface="dicom", outcome="invalid"}', values: '0+1x60'}
+      - {series: 'twinfer_gateway_undelivered_result_count{instance="a"}', values: '3x60'}
+      - {series: 'twinfer_gateway_undelivered_result_count{instance="b"}', values: '3x60'}
+      - {series: 'twinfer_gateway_dicom_report_attempts_total{instance="b", outcome="delivered"}', values: '0+5x60'}
+    alert_rule_test:
+      - alertname: TwinferGatewayRefusesScans
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, outcome: spool_full, severity: critical}
+            exp_annotations: {summary: "a refuses scans: spool_full"}
+      - alertname: TwinferReportsUndelivered
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The PACS takes no reports from a"}
