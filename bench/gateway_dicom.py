@@ -20,7 +20,8 @@ from pathlib import Path
 
 import numpy as np
 import pydicom
-from gateway_interfaces import LARGE_SIZE, compile_model, encode_dicom, run_twinfer, start_gateway
+from gateway_setup import LARGE_SIZE, compile_model, encode_dicom, start_gateway
+from local_cluster import DEFAULT_BINARY, Program
 from PIL import Image
 from pydicom import uid
 
@@ -156,13 +157,15 @@ def read_cpu_time_s(pid: int) -> float:
 
 
 def run_cases(options: argparse.Namespace, directory: Path, pid: int) -> None:
-    status = run_twinfer(options.binary, "cluster", "status", "--directory", directory / "cluster", "--json")
+    status = Program(options.binary).run_command("cluster", "status", "--directory", directory / "cluster", "--json")
     port = next(node["dicom_port"] for node in json.loads(status)["nodes"] if node["role"] == "gateway")
     columns = ["MB", "scans/s", "response p50", "response p99", "report p50", "report p99", "CPU ms"]
     print(f"{'syntax':<20}", *(f"{column:>12}" for column in columns))
     for syntax in options.syntaxes:
         path = write_scan(directory, syntax)
-        reference = json.loads(run_twinfer(options.binary, "reference", directory / "linear.twm", path, "--json"))
+        reference = json.loads(
+            Program(options.binary).run_command("reference", directory / "linear.twm", path, "--json")
+        )
         case = (port, load_scan(path), directory / "reports", list(reference["scores"].values()))
         rate = options.rate if syntax == "uncompressed" else options.compressed_rate
         count = round(rate * options.duration_s)
@@ -176,7 +179,7 @@ def run_cases(options: argparse.Namespace, directory: Path, pid: int) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("--binary", type=Path, default=Path(__file__).parent.parent / "build/release/bin/twinfer")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--rate", type=float, default=20, help="uncompressed scans per second")
     parser.add_argument("--compressed-rate", type=float, default=2, help="compressed scans per second")
     parser.add_argument("--duration-s", type=float, default=30, help="per syntax")

@@ -24,7 +24,7 @@ class Program:
     """A twinfer binary that runs on `cores`."""
 
     binary: Path
-    cores: Sequence[int]
+    cores: Sequence[int] = tuple(sorted(os.sched_getaffinity(0)))
     environment: Sequence[str] = ()
 
     def build_command(self, *arguments: object) -> list[str]:

@@ -10,7 +10,6 @@ import argparse
 import json
 import shutil
 import statistics
-import subprocess
 import sys
 import time
 from pathlib import Path
@@ -18,10 +17,10 @@ from typing import Any
 
 import numpy as np
 import onnxruntime
+from local_cluster import DEFAULT_BINARY, Program
 from numpy.typing import NDArray
 from PIL import Image
 
-REPOSITORY = Path(__file__).resolve().parent.parent
 COLUMNS = (
     "Model",
     "Compile s",
@@ -37,15 +36,8 @@ COLUMNS = (
 PAUSE_S = 2
 
 
-def run_twinfer(binary: Path, *arguments: object) -> str:
-    result = subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True, check=False)
-    if result.returncode != 0:
-        sys.exit(f"twinfer {arguments[0]} failed:\n{result.stdout}{result.stderr}")
-    return result.stdout
-
-
 def run_json_command(binary: Path, *arguments: object) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in run_twinfer(binary, *arguments, "--json").splitlines()]
+    return [json.loads(line) for line in Program(binary).run_command(*arguments, "--json").splitlines()]
 
 
 def compute_float_logits(model: Path, scans: list[Path]) -> NDArray[np.float64]:
@@ -77,8 +69,8 @@ def measure_latencies(binary: Path, model: Path, references: list[dict[str, Any]
     cluster = ["--cluster", directory / "cluster.toml"]
     latencies = []
     try:
-        run_twinfer(binary, "cluster", "up", "--directory", directory)
-        run_twinfer(binary, "model", "publish", model, *cluster, "--activate")
+        Program(binary).run_command("cluster", "up", "--directory", directory)
+        Program(binary).run_command("model", "publish", model, *cluster, "--activate")
         for reference in references:
             (result,) = run_json_command(binary, "infer", reference["scan"], *cluster, "--model", model.stem)
             if result["logits_fixed_point"] != reference["logits_fixed_point"]:
@@ -86,7 +78,7 @@ def measure_latencies(binary: Path, model: Path, references: list[dict[str, Any]
             latencies.append(result["latency_s"])
             time.sleep(PAUSE_S)
     finally:
-        run_twinfer(binary, "cluster", "down", "--directory", directory)
+        Program(binary).run_command("cluster", "down", "--directory", directory)
     return latencies[1:]
 
 
@@ -94,7 +86,7 @@ def measure_model(onnx_path: Path, arguments: argparse.Namespace) -> list[str]:
     model = arguments.work_directory / f"{onnx_path.stem}.twm"
     options = ["--name", model.stem, "--calibration", arguments.scans / "calibration", "--output", model]
     start_time = time.monotonic()
-    run_twinfer(arguments.binary, "model", "compile", onnx_path, *options)
+    Program(arguments.binary).run_command("model", "compile", onnx_path, *options)
     compile_duration_s = time.monotonic() - start_time
     (cost,) = run_json_command(arguments.binary, "model", "inspect", model)
     scans = sorted(arguments.scans.glob("test/*/*.png"))
@@ -121,7 +113,7 @@ def main() -> None:
     parser.add_argument("--scans", type=Path, required=True, help="directory with calibration/ and test/")
     parser.add_argument("--work-directory", type=Path, required=True, help="for compiled models and clusters")
     parser.add_argument("--timed-scan-count", type=int, default=5, help="per model")
-    parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/release/bin/twinfer")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     arguments = parser.parse_args()
 
     arguments.work_directory.mkdir(parents=True, exist_ok=True)

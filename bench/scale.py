@@ -10,7 +10,7 @@ import statistics
 import time
 from pathlib import Path
 
-from local_cluster import MODEL_NAME, Cluster, Program, read_process_counters, start_cluster
+from local_cluster import DEFAULT_BINARY, MODEL_NAME, Cluster, Program, read_process_counters, start_cluster
 
 PAIRS_PER_DEALER = 2
 RATE_PER_PAIR_SCANS_PER_S = 0.2
@@ -52,13 +52,13 @@ def measure_fleet(program: Program, pair_count: int, arguments: argparse.Namespa
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path("build/release/bin/twinfer"))
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     parser.add_argument("--model", type=Path, required=True, help=f"a .twm file of a model named {MODEL_NAME}")
     parser.add_argument("--scans", type=Path, required=True)
     parser.add_argument("--pairs", type=int, nargs="+", default=[4, 64, 256])
     parser.add_argument("--duration-s", type=float, default=30)
     arguments = parser.parse_args()
-    program = Program(arguments.binary.resolve(), sorted(os.sched_getaffinity(0)))
+    program = Program(arguments.binary.resolve())
     for pair_count in arguments.pairs:
         measure_fleet(program, pair_count, arguments)
 

@@ -80,12 +80,6 @@ def compile_chest_model(run_twinfer, directory, scan_count, labels=LABELS):
     return model, sorted((directory / "scans").iterdir())
 
 
-def publish_model(run_twinfer, cluster, model):
-    """Returns the activated version."""
-    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
-    return json.loads(output)["model_version"]
-
-
 def create_certificate(directory, name, address="127.0.0.1", issuer=None):
     """Returns the key and the certificate, which can be the `issuer` of others. It is self-signed without one."""
     key, certificate = directory / f"{name}.key", directory / f"{name}.crt"

@@ -9,11 +9,10 @@ import re
 import signal
 import socket
 import struct
-import urllib.request
 
 import numpy as np
 import pytest
-from conftest import wait_until
+from conftest import fetch_text, wait_until
 from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset, write_with_unknown_representations
 from dicom_peers import Orthanc, find_free_port, parse_report, run_dcmtk, run_server
 from gateway_client import (
@@ -21,7 +20,6 @@ from gateway_client import (
     compile_chest_model,
     compute_references,
     create_certificate,
-    publish_model,
     select_result,
 )
 from PIL import Image
@@ -37,7 +35,7 @@ class DicomGateway(Gateway):
     def __init__(self, run_twinfer, cluster, model):
         super().__init__(cluster)
         self.cluster = cluster
-        self.version = publish_model(run_twinfer, cluster, model)
+        self.version = cluster.publish_model(model)
         node = cluster.get_node("gateway0")
         self.port, self.ae_title = node["dicom_port"], node["ae_title"]
 
@@ -50,16 +48,14 @@ class DicomGateway(Gateway):
         return [int(status, 16) for status in re.findall(r"DIMSE Status +: 0x(\w+)", output)]
 
     def read_metrics(self):
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        return opener.open(self.cluster.get_node("gateway0")["metrics_url"]).read().decode()
+        return fetch_text(self.cluster.get_node("gateway0")["metrics_url"])
 
     def get_count(self, metric, outcome):
         match = re.search(rf'_dicom_{metric}_total{{outcome="{outcome}"}} (\d+)', self.read_metrics())
         return int(match[1]) if match else 0
 
     def kill_and_restart(self):
-        os.kill(self.cluster.get_node("gateway0")["pid"], signal.SIGKILL)
-        wait_until(lambda: self.cluster.get_node("gateway0")["pid"] is None)
+        self.cluster.kill_node("gateway0")
         self.cluster.restart_node("gateway0")
 
 

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway, compile_chest_model, compute_references, publish_model, select_result
+from gateway_client import Gateway, compile_chest_model, compute_references, select_result
 from small_models import compile_linear_model, write_scans
 
 KILL_COUNT = 20
@@ -84,7 +84,7 @@ class RecordingClients:
 
 def test_killing_the_gateway_under_load_loses_and_changes_nothing(run_twinfer, start_cluster, compiled, references):
     with start_cluster(gateways=1, round_trip_ms=10) as cluster:
-        publish_model(run_twinfer, cluster, compiled[0])
+        cluster.publish_model(compiled[0])
         gateway = Gateway(cluster)
         clients = RecordingClients(gateway, list(references))
         generator = random.Random(1)
@@ -121,7 +121,7 @@ def test_killing_the_gateway_under_load_loses_and_changes_nothing(run_twinfer, s
 
 def test_full_spool_refuses_and_accepted_requests_outlast_an_outage(run_twinfer, start_cluster, compiled, references):
     with start_cluster(gateways=1, round_trip_ms=0, gateway_set="spool_limit_mib=1") as cluster:
-        publish_model(run_twinfer, cluster, compiled[0])
+        cluster.publish_model(compiled[0])
         gateway = Gateway(cluster)
         signal_node(cluster, "pair0-party1")
         wait_until(lambda: gateway.send_request("/v2/health/ready").status == 503)
@@ -146,7 +146,7 @@ def test_full_spool_refuses_and_accepted_requests_outlast_an_outage(run_twinfer,
 def test_waiting_backfill_leaves_threads_for_live_scans_and_health(run_twinfer, start_cluster, compiled):
     model, (scan, *_) = compiled
     with start_cluster(gateways=1, round_trip_ms=0, gateway_set="http.thread_count=16") as cluster:
-        publish_model(run_twinfer, cluster, model)
+        cluster.publish_model(model)
         gateway = Gateway(cluster)
         signal_node(cluster, "pair0-party1")
         with ThreadPoolExecutor(14) as pool:
@@ -165,13 +165,13 @@ def test_request_keeps_its_version_across_an_activation_and_a_restart(run_twinfe
     old_model, new_model = (compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (1, 2))
     scan = write_scans(tmp_path / "scans", 1) / "000.png"
     with start_cluster(gateways=1, round_trip_ms=0) as cluster:
-        old_version = publish_model(run_twinfer, cluster, old_model)
+        old_version = cluster.publish_model(old_model)
         gateway = Gateway(cluster)
         signal_node(cluster, "pair0-party1")
         request_id = gateway.submit_scan(scan, model="linear", key="first").json["request_id"]
         signal_node(cluster, "gateway0")
         cluster.restart_node("pair0-party1")
-        new_version = publish_model(run_twinfer, cluster, new_model)
+        new_version = cluster.publish_model(new_model)
         cluster.restart_node("gateway0")
         assert gateway.submit_scan(scan, model="linear", key="first").json["request_id"] == request_id
         new_request_id = gateway.submit_scan(scan, model="linear").json["request_id"]
@@ -207,7 +207,7 @@ def test_timeout_is_an_explicit_and_final_failure(run_twinfer, start_cluster, co
     model, (scan, *_) = compiled
     settings = ["live_timeout_s=2", "http.synchronous_timeout_s=0.2"]
     with start_cluster(gateways=1, round_trip_ms=0, gateway_set=settings) as cluster:
-        publish_model(run_twinfer, cluster, model)
+        cluster.publish_model(model)
         gateway = Gateway(cluster)
         signal_node(cluster, "pair0-party1")
         response = gateway.send_request("/v1/models/chest/infer", scan.read_bytes(), {"Idempotency-Key": "late"})
@@ -224,7 +224,7 @@ def test_timeout_is_an_explicit_and_final_failure(run_twinfer, start_cluster, co
 def test_sigterm_answers_waiting_clients_and_refuses_new_ones(run_twinfer, start_cluster, compiled, references):
     model, scans = compiled
     with start_cluster(gateways=1, round_trip_ms=200, gateway_set="drain_timeout_s=120") as cluster:
-        publish_model(run_twinfer, cluster, model)
+        cluster.publish_model(model)
         cluster.run_command("reload")
         gateway = Gateway(cluster)
         with ThreadPoolExecutor() as pool:

@@ -5,19 +5,18 @@ import json
 import re
 import socket
 import subprocess
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 import tritonclient.http as triton
+from conftest import fetch_text
 from gateway_client import (
     INPUT_SIZE,
     LABELS,
     Gateway,
     compile_chest_model,
     compute_references,
-    publish_model,
     select_result,
 )
 from openapi_schema_validator import OAS30Validator
@@ -60,7 +59,7 @@ def cluster(start_cluster):
 
 @pytest.fixture(scope="module")
 def version(run_twinfer, cluster, compiled):
-    return publish_model(run_twinfer, cluster, compiled[0])
+    return cluster.publish_model(compiled[0])
 
 
 @pytest.fixture(scope="module")
@@ -331,8 +330,7 @@ def test_file_name_and_key_reach_no_log_metric_or_spool(cluster, gateway, scan):
     options = ["--form", f"file=@{scan};filename=Doe-Jane.png", "--header", "Idempotency-Key: Doe-Jane"]
     assert run_curl(*options, f"{gateway.url}/v1/models/chest/infer")[0] == 200
     assert run_curl(*options, f"{gateway.url}/Doe-Jane?name=Doe-Jane")[0] == 404
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    metrics = opener.open(cluster.get_node("gateway0")["metrics_url"]).read()
+    metrics = fetch_text(cluster.get_node("gateway0")["metrics_url"]).encode()
     assert b'twinfer_gateway_submissions_total{interface="upload",outcome="accepted"}' in metrics
     files = [*cluster.directory.glob("nodes/*/log"), *gateway.data_directory.iterdir()]
     for contents in [metrics, gateway.send_request("/v1/status").body, *(path.read_bytes() for path in files)]:

@@ -9,7 +9,7 @@ import threading
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway, compile_chest_model, compute_references, publish_model
+from gateway_client import Gateway, compile_chest_model, compute_references
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 
@@ -29,7 +29,7 @@ def compiled(run_twinfer, tmp_path_factory):
 @pytest.fixture(scope="module")
 def cluster(run_twinfer, start_cluster, compiled):
     with start_cluster(gateways=1, pairs=2, round_trip_ms=0, gateway_set="default_model=chest") as running_cluster:
-        publish_model(run_twinfer, running_cluster, compiled[0])
+        running_cluster.publish_model(compiled[0])
         yield running_cluster
 
 

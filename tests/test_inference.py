@@ -9,21 +9,13 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import onnxruntime
 import pytest
+from conftest import parse_json_lines
 from PIL import Image
 from small_models import compile_linear_model, write_scans
 
 
-def parse_lines(text):
-    return [json.loads(line) for line in text.splitlines()]
-
-
 def get_logits(results):
     return [(result["scan"], result["logits_fixed_point"]) for result in results]
-
-
-def publish_model(run_twinfer, cluster, model):
-    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
-    return json.loads(output)["model_version"]
 
 
 def run_load(run_twinfer, cluster, scans, history, *arguments):
@@ -31,7 +23,7 @@ def run_load(run_twinfer, cluster, scans, history, *arguments):
     result = run_twinfer(
         "load", "--cluster", cluster.file, "--scans", scans, "--history", history, "--json", *arguments
     )
-    return json.loads(result.stdout), parse_lines(history.read_text())
+    return json.loads(result.stdout), parse_json_lines(history.read_text())
 
 
 @pytest.fixture(scope="module")
@@ -48,18 +40,18 @@ def cluster(start_cluster):
 @pytest.fixture(scope="module")
 def model(run_twinfer, cluster, tmp_path_factory):
     path = compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "linear")
-    publish_model(run_twinfer, cluster, path)
+    cluster.publish_model(path)
     return path
 
 
 def test_infer_equals_reference_and_reports_a_bad_file(run_twinfer, cluster, model, scans, tmp_path):
     arguments = ["--cluster", cluster.file, "--model", "linear", "--json"]
     result = run_twinfer("infer", tmp_path / "missing.png", scans, *arguments, check=False)
-    failure, *results = parse_lines(result.stdout)
+    failure, *results = parse_json_lines(result.stdout)
     assert result.returncode == 1
     assert failure["status"] == "failed"
     assert "1 of 51 scans" in result.stderr
-    assert get_logits(results) == get_logits(parse_lines(run_twinfer("reference", model, scans, "--json").stdout))
+    assert get_logits(results) == get_logits(parse_json_lines(run_twinfer("reference", model, scans, "--json").stdout))
     assert len({result["request_id"] for result in results}) == 50
 
 
@@ -88,10 +80,10 @@ def test_load_survives_an_activation_and_a_server_crash(run_twinfer, start_clust
     models = [compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (1, 2)]
     arguments = ["--verify", *models, "--model", "linear", "--rate", 10, "--duration-s", 12]
     with start_cluster(pairs=2) as cluster, ThreadPoolExecutor() as executor:
-        versions = [publish_model(run_twinfer, cluster, models[0])]
+        versions = [cluster.publish_model(models[0])]
         load = executor.submit(run_load, run_twinfer, cluster, scans, tmp_path / "history.jsonl", *arguments)
         time.sleep(4)
-        versions.append(publish_model(run_twinfer, cluster, models[1]))
+        versions.append(cluster.publish_model(models[1]))
         os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
         summary, history = load.result()
         pinned = run_twinfer(
@@ -115,10 +107,10 @@ def test_resnet18_on_all_test_scans(run_twinfer, start_cluster, shared_data, tmp
     compile_arguments = ["--name", "chest", "--calibration", scans / "calibration", "--output-activation", "softmax"]
     run_twinfer("model", "compile", onnx_path, *compile_arguments, "--output", model)
     with start_cluster() as cluster:
-        publish_model(run_twinfer, cluster, model)
+        cluster.publish_model(model)
         arguments = ["--cluster", cluster.file, "--model", "chest", "--json"]
-        results = parse_lines(run_twinfer("infer", scans / "test", *arguments, timeout_s=1800).stdout)
-    expected = parse_lines(run_twinfer("reference", model, scans / "test", "--json").stdout)
+        results = parse_json_lines(run_twinfer("infer", scans / "test", *arguments, timeout_s=1800).stdout)
+    expected = parse_json_lines(run_twinfer("reference", model, scans / "test", "--json").stdout)
     assert len(results) == 310
     assert get_logits(results) == get_logits(expected)
 

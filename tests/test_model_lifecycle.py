@@ -1,18 +1,11 @@
 """The vendor's commands against real servers."""
 
 import json
-import os
 import shutil
-import signal
 from pathlib import Path
 
 from conftest import wait_until
 from small_models import compile_deep_model, compile_linear_model, write_scans
-
-
-def publish_and_activate(run_twinfer, cluster, model):
-    output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", "--json").stdout
-    return json.loads(output)["model_version"]
 
 
 def test_publish_roll_back_and_retire(run_twinfer, start_cluster, write_model):
@@ -46,13 +39,11 @@ def test_lost_and_corrupt_shares_are_copied_from_the_other_pair(run_twinfer, sta
     model = compile_linear_model(run_twinfer, tmp_path, "linear")
     scans = write_scans(tmp_path / "scans", 4)
     with start_cluster(pairs=2, round_trip_ms=0) as cluster:
-        version = publish_and_activate(run_twinfer, cluster, model)
+        version = cluster.publish_model(model)
 
         def kill_server(name):
-            node = cluster.get_node(name)
-            os.kill(node["pid"], signal.SIGKILL)
-            wait_until(lambda: cluster.get_node(name)["pid"] is None)
-            return Path(node["data_directory"])
+            cluster.kill_node(name)
+            return Path(cluster.get_node(name)["data_directory"])
 
         shutil.rmtree(kill_server("pair0-party0"))
         share = kill_server("pair0-party1") / "models" / f"{version}.share"
@@ -79,7 +70,7 @@ def test_backlog_of_a_slow_model_does_not_delay_a_fast_one(run_twinfer, start_cl
     arguments = ["--scans", write_scans(tmp_path / "scans", 4), "--trace", trace, "--history", history]
     with start_cluster() as cluster:
         for model in models:
-            publish_and_activate(run_twinfer, cluster, model)
+            cluster.publish_model(model)
         run_twinfer("load", "--cluster", cluster.file, "--verify", *models, *arguments, "--deadline-s", 30)
     results = [json.loads(line) for line in history.read_text().splitlines()]
     assert [result["status"] for result in results] == ["succeeded"] * len(requests)

@@ -24,7 +24,7 @@ def model(run_twinfer, tmp_path_factory):
 @pytest.fixture
 def cluster(start_cluster, run_twinfer, model):
     with start_cluster(pairs=2, round_trip_ms=4) as running_cluster:
-        run_twinfer("model", "publish", model, "--cluster", running_cluster.file, "--activate")
+        running_cluster.publish_model(model)
         yield running_cluster
 
 
@@ -154,8 +154,7 @@ def test_a_revocation_ends_an_open_session_until_the_certificate_is_replaced(clu
 
 def test_the_port_of_a_stopped_node_stays_reserved_and_restart_waits_for_readiness(cluster, run_twinfer):
     port = int(query_status(run_twinfer, cluster)["pair0-party1"]["address"].split(":")[1])
-    os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
-    wait_until(lambda: cluster.get_node("pair0-party1")["pid"] is None)
+    cluster.kill_node("pair0-party1")
     with socket.socket() as other_socket, pytest.raises(OSError, match="in use"):
         other_socket.bind(("127.0.0.1", port))
     cluster.restart_node("pair0-party1")
@@ -185,8 +184,7 @@ def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, t
         with pytest.raises(BlockingIOError):
             manager.recv(64, socket.MSG_DONTWAIT)
 
-        os.kill(cluster.get_node("dealer0")["pid"], signal.SIGKILL)
-        wait_until(lambda: cluster.get_node("dealer0")["pid"] is None)
+        cluster.kill_node("dealer0")
         with subprocess.Popen(command, env=environment) as process:
             try:
                 manager.settimeout(30)

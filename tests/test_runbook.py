@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import json
 import os
+import re
 import signal
 import threading
 import time
@@ -89,6 +90,16 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     wait_until(lambda: fleet.run_section("Check the fleet", "status", check=False).returncode == 0)
     assert parse_logits(infer_scans().stdout) == expected_logits
 
+    for name in ("pair0-party0", "pair0-party1"):
+        fleet.run_section("Stop a node", name)
+        fleet.node_names.remove(name)
+    tables = fleet.cluster_file.read_text().split("\n\n")
+    fleet.cluster_file.write_text("\n\n".join(table for table in tables if not re.search("pair0-|dealer0", table)))
+    fleet.apply_cluster_file()
+    fleet.wait_until_current()
+    assert list(query_nodes()) == ["pair1-party0", "pair1-party1", "dealer1"]
+    assert parse_logits(infer_scans().stdout) == expected_logits
+
     # The revoked client keeps its old cluster file, so it is the servers that refuse it.
     serial_number = json.loads((fleet.root / "clinic/issued.txt").read_text())["serial_number"]
     fleet.send_file("editor", "cluster.toml", "ward")
@@ -105,7 +116,7 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
         fleet.run_section("Merge the exports", f"operator{party}")
         fleet.send_file(f"operator{party}", f"operator{party}.export", "editor")
     report = json.loads(fleet.run_section("Audit", "editor").stdout)
-    assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (15, 0)
+    assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (20, 0)
 
     assert fleet.executed_sections == set(SECTIONS) - CA_REPLACEMENT_SECTIONS
     for line in log.read_text().splitlines():

@@ -2,23 +2,22 @@
 
 import json
 import urllib.error
-import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import fetch_text
 from small_models import compile_linear_model, write_scans
 
 
 def fetch_trace(cluster, node_name, duration_s):
     url = cluster.get_node(node_name)["metrics_url"].replace("/metrics", f"/trace?duration_s={duration_s}")
-    with urllib.request.urlopen(url, timeout=60) as response:
-        return json.load(response)["traceEvents"]
+    return json.loads(fetch_text(url))["traceEvents"]
 
 
 def test_a_trace_holds_tasks_and_frames_on_named_tracks(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1)
     with start_cluster(pairs=1, round_trip_ms=0) as cluster, ThreadPoolExecutor() as executor:
-        run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate")
+        cluster.publish_model(model)
         arguments = ["infer", scans, "--cluster", cluster.file, "--model", "linear"]
         run_twinfer(*arguments)
         trace = executor.submit(fetch_trace, cluster, "pair0-party0", 5)

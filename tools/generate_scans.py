@@ -32,17 +32,24 @@ class Ellipse:
 def render_scan(generator: random.Random, size: int) -> list[bytes]:
     """Returns the rows of an 8-bit grayscale image."""
 
-    def vary(value: float) -> float:
+    def perturb_value(value: float) -> float:
         return value * generator.uniform(0.88, 1.12)
 
-    torso = Ellipse(0, 0.3, vary(0.88), 1.7, 14)
-    lungs = [Ellipse(side * vary(0.37), -0.05, vary(0.3), vary(0.62), 7) for side in (-1, 1)]
-    heart = Ellipse(vary(0.12), vary(0.28), vary(0.3), vary(0.3), 8)
+    torso = Ellipse(0, 0.3, perturb_value(0.88), 1.7, 14)
+    lungs = [Ellipse(side * perturb_value(0.37), -0.05, perturb_value(0.3), perturb_value(0.62), 7) for side in (-1, 1)]
+    heart = Ellipse(perturb_value(0.12), perturb_value(0.28), perturb_value(0.3), perturb_value(0.3), 8)
     opacities = [
-        Ellipse(generator.uniform(-0.55, 0.55), generator.uniform(-0.4, 0.4), vary(0.2), vary(0.22), 2)
+        Ellipse(
+            generator.uniform(-0.55, 0.55), generator.uniform(-0.4, 0.4), perturb_value(0.2), perturb_value(0.22), 2
+        )
         for _ in range(generator.randrange(4))
     ]
-    tissue_level, lung_contrast, rib_frequency, gamma = vary(0.68), vary(0.46), vary(34), vary(1)
+    tissue_level, lung_contrast, rib_frequency, gamma = (
+        perturb_value(0.68),
+        perturb_value(0.46),
+        perturb_value(34),
+        perturb_value(1),
+    )
 
     def render_pixel(x: float, y: float) -> int:
         air = sum(lung.compute_coverage(x, y) for lung in lungs) * (1 - heart.compute_coverage(x, y))
