@@ -187,7 +187,7 @@ def test_request_keeps_its_version_across_an_activation_and_a_restart(run_twinfe
 def test_scans_wait_while_the_servers_lack_the_active_share(run_twinfer, start_cluster, compiled, references):
     model, (scan, *_) = compiled
     with start_cluster(gateways=1, round_trip_ms=0) as cluster, ThreadPoolExecutor() as executor:
-        version = publish_model(run_twinfer, cluster, model)
+        version = cluster.publish_model(model)
         signal_node(cluster, "gateway0")
         for name in ("pair0-party0", "pair0-party1"):
             signal_node(cluster, name)
@@ -199,7 +199,7 @@ def test_scans_wait_while_the_servers_lack_the_active_share(run_twinfer, start_c
         submission = executor.submit(gateway.submit_scan, scan)
         with pytest.raises(TimeoutError):
             submission.result(timeout=1)
-        publish_model(run_twinfer, cluster, model)
+        cluster.publish_model(model)
         assert select_result(gateway.wait_for_result(submission.result().json["request_id"])) == references[scan]
 
 

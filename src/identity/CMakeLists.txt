@@ -1,1 +1,1 @@
-twinfer_add_module(identity LIBRARIES twinfer_base TEST_LIBRARIES twinfer_base_testing)
+twinfer_add_module(identity LIBRARIES twinfer_base OpenSSL::SSL TEST_LIBRARIES twinfer_base_testing)
