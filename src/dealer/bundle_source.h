@@ -23,6 +23,8 @@ struct BundleRequest {
   WeightMaskId weight_mask_id;
   Seed weight_mask_seed;
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
+  // The supplier may spread the delivery over the longer duration of the two requests.
+  Duration pacing_duration{};
 };
 
 struct Supplier {
@@ -43,7 +45,8 @@ class BundleSource {
   // arrive long before the other half, which may still fail. The caller sets the timeout and reserves the memory.
   virtual void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) = 0;
 
-  // Lets the supplier spread both halves of a requested bundle until `due_time`. Also valid after this server's half.
+  // Moves the end of a requested bundle's pacing. It also applies to the partner's half after this server's has
+  // arrived.
   virtual void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) = 0;
 
   // Drops the callback and everything received. Does nothing for a finished request.

@@ -17,7 +17,7 @@ constexpr size_t kMaxOrdersPerPair = 512;
 constexpr Duration kStallTimeout = 5s;
 constexpr Duration kUnusedMaskTimeout = 5min;
 constexpr Duration kTimeoutCheckInterval = 1s;
-// A started job holds memory, so a server cannot delay it for longer.
+// The longest time for which one request can delay a job.
 constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
 constexpr size_t kExtraQueuedChunkCount = 2;
@@ -137,6 +137,7 @@ Status Dealer::add_order(ServerKey key, const Order& order, Bytes version_descri
     return make_error(ErrorCode::kProtocolViolation, "it ordered bundle {} twice", order.bundle_id.to_hex());
   }
   slot = order;
+  job->due_time = std::max(job->due_time, loop_.get_time() + std::min(order.pacing_duration, kMaxPacingDuration));
   if (job->orders[0] && job->orders[1]) {
     if (const Status status = compare_orders(*job->orders[0], *job->orders[1]); !status.is_ok()) {
       abandon_job(job, status.get_error());
@@ -205,6 +206,10 @@ void Dealer::schedule_jobs() {
       continue;
     }
     PairLoad& load = loads[job->pair_id];
+    // A started job holds memory, so a pair's paced jobs run one at a time.
+    if (!job->generation && load.started_count > 0 && job->due_time > loop_.get_time()) {
+      continue;
+    }
     const size_t queued_byte_count = servers_.at({job->pair_id, config_.region}).connection->get_queued_byte_count();
     if (queued_byte_count / protocol::kMaxChunkBytes + load.running_count >= thread_count + kExtraQueuedChunkCount ||
         !is_next_chunk_due(job->pair_id)) {

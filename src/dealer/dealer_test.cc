@@ -61,12 +61,13 @@ class DealerTest : public ::testing::Test {
     loop_.run_for(1s);
   }
 
-  BundleRequest create_request() {
+  BundleRequest create_request(Duration pacing_duration = {}) {
     return {.supplier_name = "dealer",
             .bundle_id = BundleId::generate(random_),
             .version_id = version_->id,
             .version_description = {version_, &version_->description},
-            .plan = plan_};
+            .plan = plan_,
+            .pacing_duration = pacing_duration};
   }
 
   void request_half(size_t server_index, BundleRequest request, Halves& halves) {
@@ -195,10 +196,9 @@ TEST_F(DealerTest, SupplyLimitPacesTheBundles) {
 }
 
 TEST_F(DealerTest, CorrectionsAreSpreadUntilTheDueTimeWithoutDelayingAnotherPair) {
-  const BundleRequest request = create_request();
+  const BundleRequest request = create_request(4s);
   Halves paced;
   request_halves(0, request, paced);
-  servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time() + 4s);
   EXPECT_FALSE(wait_for_halves(paced, 2s));
   EXPECT_GE(2 * dealer_->get_counters().correction_byte_count, plan_->cost.dealer_bytes);
   Halves unpaced;
@@ -210,13 +210,24 @@ TEST_F(DealerTest, CorrectionsAreSpreadUntilTheDueTimeWithoutDelayingAnotherPair
 }
 
 TEST_F(DealerTest, EarlierDueTimeExpeditesAPacedBundle) {
-  const BundleRequest request = create_request();
+  const BundleRequest request = create_request(4s);
   Halves halves;
   request_halves(0, request, halves);
-  servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time() + 4s);
   EXPECT_FALSE(wait_for_halves(halves, 100ms));
   servers_[0].source->set_due_time("dealer", request.bundle_id, loop_.get_time());
   EXPECT_TRUE(wait_for_halves(halves, 10ms));
+}
+
+TEST_F(DealerTest, PacedBundlesOfAPairAreGeneratedOneAtATime) {
+  std::array<Halves, 3> bundles;
+  for (Halves& halves : bundles) {
+    request_halves(0, create_request(3s), halves);
+  }
+  loop_.run_for(100ms);
+  EXPECT_TRUE(bundles[0][0]);
+  EXPECT_FALSE(bundles[1][0] || bundles[2][0]);
+  EXPECT_TRUE(wait_for_halves(bundles[0], 1s));
+  EXPECT_TRUE(wait_for_halves(bundles[2], 3s));
 }
 
 TEST_F(DealerTest, HospitalIsDisconnected) {

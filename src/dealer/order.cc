@@ -12,6 +12,7 @@ wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& ra
   message.set_weight_mask_id(request.weight_mask_id.to_bytes());
   message.set_weight_mask_seed(request.weight_mask_seed.bytes.data(), request.weight_mask_seed.bytes.size());
   message.set_is_weight_mask_shared(request.weight_mask_use == protocol::WeightUse::kRepeated);
+  message.set_pacing_duration_ms(static_cast<uint32_t>(request.pacing_duration / std::chrono::milliseconds(1)));
   const Seed nonce = random.generate_seed();
   message.set_nonce(nonce.bytes.data(), nonce.bytes.size());
   return message;
@@ -28,7 +29,8 @@ Result<Seed> parse_seed(const std::string& field) {
 }
 
 Result<Order> parse_order(const wire::BundleOrder& message) {
-  Order order{.is_weight_mask_shared = message.is_weight_mask_shared()};
+  Order order{.is_weight_mask_shared = message.is_weight_mask_shared(),
+              .pacing_duration = std::chrono::milliseconds(message.pacing_duration_ms())};
   TWINFER_ASSIGN_OR_RETURN(order.bundle_id, BundleId::parse_bytes(message.bundle_id()));
   TWINFER_ASSIGN_OR_RETURN(order.session_id, SessionId::parse_bytes(message.session_id()));
   TWINFER_ASSIGN_OR_RETURN(order.version_id, ModelVersionId::parse_bytes(message.version_id()));

@@ -18,6 +18,7 @@ struct Order {
   Seed weight_mask_seed;
   bool is_weight_mask_shared = false;
   Seed nonce;
+  Duration pacing_duration{};
 };
 
 wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& random);

@@ -125,7 +125,7 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
   if (!slots_.emplace(bundle_id, Slot{mask.id, mask.model.served->version->id, std::nullopt}).second) {
     return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
   }
-  request_bundle_half(session_, mask, bundle_id, order.supplier_name(),
+  request_bundle_half(session_, mask, bundle_id, order.supplier_name(), Duration::zero(),
                       [this, bundle_id](Result<protocol::BundleHalf> half) {
                         wire::PeerMessage message;
                         message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());

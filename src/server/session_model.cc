@@ -22,7 +22,8 @@ Status open_weight_mask(const SessionContext& session, WeightMaskId id, Task on_
 }
 
 void request_bundle_half(const SessionContext& session, const WeightMask& mask, BundleId bundle_id,
-                         const std::string& supplier_name, Callback<void(Result<protocol::BundleHalf>)> on_done) {
+                         const std::string& supplier_name, Duration pacing_duration,
+                         Callback<void(Result<protocol::BundleHalf>)> on_done) {
   const auto& version = mask.model.served->version;
   session.server.bundle_source.request_bundle(
       {.supplier_name = supplier_name,
@@ -33,7 +34,8 @@ void request_bundle_half(const SessionContext& session, const WeightMask& mask, 
        .plan = mask.model.served->plan,
        .weight_mask_id = mask.id,
        .weight_mask_seed = mask.seed,
-       .weight_mask_use = session.server.get_weight_use()},
+       .weight_mask_use = session.server.get_weight_use(),
+       .pacing_duration = pacing_duration},
       [&metrics = session.server.metrics, on_done = std::move(on_done)](Result<protocol::BundleHalf> half) mutable {
         if (half.is_ok()) {
           metrics.received_bundles.Increment();

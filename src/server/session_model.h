@@ -34,6 +34,7 @@ Status open_weight_mask(const SessionContext& session, WeightMaskId id, Task on_
 
 // Requests this server's half of a bundle under `mask`.
 void request_bundle_half(const SessionContext& session, const WeightMask& mask, BundleId bundle_id,
-                         const std::string& supplier_name, Callback<void(Result<protocol::BundleHalf>)> on_done);
+                         const std::string& supplier_name, Duration pacing_duration,
+                         Callback<void(Result<protocol::BundleHalf>)> on_done);
 
 }  // namespace twinfer::server

@@ -36,13 +36,12 @@ Status TriplePool::refill_pool(const std::map<ModelVersionId, size_t>& queued_co
   update_loaded_versions();
   set_targets();
   reclaim_memory();
-  TWINFER_RETURN_IF_ERROR(order_bundles());
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->pace_refill(version.target_slot_count, version.demand_scans_per_s + kIdleDemandScansPerSecond);
     }
   }
-  return {};
+  return order_bundles();
 }
 
 void TriplePool::update_demand(const std::map<ModelVersionId, size_t>& queued_counts) {

@@ -124,6 +124,7 @@ bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
                                                      .mask = &*mask,
                                                      .supplier_name = supplier->name,
                                                      .order_time = server.loop.get_time(),
+                                                     .due_time = server.loop.get_time() + pacing_duration_,
                                                      .timeout = selector_.record_order(supplier->name),
                                                      .reservation = memory_.reserve_bytes(bytes),
                                                      .half = std::nullopt});
@@ -132,14 +133,15 @@ bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
   message.mutable_bundle_order()->set_weight_mask_id(mask->mask.id.to_bytes());
   message.mutable_bundle_order()->set_supplier_name(supplier->name);
   session_.link.send_control_message(message);
-  request_bundle_half(session_, mask->mask, slot->id, supplier->name, [this, slot](Result<protocol::BundleHalf> half) {
-    if (half.is_ok()) {
-      slot->half = *std::move(half);
-      handle_half(slot, {});
-    } else {
-      handle_half(slot, half.get_error());
-    }
-  });
+  request_bundle_half(session_, mask->mask, slot->id, supplier->name, pacing_duration_,
+                      [this, slot](Result<protocol::BundleHalf> half) {
+                        if (half.is_ok()) {
+                          slot->half = *std::move(half);
+                          handle_half(slot, {});
+                        } else {
+                          handle_half(slot, half.get_error());
+                        }
+                      });
   return true;
 }
 
@@ -148,9 +150,8 @@ void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_
       static_cast<double>(get_opened_count()) - kReserveShare * static_cast<double>(target_slot_count);
   const double max_duration_s =
       std::min(to_seconds(kMaxRefillDuration), static_cast<double>(bundle_bytes_) / kMinRefillBytesPerSecond);
-  const TimePoint due_time =
-      session_.server.loop.get_time() +
-      from_seconds(std::clamp(kRefillTimeShare * spare_count / demand_scans_per_s, 0.0, max_duration_s));
+  pacing_duration_ = from_seconds(std::clamp(kRefillTimeShare * spare_count / demand_scans_per_s, 0.0, max_duration_s));
+  const TimePoint due_time = session_.server.loop.get_time() + pacing_duration_;
   for (Slot& slot : slots_) {
     if (!slot.is_ready() && due_time < slot.due_time) {
       slot.due_time = due_time;

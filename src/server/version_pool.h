@@ -41,7 +41,7 @@ class VersionPool {
   // Returns false without a committed mask, a free supplier or memory.
   bool order_bundle(const std::vector<dealer::Supplier>& suppliers);
   // Sets the due times of the incomplete bundles and weight masks: late while the pool can spare them, so that their
-  // transfers leave the network's queues to the running scans. Call it after ordering.
+  // transfers leave the network's queues to the running scans. Call it before ordering.
   void pace_refill(size_t target_slot_count, double demand_scans_per_s);
   // Returns false if the bundle is not in this pool.
   bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
@@ -73,7 +73,7 @@ class VersionPool {
     MaskState* mask = nullptr;
     std::string supplier_name;
     TimePoint order_time;
-    TimePoint due_time = TimePoint::max();
+    TimePoint due_time;
     Duration timeout{};  // From the due time.
     MemoryBudget::Reservation reservation;
     std::optional<protocol::BundleHalf> half;
@@ -100,6 +100,7 @@ class VersionPool {
   std::list<MaskState> masks_;  // Oldest first.
   std::list<Slot> slots_;       // Oldest first.
   size_t running_scan_count_ = 0;
+  Duration pacing_duration_{};
   Lifetime lifetime_;
 };
 

@@ -1,0 +1,46 @@
+#include "server/testing/pair_fixture.h"
+
+namespace twinfer::server::testing {
+namespace {
+
+using namespace std::chrono_literals;
+using PeerLinkTest = PairFixture;
+
+// With a pool of one bundle, the next weight mask is not paced, and it saturates the link during the whole scan.
+TEST_F(PeerLinkTest, NextWeightMaskQueuesAtMostOneFrameAheadOfAFlight) {
+  const auto measure_latency_s = [&](size_t scans_per_mask) {
+    start_pair(
+        {.peer_link = {.delay = 15ms, .bandwidth_mbit_s = 20}, .configure_server = [=](config::ServerConfig& config) {
+           config.scans_per_weight_mask = scans_per_mask;
+           config.pool_bundle_count = 1;
+           config.tile_element_count = 4096;
+         }});
+    run_for(10s);
+    const AttemptId attempt_id = submit_scan(30s);
+    EXPECT_TRUE(hospital_->wait_for_answers());
+    EXPECT_EQ(count_exact_results(), 1);
+    return to_seconds(hospital_->get_history(attempt_id).get_latency());
+  };
+  model_ = model::testing::build_residual_model(1, 16, 128);
+  constexpr double kFrameDurationS = 4096 * 32 / 20e6;
+  const uint32_t flight_count = (*protocol::create_plan(model_.manifest.program))->cost.flight_count;
+  EXPECT_LT(measure_latency_s(1) - measure_latency_s(4096), flight_count * kFrameDurationS);
+}
+
+TEST_F(PeerLinkTest, FramesCountAgainstThePartnersSilence) {
+  model_ = model::testing::build_residual_model(1, 16, 8);
+  // The follower's heartbeat interval is 4 times the leader's partner_silence_timeout.
+  start_pair({.configure_server = [](config::ServerConfig& config) {
+    config.partner_silence_timeout = config.location.party == Party::kLeader ? 100ms : 2s;
+  }});
+  auto& loop = harness_->get_loop();
+  const auto is_unready = [this] { return !harness_->is_ready(); };
+  ASSERT_TRUE(loop.run_until(is_unready, 1s));
+  ASSERT_TRUE(harness_->wait_until_ready());
+  const AttemptHistory& history = hospital_->get_history(submit_scan());
+  ASSERT_TRUE(loop.run_until([&] { return is_unready() || history.is_answered(); }, 1s));
+  EXPECT_EQ(count_exact_results(), 1);
+}
+
+}  // namespace
+}  // namespace twinfer::server::testing
