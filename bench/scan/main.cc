@@ -1,9 +1,10 @@
 // Times the arithmetic of whole scans on one thread: the dealer and both parties, without a network or a scheduler.
 #include <fmt/core.h>
 
-#include <chrono>
+#include <ctime>
 #include <map>
 
+#include "base/buffer_cache.h"
 #include "base/testing/seeded_random.h"
 #include "model/evaluator.h"
 #include "model/model_file.h"
@@ -23,13 +24,13 @@ class TaskTimes {
  public:
   template <typename Body>
   void time_task(std::string_view group, std::string_view part, const Body& body) {
-    const auto start_time = std::chrono::steady_clock::now();
+    const auto start_time = std::clock();
     body();
-    const std::chrono::duration<double, std::milli> duration = std::chrono::steady_clock::now() - start_time;
+const double duration_ms = 1000.0 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
     for (const std::string& name : {std::string(group), fmt::format("{}: {}", group, part)}) {
       Row& row = rows_[name];
-      row.total_ms[scan_index_] += duration.count();
-      row.longest_ms[scan_index_] = std::max(row.longest_ms[scan_index_], duration.count());
+      row.total_ms[scan_index_] += duration_ms;
+      row.longest_ms[scan_index_] = std::max(row.longest_ms[scan_index_], duration_ms);
     }
   }
 
@@ -134,6 +135,7 @@ Status measure_scans(const std::string& model_path) {
   const RingArray input = model::testing::generate_input(program, 1);
   const std::vector<int64_t> expected = *model::Evaluator::create(program, model.parameters)->evaluate_scan(input);
 
+  get_buffer_cache().set_limits({.cached_bytes = SIZE_MAX});  // Only the first scan has page faults.
   TaskTimes times;
   for (size_t scan_index = 0; scan_index < kScanCount; ++scan_index) {
     time_weight_opening(models[0], seeds[0], times);

@@ -1,5 +1,8 @@
 #include "ring/bit_packing.h"
 
+#include <array>
+#include <utility>
+
 #include "base/check.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -16,50 +19,69 @@ constexpr size_t kRowBytes = kLaneCount * sizeof(uint32_t);
 using Tag = hn::CappedTag<uint32_t, kLaneCount>;
 constexpr size_t kVectorBytes = hn::MaxLanes(Tag()) * sizeof(uint32_t);
 
-// Packed words are copied as bytes, because message payloads have no alignment.
-void pack_blocks(std::span<const uint32_t> values, unsigned bit_count, uint8_t* packed) {
+// With a fixed width, the unrolled loops have constant shifts and no branches. Packed words are copied as bytes, because message payloads have no alignment.
+template <unsigned kBitCount>
+void pack_fixed_width(std::span<const uint32_t> values, uint8_t* packed) {
   const Tag tag;
-  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - bit_count));
-  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += bit_count * kRowBytes) {
+  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - kBitCount));
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += kBitCount * kRowBytes) {
     for (size_t lane = 0; lane < kLaneCount; lane += hn::Lanes(tag)) {
       uint8_t* destination = packed + lane * sizeof(uint32_t);
       auto word = hn::Zero(tag);
       unsigned filled_bit_count = 0;
-      for (size_t index = lane; index < kBlockElementCount; index += kLaneCount) {
-        const auto value = hn::And(hn::LoadU(tag, values.data() + block + index), mask);
+#pragma GCC unroll 32
+      for (size_t index = 0; index < kBlockElementCount; index += kLaneCount) {
+        const auto value = hn::And(hn::LoadU(tag, values.data() + block + lane + index), mask);
         word = hn::Or(word, hn::ShiftLeftSame(value, filled_bit_count));
-        filled_bit_count += bit_count;
+        filled_bit_count += kBitCount;
         if (filled_bit_count >= 32) {
           hwy::CopyBytes<kVectorBytes>(&word, destination);
           destination += kRowBytes;
           filled_bit_count -= 32;
-          word = filled_bit_count == 0 ? hn::Zero(tag) : hn::ShiftRightSame(value, bit_count - filled_bit_count);
+          word = filled_bit_count == 0 ? hn::Zero(tag) : hn::ShiftRightSame(value, kBitCount - filled_bit_count);
         }
       }
     }
   }
 }
 
-void unpack_blocks(const uint8_t* packed, unsigned bit_count, std::span<uint32_t> values) {
+template <unsigned kBitCount>
+void unpack_fixed_width(const uint8_t* packed, std::span<uint32_t> values) {
   const Tag tag;
-  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - bit_count));
-  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += bit_count * kRowBytes) {
+  const auto mask = hn::Set(tag, ~uint32_t{0} >> (32 - kBitCount));
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount, packed += kBitCount * kRowBytes) {
     for (size_t lane = 0; lane < kLaneCount; lane += hn::Lanes(tag)) {
       unsigned bit_offset = 0;
-      for (size_t index = lane; index < kBlockElementCount; index += kLaneCount, bit_offset += bit_count) {
+#pragma GCC unroll 32
+      for (size_t index = 0; index < kBlockElementCount; index += kLaneCount, bit_offset += kBitCount) {
         const uint8_t* source = packed + bit_offset / 32 * kRowBytes + lane * sizeof(uint32_t);
         const unsigned shift = bit_offset % 32;
         auto word = hn::Zero(tag);
         hwy::CopyBytes<kVectorBytes>(source, &word.raw);
         auto value = hn::ShiftRightSame(word, shift);
-        if (shift + bit_count > 32) {
+        if (shift + kBitCount > 32) {
           hwy::CopyBytes<kVectorBytes>(source + kRowBytes, &word.raw);
           value = hn::Or(value, hn::ShiftLeftSame(word, 32 - shift));
         }
-        hn::StoreU(hn::And(value, mask), tag, values.data() + block + index);
+        hn::StoreU(hn::And(value, mask), tag, values.data() + block + lane + index);
       }
     }
   }
+}
+
+template <unsigned... kIndexes>
+constexpr auto list_width_kernels(std::integer_sequence<unsigned, kIndexes...>) {
+  return std::array{std::pair(&pack_fixed_width<kIndexes + 1>, &unpack_fixed_width<kIndexes + 1>)...};
+}
+
+constexpr auto kWidthKernels = list_width_kernels(std::make_integer_sequence<unsigned, 32>());
+
+void pack_blocks(std::span<const uint32_t> values, unsigned bit_count, uint8_t* packed) {
+  kWidthKernels[bit_count - 1].first(values, packed);
+}
+
+void unpack_blocks(const uint8_t* packed, unsigned bit_count, std::span<uint32_t> values) {
+  kWidthKernels[bit_count - 1].second(packed, values);
 }
 
 }  // namespace twinfer::ring::HWY_NAMESPACE

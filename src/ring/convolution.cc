@@ -21,7 +21,7 @@ constexpr size_t kProductsPerOutput = 32;
 constexpr size_t kRowAlignment = 4;
 // On fewer pixels, Winograd's transform of the weights costs more than it saves.
 constexpr size_t kMin4x4PixelCount = 49;
-constexpr size_t kMin2x2PixelCount = 25;
+constexpr size_t kMin2x2PixelCount = 16;
 
 }  // namespace
 
@@ -59,7 +59,7 @@ Convolution::~Convolution() = default;
 void Convolution::write_weights(size_t first_index, std::span<const uint32_t> weights) {
   const size_t weight_count = state_->shape.get_weight_count();
   TWINFER_CHECK(first_index <= weight_count);
-  write_panels(state_->shape, first_index, weights.first(std::min(weights.size(), weight_count - first_index)),
+  write_panels(state_->shape, state_->algorithm, first_index, weights.first(std::min(weights.size(), weight_count - first_index)),
                state_->weights.data());
 }
 

@@ -6,6 +6,21 @@
 #include "ring/panel_product.h"
 
 namespace twinfer::ring {
+namespace {
+
+constexpr size_t kPrefetchRowCount = 8;
+
+// `row` is tap * input channel count + input channel.
+size_t get_panel_row(const ConvolutionShape& shape, Algorithm algorithm, size_t row) {
+if (algorithm == Algorithm::kDirect) {
+return row;
+}
+  const size_t tap_count = size_t{shape.window.rows.size} * shape.window.columns.size;
+  const size_t channel = row % shape.input.channel_count;
+  return (channel / kSliceDepth * tap_count + row / shape.input.channel_count) * kSliceDepth + channel % kSliceDepth;
+}
+
+}  // namespace
 
 size_t get_panel_row_count(const ConvolutionShape& shape) {
   return shape.get_weight_count() / shape.output.channel_count;
@@ -36,7 +51,7 @@ size_t count_panel_words(const ConvolutionShape& shape) {
                              : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
 }
 
-void write_panels(const ConvolutionShape& shape, size_t first_index, std::span<const uint32_t> weights,
+void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index, std::span<const uint32_t> weights,
                   uint32_t* panels) {
   if (is_depthwise(shape)) {
     std::ranges::copy(weights, panels + first_index);
@@ -44,11 +59,19 @@ void write_panels(const ConvolutionShape& shape, size_t first_index, std::span<c
   }
   const size_t row_size = shape.output.channel_count;
   const size_t end_index = first_index + weights.size();
-  for (const Range& channels : list_panel_channels(shape)) {
-    for (size_t row = first_index / row_size; row * row_size < end_index; ++row) {
+  const size_t row_count = get_panel_row_count(shape);
+  const std::vector<Range> panel_channels = list_panel_channels(shape);
+  for (size_t row = first_index / row_size; row * row_size < end_index; ++row) {
+    const size_t panel_row = get_panel_row(shape, algorithm, row);
+    const size_t prefetched_row = get_panel_row(shape, algorithm, std::min(row + kPrefetchRowCount, row_count - 1));
+    for (size_t panel = 0; panel < panel_channels.size(); ++panel) {
+      const Range& channels = panel_channels[panel];
       const Range whole{row * row_size + channels.begin, row * row_size + channels.end};
       const Range part{std::max(whole.begin, first_index), std::min(whole.end, end_index)};
-      uint32_t* destination = panels + row * kPanelWidth;
+      uint32_t* destination = panels + (panel * row_count + panel_row) * kPanelWidth;
+      const uint32_t* prefetched = panels + (panel * row_count + prefetched_row) * kPanelWidth;
+      __builtin_prefetch(prefetched, 0, 2);
+      __builtin_prefetch(prefetched + kPanelWidth / 2, 0, 2);
       if (part.begin + kPanelWidth == part.end) {
         std::memcpy(destination, &weights[part.begin - first_index], kPanelWidth * sizeof(uint32_t));
       } else if (part.begin < part.end) {
@@ -58,7 +81,6 @@ void write_panels(const ConvolutionShape& shape, size_t first_index, std::span<c
         }
       }
     }
-    panels += get_panel_row_count(shape) * kPanelWidth;
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/buffer.h"
 #include "ring/panel_product.h"
+#include "ring/weight_panels.h"
 #include "ring/winograd_matrices.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -21,8 +22,6 @@ using Vector = hn::Vec<Tag>;
 constexpr size_t kLaneCount = hn::MaxLanes(Tag());
 // The tiles that share one transform of the weights. Their transformed inputs stay in the L2 cache.
 constexpr size_t kMaxGroupTileCount = 16;
-// The input channels whose weights are transformed at a time.
-constexpr size_t kSliceDepth = 16;
 constexpr size_t kSliceWordCount = kSliceDepth * kPanelWidth;
 constexpr size_t kCacheLineWordCount = 16;
 // Keeps the matrices of consecutive points in different cache sets.
@@ -71,30 +70,28 @@ struct SliceProduct {
   bool is_accumulating;
 };
 
+// With Highway's types, GCC keeps two copies of each accumulator and spills some.
+using Lanes = uint32_t __attribute__((vector_size(kLaneCount * sizeof(uint32_t))));
+
 // Unlike compute_panel_product(), this has constant strides, because its loop is too short to amortize any setup.
 template <size_t kTileCount>
 HWY_INLINE void multiply_tile_block(const SliceProduct& block) {
-  for (size_t channel = 0; channel < kPanelWidth; channel += 2 * kLaneCount) {
-    const auto get_product = [&](size_t index) {
-      return block.products + index / 2 * kPanelWidth + channel + index % 2 * kLaneCount;
-    };
-    Vector sums[2 * kTileCount];
-#pragma GCC unroll 16
-    for (size_t index = 0; index < 2 * kTileCount; ++index) {
-      sums[index] = block.is_accumulating ? hn::Load(Tag(), get_product(index)) : hn::Zero(Tag());
-    }
+  constexpr size_t kVectorsPerRow = kPanelWidth / kLaneCount;
+  for (size_t vector = 0; vector < kVectorsPerRow; vector += 2) {
+    const Lanes* weights = reinterpret_cast<const Lanes*>(block.weights) + vector;
+    Lanes* products = reinterpret_cast<Lanes*>(block.products) + vector;
+    Lanes sums[2 * kTileCount] = {};
 #pragma GCC unroll 1
     for (size_t row = 0; row < kSliceDepth; ++row) {
-      const uint32_t* weights = block.weights + row * kPanelWidth + channel;
 #pragma GCC unroll 16
       for (size_t index = 0; index < 2 * kTileCount; ++index) {
-        sums[index] = hn::Add(sums[index], hn::Mul(hn::Set(Tag(), block.inputs[index / 2 * kSliceDepth + row]),
-                                                   hn::Load(Tag(), weights + index % 2 * kLaneCount)));
+        sums[index] += block.inputs[index / 2 * kSliceDepth + row] * weights[row * kVectorsPerRow + index % 2];
       }
     }
 #pragma GCC unroll 16
     for (size_t index = 0; index < 2 * kTileCount; ++index) {
-      hn::Store(sums[index], Tag(), get_product(index));
+      Lanes& product = products[index / 2 * kVectorsPerRow + index % 2];
+      product = block.is_accumulating ? product + sums[index] : sums[index];
     }
   }
 }
@@ -138,7 +135,7 @@ class RegionKernel {
       }
       for (size_t channel = region_.channels.begin; channel < region_.channels.end; channel += kPanelWidth) {
         for (size_t slice = 0; slice < depth_ / kSliceDepth; ++slice) {
-          multiply_slice<0>(weights + channel * kTapCount * depth_, slice);
+          multiply_slice<0>(weights + (channel * depth_ + slice * kSliceWordCount) * kTapCount, slice);
         }
         for (size_t index = 0; index < group_size_; ++index) {
           transform_output(&products_[index * kPanelWidth], first_tile + index, output + channel);
@@ -155,42 +152,38 @@ class RegionKernel {
 
   // Adds the products of one slice of input channels, for the rows of points from kPointRow on.
   template <size_t kPointRow>
-  void multiply_slice(const uint32_t* panel, size_t slice) {
-    transform_weights<kPointRow>(panel + slice * kSliceWordCount);
+  void multiply_slice(const uint32_t* weights, size_t slice) {
+    transform_weights<kPointRow>(weights);
     for (size_t column = 0; column < kSize; ++column) {
       const size_t point = kPointRow * kSize + column;
-      prefetch_next_slice(panel, slice, point);
+      prefetch_next_slice(weights, point);
       multiply_tiles({&inputs_[(slice * kSize * kSize + point) * input_stride_], &weights_[column * kWeightStride],
                       &products_[point * product_stride_], slice > 0},
                      group_size_);
     }
     if constexpr (kPointRow + 1 < kSize) {
-      multiply_slice<kPointRow + 1>(panel, slice);
+      multiply_slice<kPointRow + 1>(weights, slice);
     }
   }
 
-  // Each point fetches an equal part, so that memory is never idle. After the last slice comes the next panel's first.
-  HWY_INLINE void prefetch_next_slice(const uint32_t* panel, size_t slice, size_t point) const {
+  // Each point fetches an equal part, so that memory is never idle. The last slice's successor is past the weights.
+  HWY_INLINE static void prefetch_next_slice(const uint32_t* weights, size_t point) {
     constexpr size_t kWordsPerPoint = kTapCount * kSliceWordCount / (kSize * kSize);
-    const size_t tap_stride = depth_ * kPanelWidth;
-    const size_t slice_end = (slice + 1) * kSliceWordCount;
-    const auto address = reinterpret_cast<uintptr_t>(panel + (slice_end == tap_stride ? kTapCount : 1) * slice_end);
-    for (size_t word = point * kWordsPerPoint; word < (point + 1) * kWordsPerPoint; word += kCacheLineWordCount) {
-      const size_t offset = word / kSliceWordCount * tap_stride + word % kSliceWordCount;
-      __builtin_prefetch(std::bit_cast<const void*>(address + offset * sizeof(uint32_t)), 0, 2);
+    const auto address = reinterpret_cast<uintptr_t>(weights + point * kWordsPerPoint);
+    for (size_t word = 0; word < kWordsPerPoint; word += kCacheLineWordCount) {
+      __builtin_prefetch(std::bit_cast<const void*>(address + (kTapCount * kSliceWordCount + word) * sizeof(uint32_t)), 0, 2);
     }
   }
 
   template <size_t kPointRow>
   void transform_weights(const uint32_t* HWY_RESTRICT weights) {
-    const size_t tap_stride = depth_ * kPanelWidth;
     uint32_t* HWY_RESTRICT transformed = weights_.data();
     for (size_t index = 0; index < kSliceWordCount; index += kLaneCount) {
       Vector row[3];
 #pragma GCC unroll 3
       for (size_t x = 0; x < 3; ++x) {
         multiply_matrix<Matrix<1, 3>{kMatrices.weight_matrix[kPointRow]}>(
-            [&](size_t y) HWY_ATTR { return hn::Load(Tag(), weights + (y * 3 + x) * tap_stride + index); },
+            [&](size_t y) HWY_ATTR { return hn::Load(Tag(), weights + (y * 3 + x) * kSliceWordCount + index); },
             [&](size_t, Vector value) HWY_ATTR { row[x] = value; });
       }
       multiply_matrix<kMatrices.weight_matrix>(

@@ -39,6 +39,15 @@ HWY_INLINE void combine_bits(const uint32_t* a, const uint32_t* b, const uint32_
   }
 }
 
+// Executes consecutive kCombineBits instructions and returns the next instruction. Most instructions have this opcode.
+HWY_INLINE const Instruction* combine_bit_run(const Instruction* instruction, uint32_t* scratch) {
+  for (; instruction->opcode == Opcode::kCombineBits; ++instruction) {
+    const auto& [a, b, c, d] = instruction->operands;
+    combine_bits(scratch + a, scratch + b, scratch + c, scratch + d, scratch + instruction->result);
+  }
+  return instruction;
+}
+
 // The stages kSize, kSize / 2, ..., kStride of a 32x32 bit transposition in each lane, on the rows 0, kStride,
 // 2 * kStride, ... A stage swaps the off-diagonal squares of kSize x kSize bits.
 template <int kSize, int kStride, size_t kRowCount>
@@ -180,6 +189,22 @@ class BlockPorts {
                 reinterpret_cast<uint32_t*>(get_output(instruction, instruction.plane_count)));
   }
 
+  // Executes consecutive kStoreXor instructions and returns the next instruction.
+  const Instruction* store_xor_planes(const Instruction* instruction, const uint32_t* scratch) const {
+    uint8_t* const corrections = outputs_[kCorrectionsPort];
+    const size_t stride = output_strides_[kCorrectionsPort];
+    for (; instruction->opcode == Opcode::kStoreXor; ++instruction) {
+      const uint32_t* a = scratch + instruction->operands[0];
+      const uint32_t* b = scratch + instruction->operands[1];
+      auto* plane = reinterpret_cast<uint32_t*>(corrections + instruction->port_offset * kPlaneBytes);
+      prefetch_planes(reinterpret_cast<uintptr_t>(plane) + stride, 1);
+      for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
+        hn::StoreU(hn::Xor(hn::Load(kTag, a + lane), hn::Load(kTag, b + lane)), kTag, plane + lane);
+      }
+    }
+    return instruction;
+  }
+
   void unpack_word(const Instruction& instruction, uint32_t* result) const {
     ring::unpack_bits({get_input(instruction, instruction.bit_count), instruction.bit_count * kPlaneBytes},
                       instruction.bit_count, {result, ring::kBlockElementCount});
@@ -255,6 +280,8 @@ HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockP
     case Opcode::kSelectWords:
       return select_words(a, b, c, result);
     case Opcode::kCombineBits:
+    case Opcode::kStoreXor:
+    case Opcode::kEnd:
       return;
   }
 }
@@ -264,13 +291,13 @@ HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockP
 void run_blocks(const BlockProgram& program, const TileBuffers& tile, uint32_t* scratch) {
   BlockPorts ports(tile);
   for (size_t count = tile.blocks.get_size(); count > 0; --count, ports.advance_block()) {
-    for (const Instruction& instruction : program.instructions) {
-      // Most instructions have this opcode, and a conditional branch is cheaper than the jump table.
-      if (HWY_LIKELY(instruction.opcode == Opcode::kCombineBits)) {
-        const auto& [a, b, c, d] = instruction.operands;
-        combine_bits(scratch + a, scratch + b, scratch + c, scratch + d, scratch + instruction.result);
+    for (const Instruction* instruction = program.instructions.data(); instruction->opcode != Opcode::kEnd;) {
+      if (instruction->opcode == Opcode::kCombineBits) {
+        instruction = combine_bit_run(instruction, scratch);
+      } else if (instruction->opcode == Opcode::kStoreXor) {
+        instruction = ports.store_xor_planes(instruction, scratch);
       } else {
-        execute_instruction(instruction, ports, tile.holds_corrections, scratch);
+        execute_instruction(*instruction++, ports, tile.holds_corrections, scratch);
       }
     }
   }

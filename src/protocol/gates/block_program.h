@@ -33,6 +33,7 @@ enum class Opcode : uint8_t {
   kLoadShare,     // kLoad for the party that holds the corrections, and kRandom for the other party.
   kUnpackShare,   // kUnpack for the party that holds the corrections, and kRandom for the other party.
   kStore,         // a to `port`.
+  kStoreXor,      // Plane a ^ b to the corrections.
   kPack,          // The low `bit_count` bits of word a to `port`.
   kCombineBits,   // ((a ^ b) & c) ^ d, which covers XOR, AND and the multiplexer.
   kSliceWord,     // Plane k is bit k of word a.
@@ -43,6 +44,7 @@ enum class Opcode : uint8_t {
   kExtractBits,  // The `bit_count` bits of word a from bit `argument` on.
   kShiftLeft,    // a << argument.
   kSelectWords,  // Word b where plane a is set, and word c elsewhere.
+  kEnd,
 };
 
 struct Instruction {
@@ -60,7 +62,7 @@ struct Instruction {
 };
 
 struct BlockProgram {
-  std::vector<Instruction> instructions;
+  std::vector<Instruction> instructions;  // The last is kEnd.
   size_t scratch_plane_count = 0;
 };
 

@@ -9,7 +9,7 @@ namespace twinfer::protocol {
 namespace {
 
 bool is_sink(const Instruction& instruction) {
-  return instruction.opcode == Opcode::kStore || instruction.opcode == Opcode::kPack;
+  return instruction.opcode == Opcode::kStore || instruction.opcode == Opcode::kStoreXor || instruction.opcode == Opcode::kPack;
 }
 
 // Constants, pseudorandom values and corrections are available in every round, so they never enter the state.
@@ -75,6 +75,7 @@ class Compiler {
         operand *= kLanesPerPlane;
       }
     }
+    instructions_.push_back({.opcode = Opcode::kEnd});
     return {std::exchange(instructions_, {}), scratch_.get_peak_plane_count()};
   }
 

@@ -170,8 +170,8 @@ std::vector<Bit> GateBuilder::deal_bits(const std::vector<Bit>& secrets) {
   load.port = kCorrectionsPort;
   load.port_offset = allocate_corrections(secrets.size());
   for (size_t index = 0; index < secrets.size(); ++index) {
-    dealer_.record_instruction(describe_access(Opcode::kStore, kCorrectionsPort, load.port_offset + index),
-                               {(seeded_shares[index] ^ secrets[index]).operand});
+    dealer_.record_instruction(describe_access(Opcode::kStoreXor, kCorrectionsPort, load.port_offset + index),
+                               {seeded_shares[index].operand, secrets[index].operand});
   }
   return party_.record_bits(load);
 }
