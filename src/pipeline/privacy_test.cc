@@ -48,6 +48,17 @@ BitPlanes open_flight(const FlightId& id, const Flight& flight) {
   return slice_ring_elements(sum, flight.bit_count);
 }
 
+// From the order of the elements to that of a gate's planes, where element 16 * j + lane is bit 32 * lane + j.
+std::vector<uint64_t> reorder_by_lane(const std::vector<uint64_t>& plane) {
+  std::vector<uint64_t> reordered(plane.size());
+  for (size_t index = 0; index < plane.size() * 64; ++index) {
+    const size_t element = index % ring::kBlockElementCount;
+    const size_t bit_index = index - element + element % 16 * 32 + element / 16;
+    reordered[bit_index / 64] |= (plane[index / 64] >> index % 64 & 1) << bit_index % 64;
+  }
+  return reordered;
+}
+
 // Turns the messages x_i - mask_i into x_i, as if the protocol had no mask in this flight.
 void remove_mask(Flight& flight, const std::array<Seed, 2>& seeds, ring::StreamId stream) {
   for (size_t sender = 0; sender < 2; ++sender) {
@@ -58,6 +69,15 @@ void remove_mask(Flight& flight, const std::array<Seed, 2>& seeds, ring::StreamI
     Buffer message(flight.messages[sender].size());
     ring::pack_bits(values, flight.bit_count, message);
     flight.messages[sender].assign(message.begin(), message.end());
+  }
+}
+
+// Removes the XOR masks of a later flight if `stream` holds them.
+void xor_stream(Flight& flight, const std::array<Seed, 2>& seeds, ring::StreamId stream) {
+  for (size_t sender = 0; sender < 2; ++sender) {
+    Buffer mask(flight.messages[sender].size());
+    ring::Prg(seeds[sender]).fill_bytes(stream, 0, mask);
+    std::ranges::transform(flight.messages[sender], mask, flight.messages[sender].begin(), std::bit_xor());
   }
 }
 
@@ -144,15 +164,26 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
     return stage->message_bytes_per_unit / ring::kBlockBytesPerBit;
   }
 
+  // The opened values of the flight and of its gate's first flight. An unmasked sign is uniform by itself, because it
+  // includes the top bit of the first flight's mask.
+  BitPlanes open_with_first_flight(const FlightId& id) const {
+    BitPlanes planes = open_flight(id, flights_.at(id));
+    if (id.flight_index > 0) {
+      std::ranges::transform(open_with_first_flight({id.flow, id.gate_index, 0}), std::back_inserter(planes),
+                             reorder_by_lane);
+    }
+    return planes;
+  }
+
   // Tests the opened values, the received message, and the XOR with the opened values of each earlier scan.
   bool is_flight_uniform(const FlightId& id) const {
     const Flight& flight = flights_.at(id);
-    const BitPlanes opened = open_flight(id, flight);
+    const BitPlanes opened = open_with_first_flight(id);
     bool passes = is_uniform(opened) && is_uniform(split_planes(flight.messages[1 - GetParam()], flight.bit_count));
     const auto* scan = std::get_if<ScanId>(&id.flow);
     for (uint32_t index = 0; scan != nullptr && index < scan->scan_index; ++index) {
       const FlightId earlier{ScanId{kBatch, index}, id.gate_index, id.flight_index};
-      passes = passes && is_uniform(xor_planes(open_flight(earlier, flights_.at(earlier)), opened));
+      passes = passes && is_uniform(xor_planes(open_with_first_flight(earlier), opened));
     }
     return passes;
   }
@@ -227,8 +258,32 @@ TEST_P(PrivacyTest, DetectsTheRemovalOfEachActivationMask) {
   EXPECT_GT(removed_mask_count, 0U);
 }
 
-// With equal seeds, the two shares of each XOR mask cancel. Flight 1 then opens biased bits; later flights may open
-// bits that are nearly uniform without a mask.
+// A gate does not publish which stream masks which flight, so the test tries each. A wrong one adds a second mask.
+TEST_P(PrivacyTest, DetectsTheRemovalOfEachFlightsBitMasks) {
+  constexpr uint32_t kMaxStreamCount = 32;
+  const std::array seeds{get_bundle_seeds(2), get_bundle_seeds(3)};
+  record_session();
+  size_t flight_count = 0;
+  for (auto& [id, flight] : flights_) {
+    if (id.flow != FlowId(ScanId{kBatch, 3}) || id.flight_index == 0) {
+      continue;
+    }
+    Flight& earlier_flight = flights_.at({ScanId{kBatch, 2}, id.gate_index, id.flight_index});
+    const std::pair recorded(earlier_flight, flight);
+    size_t detection_count = 0;
+    for (uint32_t stream_index = 0; stream_index < kMaxStreamCount; ++stream_index) {
+      xor_stream(earlier_flight, seeds[0], {id.gate_index, stream_index});
+      xor_stream(flight, seeds[1], {id.gate_index, stream_index});
+      detection_count += is_flight_uniform(id) ? 0 : 1;
+      std::tie(earlier_flight, flight) = recorded;
+    }
+    EXPECT_EQ(detection_count, 1U) << format_flight_id(id);
+    ++flight_count;
+  }
+  EXPECT_GT(flight_count, 0U);
+}
+
+// With equal seeds, the two shares of each XOR mask cancel, and flight 1 opens biased bits.
 TEST_P(PrivacyTest, DetectsMasksThatCancel) {
   replace_bundle(0, {get_bundle_seeds(0)[0], get_bundle_seeds(0)[0]});
   record_session();
