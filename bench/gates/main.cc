@@ -3,20 +3,20 @@
 
 #include <map>
 
+#include "../model_benchmark.h"
 #include "digit_tree_gate.h"
 #include "measurement.h"
-#include "model/model_file.h"
 #include "point_function_gate.h"
 #include "protocol/gates/adder_gates.h"
 #include "protocol/gates/requantize_gate.h"
 #include "protocol/plan.h"
 #include "protocol/steps/pooling_steps.h"
-#include "ring/instruction_set.h"
 
 namespace twinfer::protocol {
 namespace {
 
 constexpr InputOffset kAllowed = InputOffset::kAllowed;
+constexpr InputOffset kPropagated = InputOffset::kPropagated;
 constexpr InputOffset kAbsent = InputOffset::kAbsent;
 
 struct Layer {
@@ -94,9 +94,9 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   const auto [narrow_column, narrow_row] = use_rectify(bits, bits, kAbsent);
   const auto [wide_column, wide_row] = use_rectify(bits, wide_bits, kAbsent);
   const unsigned raw_bits = layer.widths.input_bits + 1;
-  const auto [raw_column, raw_row] = use_rectify(raw_bits, raw_bits, kAllowed);
-  const GateUse three_way_column{create_three_way_gate(bits), column_count, kAbsent, 2};
-  const GateUse three_way_row{three_way_column.gate, row_count, kAbsent, 2};
+  const auto [raw_column, raw_row] = use_rectify(raw_bits, raw_bits, kPropagated);
+  const GateUse three_way_column{create_three_way_gate(bits), column_count, kPropagated, 2};
+  const GateUse three_way_row{three_way_column.gate, row_count, kPropagated, 2};
 
   print_table_header("Max pool and its requantize layer");
   const auto print_form = [&](const std::string& name, const std::vector<GateUse>& uses) {
@@ -112,9 +112,14 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
                                  wide_row});
   print_form("Tournament before the requantize gate",
              {raw_column, raw_column, raw_row, raw_row, {create_requantize_gate(wide_widths), row_count, kAllowed}});
-  print_form("Three-way along the columns", {first, three_way_column, narrow_row, wide_row, parallel_extend});
-  print_form("Three-way along the rows, then extend", {first, narrow_column, narrow_column, three_way_row, extend});
-  print_form("Three-way along both, then extend", {first, three_way_column, three_way_row, extend});
+  const GateUse offset_extend{create_extend_gate(bits, wide_bits, kAllowed), row_count, kAllowed};
+  GateUse parallel_offset_extend = offset_extend;
+  parallel_offset_extend.is_parallel = true;
+  print_form("Three-way along the columns", {first, three_way_column, use_rectify(bits, bits, kPropagated).second,
+                                             use_rectify(bits, wide_bits, kAllowed).second, parallel_offset_extend});
+  print_form("Three-way along the rows, then extend",
+             {first, narrow_column, narrow_column, three_way_row, offset_extend});
+  print_form("Three-way along both, then extend", {first, three_way_column, three_way_row, offset_extend});
 
   const std::shared_ptr<const Gate> adder = create_adder_rectify_gate(bits, bits, kAbsent);
   print_form("Adder", {{create_adder_requantize_gate(layer.widths), layer.element_count, kAllowed},
@@ -129,21 +134,18 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
   const GateUse truncate{create_truncate_gate(shift, truncated_bits), layer.element_count, kAllowed};
   const GateUse clamp{
       create_requantize_gate({layer.widths.input_bits - shift, 0, layer.widths.activation_bits, wide_bits}), row_count};
-  const auto [column, row] = use_rectify(truncated_bits, truncated_bits, kAbsent);
+  const auto [column, row] = use_rectify(truncated_bits, truncated_bits, kPropagated);
   const std::shared_ptr<const Gate> three_way = create_three_way_gate(truncated_bits);
-  const GateUse three_rows{three_way, row_count, kAbsent, 2};
+  const GateUse three_rows{three_way, row_count, kPropagated, 2};
   print_form("Truncate, tournament, clamp", {truncate, column, column, row, row, clamp});
   print_form("Truncate, three-way along the rows, clamp (default)", {truncate, column, column, three_rows, clamp});
   print_form("Truncate, three-way along both, clamp",
-             {truncate, {three_way, column_count, kAbsent, 2}, three_rows, clamp});
+             {truncate, {three_way, column_count, kPropagated, 2}, three_rows, clamp});
 }
 
-Status compare_gates(const std::string& model_path) {
-  TWINFER_RETURN_IF_ERROR(ring::restrict_instruction_set_from_environment());
-  TWINFER_ASSIGN_OR_RETURN(const model::CompiledModel model, model::read_model_file(model_path));
+Status compare_gates(const model::CompiledModel& model) {
   const std::vector<model::Node>& nodes = model.manifest.program.nodes;
   const std::vector<unsigned> ring_bits = derive_ring_bits(model.manifest.program);
-  fmt::print("Kernels: {}\n", ring::get_active_target_name());
   std::map<size_t, Layer> layers_by_node;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const model::Node& node = nodes[index];
@@ -164,13 +166,7 @@ Status compare_gates(const std::string& model_path) {
 }  // namespace twinfer::protocol
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2 || arguments[1][0] == '-') {
-    fmt::print("Compares the forms of the gates on the layers of a model.\nExample: compare_gates chest.twm\n");
-    return argument_count == 2 && arguments[1] == std::string_view("--help") ? 0 : 2;
-  }
-  const twinfer::Status status = twinfer::protocol::compare_gates(arguments[1]);
-  if (!status.is_ok()) {
-    fmt::print(stderr, "error: {}\n", status.get_error().message);
-  }
-  return status.is_ok() ? 0 : 1;
+  return twinfer::run_model_benchmark(std::span(arguments, argument_count),
+                                      "Compares the forms of the gates on the layers of a model.",
+                                      twinfer::protocol::compare_gates);
 }

@@ -41,7 +41,7 @@ void add_use(const GateUse& use, Totals& totals) {
   totals.dealer_bits += use.element_count * (cost.dealer_bits + use.extra_dealer_bits);
 
   testing::GateRunner runner(*use.gate, std::vector<int64_t>(use.element_count * use.input_count), 32,
-                             {.has_input_offset = use.input_offset == InputOffset::kAllowed,
+                             {.has_input_offset = use.input_offset != InputOffset::kAbsent,
                               .input_count = use.input_count,
                               .dealer_tile_block_count = kTileBlockCount,
                               .party_tile_block_counts = {kTileBlockCount, kTileBlockCount}});

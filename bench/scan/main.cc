@@ -4,14 +4,13 @@
 #include <ctime>
 #include <map>
 
+#include "../model_benchmark.h"
 #include "base/buffer_cache.h"
 #include "base/testing/seeded_random.h"
 #include "model/evaluator.h"
-#include "model/model_file.h"
 #include "model/testing/test_models.h"
 #include "protocol/scan_evaluation.h"
 #include "protocol/testing/dealing.h"
-#include "ring/instruction_set.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -26,7 +25,7 @@ class TaskTimes {
   void time_task(std::string_view group, std::string_view part, const Body& body) {
     const auto start_time = std::clock();
     body();
-const double duration_ms = 1000.0 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
+    const double duration_ms = 1000.0 * static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
     for (const std::string& name : {std::string(group), fmt::format("{}: {}", group, part)}) {
       Row& row = rows_[name];
       row.total_ms[scan_index_] += duration_ms;
@@ -37,7 +36,8 @@ const double duration_ms = 1000.0 * static_cast<double>(std::clock() - start_tim
   void finish_scan() { ++scan_index_; }
 
   void print_table() {
-    fmt::print("| Per scan | Minimum ms | Median ms | Maximum ms | Longest task, median ms |\n|---|---|---|---|---|\n");
+    fmt::print(
+        "\n| Per scan | Minimum ms | Median ms | Maximum ms | Longest task, median ms |\n|---|---|---|---|---|\n");
     for (auto& [name, row] : rows_) {
       std::ranges::sort(row.total_ms);
       std::ranges::sort(row.longest_ms);
@@ -122,9 +122,7 @@ void time_stages(const Plan& plan, const std::array<ScanEvaluation*, 2>& evaluat
   }
 }
 
-Status measure_scans(const std::string& model_path) {
-  TWINFER_RETURN_IF_ERROR(ring::restrict_instruction_set_from_environment());
-  TWINFER_ASSIGN_OR_RETURN(const model::CompiledModel model, model::read_model_file(model_path));
+Status measure_scans(const model::CompiledModel& model) {
   const model::Program& program = model.manifest.program;
   TWINFER_ASSIGN_OR_RETURN(const auto plan, create_plan(program));
   twinfer::testing::SeededRandom random(1);
@@ -155,7 +153,6 @@ Status measure_scans(const std::string& model_path) {
                   expected);
     times.finish_scan();
   }
-  fmt::print("Kernels: {}\n\n", ring::get_active_target_name());
   times.print_table();
   return {};
 }
@@ -164,14 +161,7 @@ Status measure_scans(const std::string& model_path) {
 }  // namespace twinfer::protocol
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 2 || arguments[1][0] == '-') {
-    fmt::print(
-        "Times the arithmetic of the dealer and of both servers for a model.\nExample: measure_scan chest.twm\n");
-    return argument_count == 2 && arguments[1] == std::string_view("--help") ? 0 : 2;
-  }
-  const twinfer::Status status = twinfer::protocol::measure_scans(arguments[1]);
-  if (!status.is_ok()) {
-    fmt::print(stderr, "error: {}\n", status.get_error().message);
-  }
-  return status.is_ok() ? 0 : 1;
+  return twinfer::run_model_benchmark(std::span(arguments, argument_count),
+                                      "Times the arithmetic of the dealer and of both servers for a model.",
+                                      twinfer::protocol::measure_scans);
 }

@@ -19,7 +19,8 @@ constexpr size_t kRowBytes = kLaneCount * sizeof(uint32_t);
 using Tag = hn::CappedTag<uint32_t, kLaneCount>;
 constexpr size_t kVectorBytes = hn::MaxLanes(Tag()) * sizeof(uint32_t);
 
-// With a fixed width, the unrolled loops have constant shifts and no branches. Packed words are copied as bytes, because message payloads have no alignment.
+// With a fixed width, the unrolled loops have constant shifts and no branches. Packed words are copied as bytes,
+// because message payloads have no alignment.
 template <unsigned kBitCount>
 void pack_fixed_width(std::span<const uint32_t> values, uint8_t* packed) {
   const Tag tag;

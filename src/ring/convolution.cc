@@ -59,8 +59,8 @@ Convolution::~Convolution() = default;
 void Convolution::write_weights(size_t first_index, std::span<const uint32_t> weights) {
   const size_t weight_count = state_->shape.get_weight_count();
   TWINFER_CHECK(first_index <= weight_count);
-  write_panels(state_->shape, state_->algorithm, first_index, weights.first(std::min(weights.size(), weight_count - first_index)),
-               state_->weights.data());
+  write_panels(state_->shape, state_->algorithm, first_index,
+               weights.first(std::min(weights.size(), weight_count - first_index)), state_->weights.data());
 }
 
 void Convolution::accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output,

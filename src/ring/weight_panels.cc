@@ -12,9 +12,9 @@ constexpr size_t kPrefetchRowCount = 8;
 
 // `row` is tap * input channel count + input channel.
 size_t get_panel_row(const ConvolutionShape& shape, Algorithm algorithm, size_t row) {
-if (algorithm == Algorithm::kDirect) {
-return row;
-}
+  if (algorithm == Algorithm::kDirect) {
+    return row;
+  }
   const size_t tap_count = size_t{shape.window.rows.size} * shape.window.columns.size;
   const size_t channel = row % shape.input.channel_count;
   return (channel / kSliceDepth * tap_count + row / shape.input.channel_count) * kSliceDepth + channel % kSliceDepth;
@@ -51,8 +51,8 @@ size_t count_panel_words(const ConvolutionShape& shape) {
                              : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
 }
 
-void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index, std::span<const uint32_t> weights,
-                  uint32_t* panels) {
+void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index,
+                  std::span<const uint32_t> weights, uint32_t* panels) {
   if (is_depthwise(shape)) {
     std::ranges::copy(weights, panels + first_index);
     return;

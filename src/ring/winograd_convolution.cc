@@ -171,7 +171,8 @@ class RegionKernel {
     constexpr size_t kWordsPerPoint = kTapCount * kSliceWordCount / (kSize * kSize);
     const auto address = reinterpret_cast<uintptr_t>(weights + point * kWordsPerPoint);
     for (size_t word = 0; word < kWordsPerPoint; word += kCacheLineWordCount) {
-      __builtin_prefetch(std::bit_cast<const void*>(address + (kTapCount * kSliceWordCount + word) * sizeof(uint32_t)), 0, 2);
+      __builtin_prefetch(std::bit_cast<const void*>(address + (kTapCount * kSliceWordCount + word) * sizeof(uint32_t)),
+                         0, 2);
     }
   }
 

@@ -9,7 +9,8 @@ namespace twinfer::protocol {
 namespace {
 
 bool is_sink(const Instruction& instruction) {
-  return instruction.opcode == Opcode::kStore || instruction.opcode == Opcode::kStoreXor || instruction.opcode == Opcode::kPack;
+  return instruction.opcode == Opcode::kStore || instruction.opcode == Opcode::kStoreXor ||
+         instruction.opcode == Opcode::kPack;
 }
 
 // Constants, pseudorandom values and corrections are available in every round, so they never enter the state.
@@ -254,6 +255,7 @@ Bit select_bit(Bit condition, Bit if_set, Bit if_clear) { return combine_bits(if
 
 Word operator+(Word a, Word b) { return combine_words(Opcode::kAddWords, a, b); }
 Word operator-(Word a, Word b) { return combine_words(Opcode::kSubtractWords, a, b); }
+Word operator-(Word word) { return word.circuit->get_constant_word(0) - word; }
 Word operator*(Word a, Word b) { return combine_words(Opcode::kMultiplyWords, a, b); }
 
 Word operator<<(Word word, unsigned shift) {

@@ -79,6 +79,7 @@ Bit select_bit(Bit condition, Bit if_set, Bit if_clear);
 
 Word operator+(Word a, Word b);
 Word operator-(Word a, Word b);
+Word operator-(Word word);
 Word operator*(Word a, Word b);
 Word operator<<(Word word, unsigned shift);
 Word extract_bits(Word word, unsigned offset, unsigned bit_count);

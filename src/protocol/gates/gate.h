@@ -29,6 +29,7 @@ struct DealerTile {
   // The gate's input is share 0 + share 1 + input_offset, and only the dealer knows the offset. Empty means zero.
   std::span<const uint32_t> input_offset;
   MutableBytes corrections;
+  std::span<uint32_t> output_offset;  // Empty unless Gate::has_output_offset().
 };
 
 struct PartyTile {
@@ -50,6 +51,8 @@ class Gate {
   virtual ~Gate() = default;
 
   virtual const GateCost& get_cost() const = 0;
+  // Whether the output is share 0 + share 1 + DealerTile::output_offset.
+  virtual bool has_output_offset() const { return false; }
   // A multiple of 64.
   virtual size_t get_state_bytes_per_block() const = 0;
   virtual void deal_tile(const DealerTile& tile) const = 0;
@@ -67,8 +70,12 @@ struct RequantizeWidths {
 };
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths);
 
-// Whether DealerTile::input_offset may be non-empty. kAbsent saves about input_bits dealer bits.
-enum class InputOffset { kAllowed, kAbsent };
+// Whether DealerTile::input_offset may be non-empty. kAllowed costs about input_bits more dealer bits than the others.
+enum class InputOffset {
+  kAllowed,
+  kAbsent,
+  kPropagated,  // Allowed, and the gate's output may have an offset too.
+};
 
 // max(x, 0) modulo 2^output_bits for |x| < 2^(input_bits - 1), with input_bits >= 2. If output_bits > input_bits,
 // requires |x| <= 2^(input_bits - 2).
@@ -76,10 +83,10 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
                                           InputOffset input_offset = InputOffset::kAllowed);
 
 // max(x_0, x_1, 0) modulo 2^ring_bits, if the magnitudes of x_0, x_1 and x_0 - x_1 are below 2^(ring_bits - 1). The
-// input holds a block of x_0 and a block of x_1 for each block of the tile, and has no offset.
+// input holds a block of x_0 and a block of x_1 for each block of the tile. Propagates offsets.
 std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits);
 
-// floor(x / 2^shift) modulo 2^output_bits, for any x modulo 2^(shift + output_bits).
+// floor(x / 2^shift) modulo 2^output_bits, for any x modulo 2^(shift + output_bits). Propagates offsets.
 std::unique_ptr<Gate> create_truncate_gate(unsigned shift, unsigned output_bits);
 
 // x modulo 2^output_bits for 0 <= x < 2^(input_bits - 1), with output_bits > input_bits. One flight.

@@ -27,21 +27,27 @@ Bytes view_bytes(std::span<const uint32_t> words) {
   return {reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes()};
 }
 
+MutableBytes view_mutable_bytes(std::span<uint32_t> words) {
+  return {reinterpret_cast<uint8_t*>(words.data()), words.size_bytes()};
+}
+
 bool has_plane_count(Bytes buffer, ring::Range blocks, size_t plane_count) {
   return buffer.size() == blocks.get_size() * plane_count * kPlaneBytes;
 }
 
 class CompiledGate final : public Gate {
  public:
-  CompiledGate(GateCost cost, InputOffset input_offset, size_t input_count, CompiledCircuit dealer,
-               CompiledCircuit party)
+  CompiledGate(GateCost cost, InputOffset input_offset, bool has_output_offset, size_t input_count,
+               CompiledCircuit dealer, CompiledCircuit party)
       : cost_(std::move(cost)),
         input_offset_(input_offset),
+        has_output_offset_(has_output_offset),
         input_plane_count_(input_count * kPlanesPerWord),
         dealer_(std::move(dealer)),
         party_(std::move(party)) {}
 
   const GateCost& get_cost() const override { return cost_; }
+  bool has_output_offset() const override { return has_output_offset_; }
   size_t get_state_bytes_per_block() const override { return party_.state_plane_count * kPlaneBytes; }
 
   void deal_tile(const DealerTile& tile) const override {
@@ -50,8 +56,10 @@ class CompiledGate final : public Gate {
     buffers.prgs[kCorrectedPrg] = tile.corrected_prg;
     buffers.inputs[kValuesPort] = view_bytes(tile.input_offset);
     buffers.outputs[kCorrectionsPort] = tile.corrections;
+    buffers.outputs[kValuesPort] = view_mutable_bytes(tile.output_offset);
+    TWINFER_CHECK(has_plane_count(buffers.outputs[kValuesPort], tile.blocks, has_output_offset_ ? kPlanesPerWord : 0));
     TWINFER_CHECK(tile.input_offset.empty() ||
-                  (input_offset_ == InputOffset::kAllowed &&
+                  (input_offset_ != InputOffset::kAbsent &&
                    has_plane_count(buffers.inputs[kValuesPort], tile.blocks, input_plane_count_)));
     TWINFER_CHECK(has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
     run_block_program(dealer_.rounds.front(), buffers);
@@ -60,14 +68,12 @@ class CompiledGate final : public Gate {
   void evaluate_round(size_t round_index, const PartyTile& tile) const override {
     const std::vector<unsigned>& flight_bits = cost_.online_bits_per_flight;
     TWINFER_CHECK(round_index <= flight_bits.size());
-    const TileBuffers buffers{
-        .gate_index = tile.gate_index,
-        .blocks = tile.blocks,
-        .prgs = {tile.prg},
-        .holds_corrections = tile.holds_corrections,
-        .inputs = {view_bytes(tile.input), tile.corrections, tile.state, tile.received},
-        .outputs = {MutableBytes(reinterpret_cast<uint8_t*>(tile.output.data()), tile.output.size_bytes()),
-                    MutableBytes(), tile.state, tile.message}};
+    const TileBuffers buffers{.gate_index = tile.gate_index,
+                              .blocks = tile.blocks,
+                              .prgs = {tile.prg},
+                              .holds_corrections = tile.holds_corrections,
+                              .inputs = {view_bytes(tile.input), tile.corrections, tile.state, tile.received},
+                              .outputs = {view_mutable_bytes(tile.output), MutableBytes(), tile.state, tile.message}};
     TWINFER_CHECK(has_plane_count(tile.state, tile.blocks, party_.state_plane_count));
     TWINFER_CHECK(!tile.holds_corrections || has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
     TWINFER_CHECK(round_index == 0 ? has_plane_count(buffers.inputs[kValuesPort], tile.blocks, input_plane_count_)
@@ -81,6 +87,7 @@ class CompiledGate final : public Gate {
  private:
   GateCost cost_;
   InputOffset input_offset_;
+  bool has_output_offset_;
   size_t input_plane_count_;
   CompiledCircuit dealer_;
   CompiledCircuit party_;
@@ -106,7 +113,7 @@ std::vector<MaskedInput> GateBuilder::open_inputs(unsigned input_bits, size_t in
     const Instruction load_values = describe_access(Opcode::kLoad, kValuesPort, index * kPlanesPerWord);
     input.mask = dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kSeededPrg)) +
                  dealer_.record_word(describe_random(stream_index, kPlanesPerWord, kCorrectedPrg));
-    if (input_offset_ == InputOffset::kAllowed) {
+    if (input_offset_ != InputOffset::kAbsent) {
       input.mask = input.mask - dealer_.record_word(load_values);
     }
     input.mask_bits = slice_word(input.mask);
@@ -189,7 +196,7 @@ Word GateBuilder::deal_word(Word secret, unsigned bit_count) {
 
 Word GateBuilder::deal_input_mask(const MaskedInput& input, unsigned low_bit_count, unsigned bit_count) {
   const Word low_mask = extract_bits(input.mask, 0, low_bit_count);
-  if (input_offset_ == InputOffset::kAllowed) {
+  if (input_offset_ != InputOffset::kAbsent) {
     return deal_word(low_mask, bit_count);
   }
   if (bit_count <= low_bit_count) {
@@ -206,6 +213,18 @@ Word GateBuilder::convert_to_ring(const MaskedBit& bit, unsigned bit_count) {
   return select_word(bit.opened, one_share - mask_share, mask_share);
 }
 
+// bit = mask + opened * (1 - 2 * mask). The factor 2 saves the top bit of the mask's shares.
+SharedWord GateBuilder::convert_with_offset(const MaskedBit& bit, unsigned bit_count) {
+  const Word mask = convert_to_word(bit.mask);
+  const Word one_share = party_.record_word({.opcode = Opcode::kRoleConstant, .argument = 1});
+  return {bit.opened * (bit_count == 1 ? one_share : one_share - (deal_word(mask, bit_count - 1) << 1)), mask};
+}
+
+SharedWord GateBuilder::multiply_by_secret(const MaskedBit& bit, Word secret, unsigned bit_count) {
+  const Word product = bit.mask * secret;
+  return {bit.opened * deal_word(secret - (product << 1), bit_count), product};
+}
+
 Bit GateBuilder::share_constant(bool value) {
   return value ? party_.record_bits({.opcode = Opcode::kRoleConstant, .argument = kAllBitsSet}).front()
                : party_.get_constant_bit(false);
@@ -213,8 +232,15 @@ Bit GateBuilder::share_constant(bool value) {
 
 std::unique_ptr<Gate> GateBuilder::build_gate(Word output_share) {
   party_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
-  return std::make_unique<CompiledGate>(cost_, input_offset_, input_count_, dealer_.compile_rounds(),
-                                        party_.compile_rounds());
+  return std::make_unique<CompiledGate>(cost_, input_offset_, has_output_offset_, input_count_,
+                                        dealer_.compile_rounds(), party_.compile_rounds());
+}
+
+std::unique_ptr<Gate> GateBuilder::build_gate(const SharedWord& output) {
+  TWINFER_CHECK(input_offset_ == InputOffset::kPropagated);
+  dealer_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output.secret_offset.operand});
+  has_output_offset_ = true;
+  return build_gate(output.share);
 }
 
 }  // namespace twinfer::protocol

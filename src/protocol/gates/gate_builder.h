@@ -4,6 +4,8 @@
 // Values named `mask` or `secret` belong to the dealer's circuit. Opened values and shares belong to the parties'
 // circuit. Every stream is assigned once. A dealt value's share is a stream of the seeded party, and the correction
 // is the value minus that share, so the corrections are uniform for the party that receives them.
+// A term that depends on no opened value need not be dealt: it can stay with the dealer as the output's offset. That
+// only removes a correction from a party's view, and the next opening adds fresh masks of both parties as always.
 #pragma once
 
 #include <memory>
@@ -31,6 +33,12 @@ struct MaskedInput {
 struct SharedBit {
   Bit share;
   Bit secret_offset;
+};
+
+// share 0 + share 1 + secret_offset.
+struct SharedWord {
+  Word share;
+  Word secret_offset;
 };
 
 // opened ^ mask. The parties' `mask_share` values are shares of mask ^ secret_offset.
@@ -62,6 +70,14 @@ class GateBuilder {
   Word deal_input_mask(const MaskedInput& input, unsigned low_bit_count, unsigned bit_count);
   // Boolean-to-arithmetic conversion. Returns shares modulo 2^bit_count. Costs bit_count dealer bits.
   Word convert_to_ring(const MaskedBit& bit, unsigned bit_count);
+  // The same with an offset, for bit_count - 1 dealer bits.
+  SharedWord convert_with_offset(const MaskedBit& bit, unsigned bit_count);
+  // bit * secret modulo 2^bit_count. Costs bit_count dealer bits.
+  SharedWord multiply_by_secret(const MaskedBit& bit, Word secret, unsigned bit_count);
+  // Returns shares without an offset. Costs bit_count dealer bits.
+  Word deal_offset(const SharedWord& word, unsigned bit_count) {
+    return word.share + deal_word(word.secret_offset, bit_count);
+  }
 
   Bit share_constant(bool value);
   Bit share_public_bit(Bit opened) { return opened & share_constant(true); }
@@ -70,6 +86,7 @@ class GateBuilder {
   Bit get_public_constant(bool value) { return party_.get_constant_bit(value); }
 
   std::unique_ptr<Gate> build_gate(Word output_share);
+  std::unique_ptr<Gate> build_gate(const SharedWord& output);
 
  private:
   uint16_t allocate_stream() { return stream_count_++; }
@@ -81,6 +98,7 @@ class GateBuilder {
   GateCost cost_;
   uint16_t stream_count_ = 0;
   size_t input_count_ = 1;
+  bool has_output_offset_ = false;
 };
 
 }  // namespace twinfer::protocol

@@ -70,7 +70,7 @@ TEST_F(GateExactnessTest, RequantizeMatchesOnManySamplesAtModelWidths) {
 }
 
 TEST_F(GateExactnessTest, RectifyAndExtendMatchAtEveryWidth) {
-  for (const InputOffset input_offset : {InputOffset::kAllowed, InputOffset::kAbsent}) {
+  for (const InputOffset input_offset : {InputOffset::kAllowed, InputOffset::kAbsent, InputOffset::kPropagated}) {
     for (unsigned input_bits = 2; input_bits <= 32; ++input_bits) {
       for (unsigned output_bits = 1; output_bits <= 32; ++output_bits) {
         const auto check_gate = [&](const Gate& gate, const Specification& specification) {
@@ -127,7 +127,7 @@ TEST_F(GateExactnessTest, ThreeWayGateGivesTheMaximum) {
       expected[index] = std::ranges::max(values) - values[2];
     }
     const auto gate = create_three_way_gate(ring_bits);
-    GateRunner runner(*gate, inputs, ring_bits, {.input_count = 2});
+    GateRunner runner(*gate, inputs, ring_bits, {.has_input_offset = true, .input_count = 2});
     runner.run_protocol();
     EXPECT_TRUE(runner.reconstruct_outputs(ring_bits) == expected) << "ring_bits=" << ring_bits;
   }

@@ -5,7 +5,9 @@
 #include <cmath>
 #include <string>
 
+#include "base/check.h"
 #include "protocol/gates/adder_gates.h"
+#include "protocol/gates/requantize_gate.h"
 #include "protocol/testing/gate_runner.h"
 #include "ring/bit_packing.h"
 #include "ring/testing/targets.h"
@@ -31,7 +33,8 @@ std::vector<GateCase> list_gate_cases() {
           {"requantize with a wide headroom", create_requantize_gate({32, 0, 10, 12}), 32, true},
           {"rectify", create_rectify_gate(12, 12, InputOffset::kAbsent), 12},
           {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
-          {"three-way", create_three_way_gate(15), 15, false, true, 2},
+          {"rectify with offsets", create_rectify_gate(15, 15, InputOffset::kPropagated), 15, true},
+          {"three-way", create_three_way_gate(15), 15, true, true, 2},
           {"truncate", create_truncate_gate(11, 15), 26, true},
           {"extend", create_extend_gate(12, 28, InputOffset::kAllowed), 12, true, false},
           {"adder requantize", create_adder_requantize_gate({28, 12, 10, 28}), 28, true, false},
@@ -85,14 +88,10 @@ std::vector<uint8_t> open_ring_elements(Bytes first, Bytes second, unsigned bit_
   return planes;
 }
 
-// The opened values and the corrections, for a constant input.
-std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
-  GateRunner runner(*gate_case.gate, std::vector<int64_t>(64 * kBlockElementCount, input), gate_case.input_bits,
-                    {.has_input_offset = gate_case.has_input_offset, .input_count = gate_case.input_count});
-  runner.run_protocol();
+// The planes of each flight's opened values.
+std::vector<Samples> list_opened_planes(const GateCase& gate_case, const GateRunner& runner) {
   const GateCost& cost = gate_case.gate->get_cost();
   std::vector<Samples> planes;
-  append_planes(runner.get_corrections(), cost.dealer_bits, planes);
   for (size_t flight = 0; flight < cost.online_bits_per_flight.size(); ++flight) {
     const Bytes first = runner.get_message(0, flight);
     const Bytes second = runner.get_message(1, flight);
@@ -105,6 +104,42 @@ std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
     append_planes(opened, cost.online_bits_per_flight[flight], planes);
   }
   return planes;
+}
+
+// There is no input offset, because it would hide a missing mask of the first flight.
+GateRunner run_constant_input(const GateCase& gate_case, int64_t input, size_t block_count) {
+  GateRunner runner(*gate_case.gate,
+                    std::vector<int64_t>(gate_case.input_count * block_count * kBlockElementCount, input),
+                    gate_case.input_bits, {.input_count = gate_case.input_count});
+  runner.run_protocol();
+  return runner;
+}
+
+// The opened values and the corrections.
+std::vector<Samples> record_view(const GateCase& gate_case, int64_t input) {
+  const GateRunner runner = run_constant_input(gate_case, input, 64);
+  std::vector<Samples> planes = list_opened_planes(gate_case, runner);
+  append_planes(runner.get_corrections(), gate_case.gate->get_cost().dealer_bits, planes);
+  return planes;
+}
+
+// The pairs of elements that are equal in all planes, divided by their expected count for uniform bits. Each plane
+// that is any function of the others doubles the result.
+double measure_collision_ratio(const std::vector<Samples>& planes) {
+  TWINFER_CHECK(planes.size() <= 26);
+  const size_t element_count = planes.front().size() * 64;
+  std::vector<uint8_t> value_counts(size_t{1} << planes.size());
+  size_t collision_count = 0;
+  for (size_t index = 0; index < element_count; ++index) {
+    uint32_t value = 0;
+    for (const Samples& plane : planes) {
+      value = 2 * value + (plane[index / 64] >> index % 64 & 1);
+    }
+    collision_count += value_counts[value];
+    value_counts[value] = std::min(value_counts[value] + 1, UINT8_MAX);
+  }
+  return std::ldexp(collision_count, static_cast<int>(planes.size()) + 1) /
+         static_cast<double>(element_count * (element_count - 1));
 }
 
 // The largest bias of a plane or of the XOR of two planes, in standard deviations. A reused mask biases an XOR.
@@ -161,11 +196,12 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().online_bits_per_flight, online_bits);
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
-  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 274);
-  expect_cost(*create_truncate_gate(11, 15), {11, 4, 1}, 70);
+  expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 273);
+  expect_cost(*create_truncate_gate(11, 15), {11, 4, 1}, 54);
   expect_cost(*create_rectify_gate(15, 15, InputOffset::kAbsent), {15, 6, 1}, 76);
+  expect_cost(*create_rectify_gate(15, 15, InputOffset::kPropagated), {15, 6, 1}, 76);
   expect_cost(*create_rectify_gate(12, 28, InputOffset::kAbsent), {12, 4, 2}, 127);
-  expect_cost(*create_three_way_gate(15), {30, 18, 3}, 303);
+  expect_cost(*create_three_way_gate(15), {30, 18, 3}, 288);
   expect_cost(*create_extend_gate(12, 28, InputOffset::kAbsent), {1}, 17);
 }
 
@@ -173,6 +209,27 @@ TEST(GateTranscriptTest, OpenedValuesAndCorrectionsAreUniformAndPairwiseIndepend
   for (const GateCase& gate_case : list_gate_cases()) {
     for (const int64_t input : {int64_t{0}, int64_t{777}, int64_t{1} << (gate_case.input_bits - 2)}) {
       EXPECT_LT(measure_largest_bias(record_view(gate_case, input)), kMaxBias) << gate_case.name << " x=" << input;
+    }
+  }
+}
+
+// These widths have several digits and at least 512 expected collisions, so 0.3 is over 6 standard deviations.
+TEST(GateTranscriptTest, OpenedValuesOfAllFlightsAreJointlyUniform) {
+  const std::vector<GateCase> gate_cases{
+      {"requantize", create_requantize_gate({10, 3, 3, 16}, RequantizeDigits{{1, 1, 1}, {1, 2}, {2, 2}}), 10},
+      {"rectify", create_rectify_gate(15, 15, InputOffset::kPropagated), 15},
+      {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAbsent), 12},
+      {"three-way", create_three_way_gate(8), 8, false, true, 2},
+      {"truncate", create_truncate_gate(11, 15), 26}};
+  for (const GateCase& gate_case : gate_cases) {
+    for (const int64_t input : {-9, 0, 21}) {
+      std::vector<Samples> planes = list_opened_planes(gate_case, run_constant_input(gate_case, input, 512));
+      EXPECT_NEAR(measure_collision_ratio(planes), 1, 0.3) << gate_case.name << " x=" << input;
+      // Without its mask, a bit of the last flight is a function of the constant input and the earlier flights.
+      for (size_t index = 0; index < planes.back().size(); ++index) {
+        planes.back()[index] = planes[0][index] ^ planes[1][index] ^ (planes[2][index] & planes[3][index]);
+      }
+      EXPECT_GT(measure_collision_ratio(planes), 1.3) << gate_case.name << " x=" << input;
     }
   }
 }

@@ -57,15 +57,18 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
   const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
   const MaskedBit& is_non_negative = masked_bits.back();
 
-  const Word product = builder.deal_word(is_non_negative.mask * extract_bits(input.mask, 0, low_bits), output_bits);
-  const Word complement = builder.deal_input_mask(input, low_bits, output_bits) - product;
-  const Word subtrahend = select_word(is_non_negative.opened, complement, product);
-  const Word non_negative_share = builder.convert_to_ring(is_non_negative, output_bits);
-  Word output = opened_low * non_negative_share - subtrahend;
+  Word output = opened_low * builder.convert_to_ring(is_non_negative, output_bits);
   if (is_widening) {
     output = output + (builder.convert_to_ring(masked_bits.front(), output_bits - low_bits) << low_bits);
   }
-  return builder.build_gate(output);
+  const Word mask_low = extract_bits(input.mask, 0, low_bits);
+  if (input_offset == InputOffset::kPropagated) {
+    const SharedWord addend = builder.multiply_by_secret(is_non_negative, -mask_low, output_bits);
+    return builder.build_gate(SharedWord{output + addend.share, addend.secret_offset});
+  }
+  const Word product = builder.deal_word(is_non_negative.mask * mask_low, output_bits);
+  const Word complement = builder.deal_input_mask(input, low_bits, output_bits) - product;
+  return builder.build_gate(output - select_word(is_non_negative.opened, complement, product));
 }
 
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset) {

@@ -63,14 +63,6 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
   return {bits[0], bits[1], bits[2]};
 }
 
-// Shares of factor * secret, from a table with one dealt entry for each value of the opened bit.
-Word multiply_by_secret(GateBuilder& builder, const MaskedBit& factor, Word secret, unsigned bit_count) {
-  const Word product = factor.mask * secret;
-  const Word if_clear = builder.deal_word(product, bit_count);
-  const Word if_set = builder.deal_word(secret - product, bit_count);
-  return select_word(factor.opened, if_set, if_clear);
-}
-
 }  // namespace
 
 RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, uint64_t online_bit_weight) {
@@ -127,18 +119,22 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
     const Word borrow_mask = convert_to_word(masked_bits[1].mask);
     opened_middle = opened_middle - convert_to_word(opened_borrow);
     mask_middle = mask_middle + borrow_mask;
-    cross_term = opened_borrow * multiply_by_secret(builder, is_in_range, borrow_mask, std::max(output_bits - 1, 1U));
+    const unsigned bit_count = std::max(output_bits - 1, 1U);
+    cross_term =
+        opened_borrow * builder.deal_offset(builder.multiply_by_secret(is_in_range, borrow_mask, bit_count), bit_count);
   }
   Word output = opened_middle * builder.convert_to_ring(is_in_range, output_bits);
-  output = output - multiply_by_secret(builder, is_in_range, mask_middle, output_bits);
+  SharedWord subtrahend = builder.multiply_by_secret(is_in_range, mask_middle, output_bits);
   if (cross_term) {
     output = output + (*cross_term << 1);
   }
   if (has_positive_term) {
-    const Word positive_share = builder.convert_to_ring(masked_bits.back(), output_bits - widths.activation_bits);
-    output = output + (positive_share << widths.activation_bits);
+    const SharedWord is_positive =
+        builder.convert_with_offset(masked_bits.back(), output_bits - widths.activation_bits);
+    output = output + (is_positive.share << widths.activation_bits);
+    subtrahend.secret_offset = subtrahend.secret_offset - (is_positive.secret_offset << widths.activation_bits);
   }
-  return builder.build_gate(output);
+  return builder.build_gate(output - builder.deal_offset(subtrahend, output_bits));
 }
 
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths) {

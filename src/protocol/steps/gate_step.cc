@@ -16,6 +16,7 @@ struct GateStep {
   Corrections corrections;
   BufferIndex state_buffer = 0;
   BufferIndex output_buffer = 0;
+  std::optional<BufferIndex> output_offset_buffer;
 
   size_t get_flight_count() const { return gate->get_cost().online_bits_per_flight.size(); }
   size_t get_message_bytes_per_block(size_t flight_index) const {
@@ -23,23 +24,52 @@ struct GateStep {
   }
 };
 
+constexpr size_t kMaxInputCount = 2;
+using InputWords = std::array<uint32_t, kMaxInputCount * kMaxPieceBlockCount * ring::kBlockElementCount>;
+
+// Interleaves the inputs' blocks in `words`, through `evaluate(input, blocks, output)`.
+template <typename Evaluate>
+std::span<const uint32_t> interleave_inputs(const GateStep& step, ring::Range piece, InputWords& words,
+                                            const Evaluate& evaluate) {
+  const size_t run_block_count = step.inputs.size() == 1 ? piece.get_size() : 1;
+  const size_t run_word_count = run_block_count * ring::kBlockElementCount;
+  size_t word_count = 0;
+  for (size_t block = piece.begin; block < piece.end; block += run_block_count) {
+    for (const Expression& input : step.inputs) {
+      evaluate(input, ring::Range{block, block + run_block_count},
+               std::span(words).subspan(word_count, run_word_count));
+      word_count += run_word_count;
+    }
+  }
+  return std::span(words).first(word_count);
+}
+
 Corrections deal_gate(PlanBuilder& builder, const GateStep& step) {
-  const auto deal_piece = [step, is_offset = has_offset(step.inputs[0])](DealerState& state, ring::Range piece,
-                                                                         MutableBytes output) {
+  std::vector<BufferIndex> buffers;
+  for (const Expression& input : step.inputs) {
+    buffers = append_items(std::move(buffers), list_offset_buffers(input));
+  }
+  const auto deal_piece = [step, is_offset = !buffers.empty()](DealerState& state, ring::Range piece,
+                                                               MutableBytes output) {
     DealerTile tile{step.gate_index, piece, &state.seeded_prg, &state.corrected_prg, {}, output};
-    PieceWords offset;
+    alignas(64) InputWords offset_words;
     if (is_offset) {
-      evaluate_offset(step.inputs[0], state.tensors, piece, offset.get_blocks(piece));
-      tile.input_offset = offset.get_blocks(piece);
+      tile.input_offset = interleave_inputs(
+          step, piece, offset_words, [&](const Expression& input, ring::Range blocks, std::span<uint32_t> words) {
+            evaluate_offset(input, state.tensors, blocks, words);
+          });
+    }
+    if (step.output_offset_buffer) {
+      tile.output_offset = state.tensors.get_blocks(*step.output_offset_buffer, piece);
     }
     step.gate->deal_tile(tile);
   };
+  if (step.output_offset_buffer) {
+    buffers.push_back(*step.output_offset_buffer);
+  }
   return builder.add_corrections(count_blocks(step.inputs[0].shape.get_element_count()),
-                                 step.gate->get_cost().dealer_bits, list_offset_buffers(step.inputs[0]), deal_piece);
+                                 step.gate->get_cost().dealer_bits, buffers, deal_piece);
 }
-
-constexpr size_t kMaxInputCount = 2;
-using InputWords = std::array<uint32_t, kMaxInputCount * kMaxPieceBlockCount * ring::kBlockElementCount>;
 
 // Returns the inputs' blocks, interleaved. They are in `words` unless they are stored in that order.
 std::span<const uint32_t> evaluate_inputs(const GateStep& step, PartyState& state, ring::Range piece,
@@ -47,17 +77,10 @@ std::span<const uint32_t> evaluate_inputs(const GateStep& step, PartyState& stat
   if (const Tensor* tensor = find_plain_tensor(step.inputs[0]); tensor != nullptr && step.inputs.size() == 1) {
     return state.tensors.get_blocks(tensor->share_buffer, piece);
   }
-  const size_t run_block_count = step.inputs.size() == 1 ? piece.get_size() : 1;
-  const size_t run_word_count = run_block_count * ring::kBlockElementCount;
-  size_t word_count = 0;
-  for (size_t block = piece.begin; block < piece.end; block += run_block_count) {
-    for (const Expression& input : step.inputs) {
-      evaluate_share(input, state.tensors, state.holds_corrections, {block, block + run_block_count},
-                     std::span(words).subspan(word_count, run_word_count));
-      word_count += run_word_count;
-    }
-  }
-  return std::span(words).first(word_count);
+  return interleave_inputs(step, piece, words,
+                           [&](const Expression& input, ring::Range blocks, std::span<uint32_t> output) {
+                             evaluate_share(input, state.tensors, state.holds_corrections, blocks, output);
+                           });
 }
 
 void run_round(const GateStep& step, size_t round_index, PartyState& state, ring::Range blocks, Bytes received,
@@ -99,10 +122,13 @@ Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<c
 
 Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
                   const std::vector<Expression>& inputs) {
-  TWINFER_CHECK(inputs.size() == 1 || (inputs.size() == kMaxInputCount && std::ranges::none_of(inputs, has_offset)));
+  TWINFER_CHECK(!inputs.empty() && inputs.size() <= kMaxInputCount);
   const ring::Shape& shape = inputs[0].shape;
   const size_t block_count = count_blocks(shape.get_element_count());
   const auto step = std::make_shared<GateStep>(GateStep{std::move(gate), builder.allocate_gate_index(), inputs});
+  if (step->gate->has_output_offset()) {
+    step->output_offset_buffer = builder.add_dealer_buffer(get_padded_element_count(shape));
+  }
   step->corrections = deal_gate(builder, *step);
   step->state_buffer =
       builder.add_party_buffer(block_count * step->gate->get_state_bytes_per_block() / sizeof(uint32_t));
@@ -136,7 +162,9 @@ Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<c
                                           run_round(*step, round_index, state, blocks, received, message);
                                         }});
   }
-  return create_block_tensor(shape, step->output_buffer, previous_stage);
+  Tensor output = create_block_tensor(shape, step->output_buffer, previous_stage);
+  output.offset_buffer = step->output_offset_buffer;
+  return output;
 }
 
 }  // namespace twinfer::protocol

@@ -11,7 +11,7 @@ namespace twinfer::protocol {
 
 Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
                   const Expression& input);
-// For a gate with several inputs, which have the same shape and no offset.
+// For a gate with several inputs, which have the same shape.
 Tensor apply_gate(PlanBuilder& builder, std::string_view name, std::shared_ptr<const Gate> gate,
                   const std::vector<Expression>& inputs);
 

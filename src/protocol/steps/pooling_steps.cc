@@ -55,7 +55,7 @@ std::vector<Expression> list_window_elements(PlanBuilder& builder, const Express
 }
 
 InputOffset classify_offset(const Expression& input) {
-  return has_offset(input) ? InputOffset::kAllowed : InputOffset::kAbsent;
+  return has_offset(input) ? InputOffset::kPropagated : InputOffset::kAbsent;
 }
 
 Expression widen_ring(PlanBuilder& builder, const model::MaxPool& pool, const Expression& value, unsigned ring_bits) {

@@ -26,7 +26,7 @@ inline unsigned get_difference_bits(const model::Requantize& requantize) {
   return requantize.input_bits - requantize.shift + 1;
 }
 
-// The maximum over a window of three rows, in a ring that holds the difference of two inputs. `input` has no offset.
+// The maximum over a window of three rows, in a ring that holds the difference of two inputs.
 // The columns take a tournament, and the rows one three-way gate.
 Expression apply_three_row_max_pool(PlanBuilder& builder, const ring::Window& window, const Expression& input,
                                     const ring::Shape& output_shape, unsigned difference_bits);

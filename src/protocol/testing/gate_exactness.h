@@ -63,7 +63,7 @@ class GateExactnessTest : public ::testing::Test {
     GateRunOptions options{.seed = generator_()};
     options.gate_index = draw_number(0, 1000);
     options.corrected_party = draw_number(0, 1);
-    options.has_input_offset = input_offset == InputOffset::kAllowed && draw_number(0, 3) > 0;
+    options.has_input_offset = input_offset != InputOffset::kAbsent && draw_number(0, 3) > 0;
     options.dealer_tile_block_count = draw_number(1, 9);
     for (size_t& block_count : options.party_tile_block_counts) {
       block_count = draw_number(1, 9);

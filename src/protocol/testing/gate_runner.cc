@@ -50,6 +50,7 @@ GateRunner::GateRunner(const Gate& gate, const std::vector<int64_t>& inputs, uns
   }
 
   input_offset_ = RingArray(options.has_input_offset ? padded_count : 0);
+  output_offset_ = RingArray(gate.has_output_offset() ? padded_count / options.input_count : 0);
   std::mt19937_64 generator(random.generate_uint64());
   for (size_t index = 0; index < padded_count; ++index) {
     uint64_t remainder = (index < inputs.size() ? inputs[index] : 0) + (generator() << input_bits);
@@ -68,7 +69,8 @@ void GateRunner::deal_corrections() {
                      .seeded_prg = parties_[1 - options_.corrected_party].prg.get(),
                      .corrected_prg = parties_[options_.corrected_party].prg.get(),
                      .input_offset = get_tile(input_offset_, blocks, block_count_),
-                     .corrections = get_tile(corrections_, blocks, block_count_)});
+                     .corrections = get_tile(corrections_, blocks, block_count_),
+                     .output_offset = get_tile(output_offset_, blocks, block_count_)});
   }
 }
 
@@ -108,7 +110,9 @@ void GateRunner::run_protocol() {
 std::vector<uint32_t> GateRunner::reconstruct_outputs(unsigned output_bits) const {
   std::vector<uint32_t> outputs(element_count_);
   for (size_t index = 0; index < element_count_; ++index) {
-    outputs[index] = (parties_[0].output[index] + parties_[1].output[index]) & (UINT32_MAX >> (32 - output_bits));
+    const uint32_t offset = output_offset_.empty() ? 0 : output_offset_[index];
+    outputs[index] =
+        (parties_[0].output[index] + parties_[1].output[index] + offset) & (UINT32_MAX >> (32 - output_bits));
   }
   return outputs;
 }

@@ -33,7 +33,7 @@ class GateRunner {
   // Runs the dealer and every round.
   void run_protocol();
 
-  // The sum of the output shares modulo 2^output_bits, without the padding.
+  // The sum of the output shares and the offset modulo 2^output_bits, without the padding.
   std::vector<uint32_t> reconstruct_outputs(unsigned output_bits) const;
   Bytes get_corrections() const { return corrections_; }
   Bytes get_message(size_t party_index, size_t flight_index) const {
@@ -54,6 +54,7 @@ class GateRunner {
   size_t element_count_;
   size_t block_count_;
   RingArray input_offset_;
+  RingArray output_offset_;
   Buffer corrections_;
   std::array<Party, 2> parties_;
 };
