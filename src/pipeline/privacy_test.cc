@@ -22,9 +22,10 @@ struct FlightId {
   auto operator<=>(const FlightId&) const = default;
 };
 
-// Flight 0 opens by a sum in a ring of `bit_count` bits, and later flights open by XOR.
+// Flight 0 opens `input_count` sums of `bit_count` bits in all, and later flights open by XOR.
 struct Flight {
   unsigned bit_count = 0;
+  unsigned input_count = 1;
   std::array<ByteVector, 2> messages;  // Indexed by sender. All tiles, in order.
 };
 
@@ -33,8 +34,9 @@ std::string format_flight_id(const FlightId& id) {
 }
 
 RingArray unpack_message(const Flight& flight, size_t sender) {
-  RingArray values(flight.messages[sender].size() * 8 / flight.bit_count);
-  ring::unpack_bits(Buffer::copy_from(flight.messages[sender]), flight.bit_count, values);
+  const unsigned ring_bits = flight.bit_count / flight.input_count;
+  RingArray values(flight.messages[sender].size() * 8 / ring_bits);
+  ring::unpack_bits(Buffer::copy_from(flight.messages[sender]), ring_bits, values);
   return values;
 }
 
@@ -45,7 +47,15 @@ BitPlanes open_flight(const FlightId& id, const Flight& flight) {
   }
   RingArray sum = unpack_message(flight, 0);
   std::ranges::transform(sum, unpack_message(flight, 1), sum.begin(), std::plus());
-  return slice_ring_elements(sum, flight.bit_count);
+  BitPlanes planes;
+  for (size_t input = 0; input < flight.input_count; ++input) {
+    std::vector<uint32_t> values;
+    for (size_t block = input; block < sum.size() / ring::kBlockElementCount; block += flight.input_count) {
+      std::copy_n(&sum[block * ring::kBlockElementCount], ring::kBlockElementCount, std::back_inserter(values));
+    }
+    std::ranges::move(slice_ring_elements(values, flight.bit_count / flight.input_count), std::back_inserter(planes));
+  }
+  return planes;
 }
 
 // From the order of the elements to that of a gate's planes, where element 16 * j + lane is bit 32 * lane + j.
@@ -142,8 +152,7 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
     pair_.expect_exact_outputs();
     for (size_t sender = 0; sender < 2; ++sender) {
       for (const auto& [key, payload] : tiles[sender]) {
-        Flight& flight = flights_[key.first];
-        flight.bit_count = get_bit_count(key.first);
+        Flight& flight = flights_.try_emplace(key.first, create_empty_flight(key.first)).first->second;
         flight.messages[sender].insert(flight.messages[sender].end(), payload.begin(), payload.end());
         if (sender != GetParam()) {
           received_payloads_.push_back(payload);
@@ -152,16 +161,16 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
     }
   }
 
-  unsigned get_bit_count(const FlightId& id) const {
+  Flight create_empty_flight(const FlightId& id) const {
     const protocol::Plan& plan = pair_.get_plan();
     if (std::holds_alternative<WeightMaskId>(id.flow)) {
-      return plan.weight_layers[id.gate_index].message_bytes_per_unit / ring::kBlockBytesPerBit;
+      return {static_cast<unsigned>(plan.weight_layers[id.gate_index].message_bytes_per_unit / ring::kBlockBytesPerBit)};
     }
     const auto stage = std::ranges::find_if(plan.stages, [&](const protocol::Stage& candidate) {
       return candidate.message_bytes_per_unit > 0 && candidate.gate_index == id.gate_index &&
              candidate.flight_index == id.flight_index;
     });
-    return stage->message_bytes_per_unit / ring::kBlockBytesPerBit;
+    return {static_cast<unsigned>(stage->message_bytes_per_unit / ring::kBlockBytesPerBit), stage->name.ends_with("three-way max round 0") ? 2U : 1U};
   }
 
   // The opened values of the flight and of its gate's first flight. An unmasked sign is uniform by itself, because it
