@@ -121,5 +121,6 @@ results in one run. That is too little evidence to change the default, so this i
 **The recovery probe was weaker than the test that it replaced.** Its condition was the same, but a fault after the end
 of the load hit an idle cluster and passed, and no check compared the probe's results. It is removed. The short test now
 starts more load at the same rate until its faults end, and checks those histories too; it passes with a first trace of
-12 s. Later traces have new clients, and nobody else has reviewed this change. Beside `random`, at a lower priority, one
+12 s. Later traces have new clients; see [the review](promise-check.md#review-of-the-fault-tests).
+Beside `random`, at a lower priority, one
 such run failed: the servers found each other silent, and the slow clients never got the expected refusal.

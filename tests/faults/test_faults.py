@@ -58,6 +58,8 @@ def test_every_kind_of_fault_keeps_the_promises(twinfer_binary, inputs, tmp_path
     assert [line for line in evidence.history if line["status"] != "succeeded"] == []
     assert any(line["attempt_count"] > 1 for line in evidence.history)
     assert len({line["model_version"] for line in evidence.history}) == 2
+    # A later trace has new clients, which would hide a client that never returns to a pair after an early crash.
+    assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
 
 
 def test_without_dealers_requests_are_refused_until_they_return(twinfer_binary, inputs, tmp_path):

@@ -1,0 +1,94 @@
+# Checking the promises through gateways
+
+The earlier fault runs used `twinfer load`, so no record covered the spool, idempotency or DICOM reports while a fleet
+failed under load, and the gateway had met only a simulated power loss. A reader who wrote none of the product listed the
+promises from the documents, and wrote `bench/promise_record.py` and `bench/promise_check.py`.
+
+## The promises
+
+| Promise | Source | Check |
+|---|---|---|
+| Every result equals the plaintext evaluation | README | `exact`: every response and report against `twinfer reference` |
+| No request gets another's result | Reliability | `exact`; `coverage` confirms that no two scans have equal logits |
+| An acknowledged scan survives a crash or power loss, and waits while no pair serves | Gateway, DICOM | `answered`: a result precedes the final repetition. `statuses`: no poll gets 404 |
+| A refusal that is worth retrying is 503, 507 or `A700` | Gateway, DICOM | `statuses` |
+| An outcome is synced before anyone sees it, and never changes | Gateway | `stable_outcome` |
+| A repeated key or instance gets the first request; other contents get 409 | Gateway, DICOM | `idempotency`, `statuses` |
+| A report reaches the scan's study; all copies have one UID | DICOM | `report_study`, `stable_outcome` |
+| A request keeps the version that was active at its acceptance | Gateway, Reliability | `one_version`, `active_version` (5 s to propagate) |
+| A confirmed publish or activation is durable, and a replaced version does not return | Formats | `active_version` and `coverage`, with a power loss of every server and gateway after the confirmation |
+| No bundle or weight mask serves twice | Security | `single_use`: the joined audit, and at least one bundle per result |
+| Ledger records are durable, and an empty disk catches up | Reliability | `durable_ledgers`: a pair's exports end equal, and contain the exports from before the faults |
+| Without a partner, requests wait or are refused | Reliability | `fail_closed` |
+| Service returns within 10 s | Reliability | `recovery`, for the fleet and not for each pair |
+| No log or metric holds a patient identifier, a UID or a key | Gateway, DICOM | `private_logs` |
+| The spool drops patient attributes after delivery; servers never get them | DICOM, Security | A search of every data directory after the run, by hand |
+
+A client's record cannot show masks that repeat under different ids, or shares that are not random. `tests/faults` taps
+the wire for those. Nor does it cover retirement, STOW-RS, the V2 protocol, a full spool or a PACS outage, which have
+only their own tests.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| Distinct results | 32 marked pixels on one image, as in `tests/faults`; seeded noise of 3 gray levels on 310 real scans | Noise. There is no tap that needs equal inputs, and the checker regenerates each file from its index |
+| DICOM peers | The raw sender of `bench/gateway_dicom.py`; Orthanc; DCMTK's `storescu` and `storescp` | DCMTK. The raw sender cannot report a refusal, and Orthanc merges copies of a report, which hides a changed one |
+| Showing a lost scan | Retry until a result arrives; poll by id | Poll. A retry under the same key recreates a lost request and so hides the loss. Every scan is repeated only after all outcomes are in |
+
+`tests/test_promise_check.py` records a local run with a gateway crash and a rollout, and plants 19 violations in it.
+
+## Method
+
+ResNet-18 at 20 scans/s for 260 s, a third each by synchronous HTTPS, asynchronous HTTPS and C-STORE. 16 pairs and 14
+dealers ran on 4-core virtual machines in two sites 30 ms apart, and 3 gateways on 2-core ones, with 55, 27 and 18% of
+the load. A power loss kills a machine's processes, closes no connection, and drops its unsynced writes. The faults, in order:
+
+1. Power loss of a server, of a whole pair, of the busiest gateway twice in 6 s, of another gateway, and of a dealer.
+2. Pauses of a server and a dealer for 15 s, and of a gateway for 4 s. SIGKILL of a server, a dealer and a gateway.
+3. A publish and activation, and within 2 s of its confirmation a power loss of all 32 servers and all gateways.
+4. A partition between the sites for 12 s, and in its middle a power loss of the busiest gateway.
+5. A rollback while one pair is without power. That pair returns together with a restarted gateway.
+6. A server's machine is destroyed and replaced by an empty one.
+7. A last power loss of all gateways.
+
+## Runs
+
+| Commit | Scans | Correct results | Violations | Bundles; reused | p50, p99, s | First result after faults 3 and 4, s |
+|---|---|---|---|---|---|---|
+| `3f711b0` | 5,126 | 5,098 | **28 valid scans got 404** | 5,278; 0 | 1.77, 55.6 | 5.0, 3.2 |
+
+## Findings
+
+**A restarting server denied the model.** It listens while it still reads and verifies its shares, and answered
+`kNotFound` meanwhile. Six such answers, which take well under a second, made a restarted gateway refuse valid scans with
+404, which no client retries. DICOM senders got `A700` and lost nothing. The same code counts towards the ten permanent
+errors that fail an accepted request. The first trial, with one pair and 45 scans, already showed it. No local test had,
+since the demo model loads in milliseconds and `cluster restart` waits for the node.
+
+| Option | Verdict |
+|---|---|
+| Listen only after loading | Hides the server from its partner and from `status`, and does not cover a share that is still being copied |
+| Let clients retry every denial for 6 s | A mistyped model name would take 6 s |
+| **Answer `kUnavailable` while loading, or while an activated share is missing** | Chosen. Clients keep asking until their timeout, and the gateway then answers 503 |
+
+**A synchronous request outlives its gateway's power loss.** The client has nothing to send, so it gets no reset, and waits
+for its own timeout, 55 s here. That sets the p99 above; the result was ready much earlier. Polls with `wait_s=10` and a
+15 s timeout recover sooner.
+
+**After an outage the oldest scans finish last.** In the first run, scans from a 12 s partition took up to 29 s, while new
+ones were back at 1.8 s within 10 s of its end. That follows from the servers' newest-first rule, and breaks no promise.
+
+**A starting gateway trusts the first server that names a version** (from reading `ModelResolver`; no run showed it). If
+that server missed an activation and has not yet reached its partner or its operator's other servers, scans get the
+replaced version until a later poll finds a newer one. Each result still names its version. An activation is confirmed
+by two servers of each operator, so only asking nearly every server could exclude this.
+
+## Review of the fault tests
+
+**"Keep the load running while the faults last" (`5d587e6`)** keeps the first trace, the faults and every assertion, and
+checks the later histories too. It is stricter than the probe that it removed. It was weaker than the original test in one
+way: there, every recovery had to fit into 55 s of load from one set of clients. A client that never returned to a crashed
+pair would now pass, because the second trace's new clients arrive within the 60 s timeout. The test now also bounds each
+recovery by the requests' deadline of 30 s. On a shared machine, the crashes ended within the first 21 s, the longest
+recovery took 5.4 s, and the faults ended after 31 s and 49 s (K = 1), so no second trace ran.
