@@ -164,13 +164,15 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
   Flight create_empty_flight(const FlightId& id) const {
     const protocol::Plan& plan = pair_.get_plan();
     if (std::holds_alternative<WeightMaskId>(id.flow)) {
-      return {static_cast<unsigned>(plan.weight_layers[id.gate_index].message_bytes_per_unit / ring::kBlockBytesPerBit)};
+      return {
+          static_cast<unsigned>(plan.weight_layers[id.gate_index].message_bytes_per_unit / ring::kBlockBytesPerBit)};
     }
     const auto stage = std::ranges::find_if(plan.stages, [&](const protocol::Stage& candidate) {
       return candidate.message_bytes_per_unit > 0 && candidate.gate_index == id.gate_index &&
              candidate.flight_index == id.flight_index;
     });
-    return {static_cast<unsigned>(stage->message_bytes_per_unit / ring::kBlockBytesPerBit), stage->name.ends_with("three-way max round 0") ? 2U : 1U};
+    return {static_cast<unsigned>(stage->message_bytes_per_unit / ring::kBlockBytesPerBit),
+            stage->name.ends_with("three-way max round 0") ? 2U : 1U};
   }
 
   // The opened values of the flight and of its gate's first flight. An unmasked sign is uniform by itself, because it
