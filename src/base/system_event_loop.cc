@@ -4,8 +4,10 @@ namespace twinfer {
 
 void SystemEventLoop::post_after(Duration delay, Task task) {
   const std::lock_guard lock(mutex_);
-  tasks_.emplace(get_time() + delay, std::move(task));
-  schedule_first_task();
+  const auto position = tasks_.emplace(get_time() + delay, std::move(task));
+  if (position == tasks_.begin()) {
+    schedule_first_task();
+  }
 }
 
 void SystemEventLoop::schedule_first_task() {
@@ -13,15 +15,23 @@ void SystemEventLoop::schedule_first_task() {
     return;
   }
   const TimePoint due_time = tasks_.begin()->first;
-  if (submit_to_pool_ && due_time <= get_time()) {
-    is_running_tasks_ = true;
-    submit_to_pool_([this] { run_due_tasks(); });
-  } else if (due_time < wakeup_time_) {
+  const Duration delay = due_time - get_time();
+  if (!dispatcher_) {
     changed_.notify_one();
+  } else if (delay <= Duration::zero()) {
+    is_running_tasks_ = true;
+    dispatcher_(Duration::zero(), [this] { run_due_tasks(); });
+  } else if (dispatched_timers_.empty() || due_time < *dispatched_timers_.begin()) {
+    dispatched_timers_.insert(due_time);
+    dispatcher_(delay, [this, due_time] {
+      const std::lock_guard lock(mutex_);
+      dispatched_timers_.erase(due_time);
+      schedule_first_task();
+    });
   }
 }
 
-// Tasks that become due meanwhile wait for the next call, so that a pool's thread also does its other work.
+// Tasks that become due meanwhile wait for the next call, so that the dispatcher's thread also does its other work.
 void SystemEventLoop::run_due_tasks() {
   std::unique_lock lock(mutex_);
   const TimePoint start_time = get_time();
@@ -39,16 +49,15 @@ void SystemEventLoop::run_due_tasks() {
   }
 }
 
-void SystemEventLoop::run_until_stopped(Callback<void(Task)> submit_to_pool) {
+void SystemEventLoop::run_until_stopped(Dispatcher dispatcher) {
   std::unique_lock lock(mutex_);
-  submit_to_pool_ = std::move(submit_to_pool);
+  dispatcher_ = std::move(dispatcher);
+  schedule_first_task();
   while (!is_stop_requested_ || is_running_tasks_) {
-    if (!tasks_.empty() && tasks_.begin()->first > get_time()) {
-      wakeup_time_ = tasks_.begin()->first;
-      changed_.wait_until(lock, wakeup_time_);
-    } else if (tasks_.empty() || is_running_tasks_) {
-      wakeup_time_ = TimePoint::max();
+    if (dispatcher_ || tasks_.empty()) {
       changed_.wait(lock);
+    } else if (const TimePoint due_time = tasks_.begin()->first; due_time > get_time()) {
+      changed_.wait_until(lock, due_time);
     } else {
       is_running_tasks_ = true;
       lock.unlock();
@@ -56,7 +65,7 @@ void SystemEventLoop::run_until_stopped(Callback<void(Task)> submit_to_pool) {
       lock.lock();
     }
   }
-  submit_to_pool_ = nullptr;
+  dispatcher_ = nullptr;
   is_stop_requested_ = false;
 }
 

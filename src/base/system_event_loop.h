@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/event_loop.h"
 
@@ -14,11 +15,13 @@ class SystemEventLoop final : public EventLoop {
   TimePoint get_time() const override { return std::chrono::steady_clock::now(); }
   void post_after(Duration delay, Task task) override;
 
-  // Runs tasks on the calling thread until request_stop(). May be called again afterwards.
-  //
-  // With `submit_to_pool`, only timers wake the calling thread, and the pool's threads run the tasks that are posted
-  // without a delay. Tasks still run one at a time and in order, and none runs after the return.
-  void run_until_stopped(Callback<void(Task)> submit_to_pool = nullptr);
+  // Runs a task on any thread after a delay.
+  using Dispatcher = Callback<void(Duration, Task)>;
+
+  // Runs tasks until request_stop(): through `dispatcher` if there is one, and otherwise on the calling thread. They
+  // run one at a time and in order, and none runs after the return. May be called again afterwards. The loop must
+  // outlive the tasks that it gives to `dispatcher`.
+  void run_until_stopped(Dispatcher dispatcher = nullptr);
   // Thread-safe.
   void request_stop();
 
@@ -30,9 +33,9 @@ class SystemEventLoop final : public EventLoop {
   std::mutex mutex_;
   std::condition_variable changed_;
   std::multimap<TimePoint, Task> tasks_;
-  Callback<void(Task)> submit_to_pool_;
-  TimePoint wakeup_time_;          // The end of the current wait in run_until_stopped().
-  bool is_running_tasks_ = false;  // A call of run_due_tasks() is submitted or in progress.
+  Dispatcher dispatcher_;
+  std::set<TimePoint> dispatched_timers_;
+  bool is_running_tasks_ = false;  // A call of run_due_tasks() is dispatched or in progress.
   bool is_stop_requested_ = false;
 };
 

@@ -71,7 +71,7 @@ class NodeProcess final : private transport::Network {
       spdlog::warn("{}", status.get_error().message);
     }
     signals_.start_delivery(loop_, [this](int signal) { signal == SIGHUP ? handle_reload() : handle_termination(); });
-    loop_.run_until_stopped([this](Task task) { threads_.submit_io_task(std::move(task)); });
+    threads_.run_loop(loop_);
     signals_.stop_delivery();
     return {};
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
 #include <csignal>
 
 #include "base/check.h"
@@ -15,7 +16,7 @@ using Clock = std::chrono::steady_clock;
 // A backlog wakes one thread per this duration.
 constexpr Duration kMaxBacklogDuration = 500us;
 // A task that runs longer no longer counts as about to poll the sockets and to take the next task.
-constexpr Duration kStallTimeout = 4ms;
+constexpr Duration kStallTimeout = 16ms;
 constexpr Duration kPollInterval = 100us;
 constexpr Duration kMaxIoSurplus = 1ms;
 
@@ -58,6 +59,16 @@ void ReactorPool::submit_io_task(Task task) {
   const Lock lock(mutex_);
   prepare_submission();
   io_tasks_.push_back(std::move(task));
+}
+
+void ReactorPool::submit_io_task_after(Duration delay, Task task) {
+  if (delay <= Duration::zero()) {
+    submit_io_task(std::move(task));
+    return;
+  }
+  const auto timer = std::make_shared<asio::steady_timer>(context_, delay);
+  timer->async_wait(
+      [this, timer, task = std::move(task)](std::error_code) mutable { submit_io_task(std::move(task)); });
 }
 
 // Some thread is always awake or in a blocking poll, so only the latter needs a wake-up.
@@ -152,7 +163,7 @@ void ReactorPool::sleep_until_woken(Thread& self, Lock& lock) {
 
 void ReactorPool::monitor_stalls(Thread& self, Lock& lock) {
   const TimePoint now = Clock::now();
-  if (poll_state_ == PollState::kBlocking && now >= poll_time_ + 4 * kStallTimeout) {
+  if (poll_state_ == PollState::kBlocking && now >= poll_time_ + 2 * kStallTimeout) {
     is_monitor_suspended_ = true;  // An idle process has no periodic wake-ups.
     self.wakeup.wait(lock, [this] { return !is_monitor_suspended_ || is_stopping_; });
   } else if (poll_state_ != PollState::kNone) {

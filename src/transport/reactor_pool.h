@@ -40,6 +40,7 @@ class ReactorPool final : public Executor {
   size_t get_thread_count() const override { return worker_count_; }
   // I/O tasks start in order and before compute tasks, but leave those half of the time. Thread-safe.
   void submit_io_task(Task task);
+  void submit_io_task_after(Duration delay, Task task);
 
   // One thread at a time runs its handlers, so a handler that does work is bound to an IoExecutor.
   asio::io_context& get_context() { return context_; }

@@ -95,7 +95,7 @@ TEST(ReactorPoolTest, ARoundTripBetweenTheLoopAndAWorkerWakesNoThread) {
   };
   loop.post([&] { continue_at(0); });
   const int64_t initial_count = count_context_switches();
-  loop.run_until_stopped([&](Task task) { pool.submit_io_task(std::move(task)); });
+  loop.run_until_stopped(std::bind_front(&ReactorPool::submit_io_task_after, &pool));
   EXPECT_LT(count_context_switches() - initial_count, kRoundTripCount / 4);
 }
 
@@ -122,7 +122,7 @@ TEST(ReactorPoolTest, ALoopOnThePoolRunsTasksOneAtATimeAndInOrder) {
       }
     });
   }
-  loop.run_until_stopped([&](Task task) { pool.submit_io_task(std::move(task)); });
+  loop.run_until_stopped(std::bind_front(&ReactorPool::submit_io_task_after, &pool));
   EXPECT_FALSE(is_inside_task);
 }
 

@@ -267,7 +267,9 @@ IoThreads::~IoThreads() {
 
 Executor& IoThreads::get_workers() { return state_->pool; }
 
-void IoThreads::submit_io_task(Task task) { state_->pool.submit_io_task(std::move(task)); }
+void IoThreads::run_loop(SystemEventLoop& loop) {
+  loop.run_until_stopped(std::bind_front(&ReactorPool::submit_io_task_after, &state_->pool));
+}
 
 Result<std::unique_ptr<TlsNetwork>> create_tls_network(EventLoop& loop, IoThreads& threads,
                                                        const identity::Credentials& credentials,

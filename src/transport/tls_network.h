@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "base/system_event_loop.h"
 #include "identity/credentials.h"
 #include "identity/trust_store.h"
 #include "transport/network.h"
@@ -30,8 +31,8 @@ class IoThreads {
 
   // The `worker_count` further threads, which do I/O between the tasks of this executor.
   Executor& get_workers();
-  // Runs `task` with the priority of I/O. Thread-safe.
-  void submit_io_task(Task task);
+  // Runs the tasks of `loop` on these threads, with the priority of I/O, until it is stopped.
+  void run_loop(SystemEventLoop& loop);
 
   struct State;
   State& get_state() { return *state_; }
