@@ -10,9 +10,8 @@
 namespace twinfer::transport {
 namespace {
 
-// The bytes per read and write system call. See journal/transport.md.
+// The bytes per read system call.
 constexpr size_t kInputBufferBytes = 128 << 10;
-constexpr size_t kOutputBufferBytes = 256 << 10;
 
 std::string format_protocol_name(int version) { return fmt::format("twinfer/{}", version); }
 
@@ -34,23 +33,27 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
     chain.emplace_back(certificate, X509_free);
   }
   auto* session = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
-  auto& verification = *static_cast<PeerVerification*>(SSL_get_app_data(session));
+  auto& handshake = *static_cast<HandshakeState*>(SSL_get_app_data(session));
   auto peer = static_cast<const identity::TrustStore*>(trust_store)->authenticate_chain(chain);
-  if (peer.is_ok() && verification.expected_peer && *peer != *verification.expected_peer) {
+  if (peer.is_ok() && handshake.expected_peer && *peer != *handshake.expected_peer) {
     peer = make_error(ErrorCode::kPermissionDenied, "the peer is {}, expected {}", peer->to_string(),
-                      verification.expected_peer->to_string());
+                      handshake.expected_peer->to_string());
   }
-  verification.result = peer;
-  verification.chain = std::move(chain);
+  handshake.result = peer;
+  handshake.chain = std::move(chain);
   X509_STORE_CTX_set_error(store_context, peer.is_ok() ? X509_V_OK : X509_V_ERR_CERT_REJECTED);
   return peer.is_ok() ? 1 : 0;
 }
 
-BIO* create_buffered_socket(int socket_descriptor, bool is_output) {
-  BIO* buffer = BIO_new(BIO_f_buffer());
-  TWINFER_CHECK(buffer != nullptr && (is_output ? BIO_set_write_buffer_size(buffer, kOutputBufferBytes)
-                                                : BIO_set_read_buffer_size(buffer, kInputBufferBytes)) == 1);
-  return BIO_push(buffer, BIO_new_socket(socket_descriptor, BIO_NOCLOSE));
+// `line` is a label, the client's nonce and a secret in hexadecimal. It is the only public interface to that secret.
+void store_sending_secret(const SSL* session, const char* line) {
+  const std::string_view text = line;
+  if (text.starts_with(SSL_is_server(session) == 1 ? "SERVER_TRAFFIC_SECRET_0 " : "CLIENT_TRAFFIC_SECRET_0 ")) {
+    const std::string_view digits = text.substr(text.rfind(' ') + 1);
+    Buffer secret(digits.size() / 2);
+    TWINFER_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr, digits.data(), '\0') == 1);
+    static_cast<HandshakeState*>(SSL_get_app_data(session))->sending_secret = std::move(secret);
+  }
 }
 
 }  // namespace
@@ -69,9 +72,11 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   SSL_CTX* context = result->context_.get();
   TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
+  // A ticket would also be a record under the secret that only TlsRecordWriter may use.
   TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
+  SSL_CTX_set_keylog_callback(context, store_sending_secret);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
   result->versions_ = versions;
@@ -96,13 +101,15 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   return std::shared_ptr<const TlsContext>(result);
 }
 
-TlsSession TlsContext::create_session(int socket_descriptor, PeerVerification& verification) const {
+TlsSession TlsContext::create_session(int socket_descriptor, HandshakeState& handshake) const {
   TlsSession session = identity::adopt_pointer(SSL_new(context_.get()), SSL_free);
   // OpenSSL's own read-ahead would move the rest of its buffer to the front after each record.
-  SSL_set_bio(session.get(), create_buffered_socket(socket_descriptor, /*is_output=*/false),
-              create_buffered_socket(socket_descriptor, /*is_output=*/true));
-  SSL_set_app_data(session.get(), &verification);
-  if (verification.expected_peer) {
+  BIO* input_buffer = BIO_new(BIO_f_buffer());
+  TWINFER_CHECK(input_buffer != nullptr && BIO_set_read_buffer_size(input_buffer, kInputBufferBytes) == 1);
+  SSL_set_bio(session.get(), BIO_push(input_buffer, BIO_new_socket(socket_descriptor, BIO_NOCLOSE)),
+              BIO_new_socket(socket_descriptor, BIO_NOCLOSE));
+  SSL_set_app_data(session.get(), &handshake);
+  if (handshake.expected_peer) {
     SSL_set_connect_state(session.get());
   } else {
     SSL_set_accept_state(session.get());

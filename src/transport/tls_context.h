@@ -12,11 +12,12 @@
 
 namespace twinfer::transport {
 
-// The state of one handshake's certificate check.
-struct PeerVerification {
+// The input and the results of one handshake's callbacks.
+struct HandshakeState {
   std::optional<identity::Identity> expected_peer;  // Set on the connecting side only.
   std::optional<Result<identity::Identity>> result;
   identity::CertificateChain chain;
+  Buffer sending_secret;  // The first application traffic secret of this side.
 };
 
 using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;
@@ -28,8 +29,8 @@ class TlsContext {
                                                                   const identity::TrustStore& trust_store,
                                                                   ProtocolVersions versions);
 
-  // A session on a non-blocking socket that batches many records per system call. Output needs a BIO_flush().
-  TlsSession create_session(int socket_descriptor, PeerVerification& verification) const;
+  // A session on a non-blocking socket that reads many records per system call.
+  TlsSession create_session(int socket_descriptor, HandshakeState& handshake) const;
 
   const identity::TrustStore& get_trust_store() const { return trust_store_; }
   // The version that the completed handshake of `session` selected.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/rand.h>
 #include <openssl/ssl.h>
 
 #include <asio/ip/tcp.hpp>
@@ -114,11 +115,10 @@ TEST(TlsNetworkTest, ClosesAConnectionThatStallsInsideAMessageButNotAnIdleOne) {
   socket.connect({asio::ip::address_v4::loopback(), fixture.listener->get_address().port});
   const auto tls = *TlsContext::create_context(
       fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "stalled"), fixture.trust_store, {});
-  PeerVerification verification{fixture.server_identity};
-  const TlsSession session = tls->create_session(socket.native_handle(), verification);
+  HandshakeState handshake{fixture.server_identity};
+  const TlsSession session = tls->create_session(socket.native_handle(), handshake);
   const std::array<uint32_t, 3> sizes_and_first_bytes = {0, 1024, 0};
   ASSERT_GT(SSL_write(session.get(), sizes_and_first_bytes.data(), sizeof(sizes_and_first_bytes)), 0);
-  ASSERT_EQ(BIO_flush(SSL_get_wbio(session.get())), 1);
 
   ASSERT_TRUE(fixture.run_until([&] { return fixture.accepted.size() == 2; }));
   const auto stalled_reason = watch_connection(*fixture.accepted.at(1));
@@ -133,9 +133,9 @@ struct DirectClient {
       : tls(*TlsContext::create_context(
             fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "direct"), fixture.trust_store,
             {})),
-        verification{fixture.server_identity} {
+        handshake{fixture.server_identity} {
     socket.connect({asio::ip::address_v4::loopback(), fixture.listener->get_address().port});
-    session = tls->create_session(socket.native_handle(), verification);
+    session = tls->create_session(socket.native_handle(), handshake);
     uint8_t accepted_byte = 0;
     TWINFER_CHECK(SSL_read(session.get(), &accepted_byte, 1) == 1);
     TWINFER_CHECK(fixture.run_until([&] { return !fixture.accepted.empty(); }));
@@ -144,7 +144,7 @@ struct DirectClient {
   asio::io_context context;
   tcp::socket socket{context};
   std::shared_ptr<const TlsContext> tls;
-  PeerVerification verification;
+  HandshakeState handshake;
   TlsSession session{nullptr, nullptr};
 };
 
@@ -169,6 +169,38 @@ TEST(TlsNetworkTest, ClosesTheConnectionAtAChangedOrRepeatedRecord) {
     ASSERT_TRUE(fixture.run_until([&] { return reason.has_value(); }));
     EXPECT_THAT(reason.value_or(Error()).message, ::testing::HasSubstr("bad record mac"));
     EXPECT_EQ(message_count, changed_offset == kRecordBytes ? 1 : 0);
+  }
+}
+
+TEST(TlsNetworkTest, SendsNoAlertUnderANonceThatAMessageHasUsed) {
+  TlsFixture fixture;
+  DirectClient client(fixture);
+  const auto reason = watch_connection(*fixture.accepted[0]);
+  const std::array<uint8_t, 5 + 32> invalid_record = {SSL3_RT_APPLICATION_DATA, 3, 3, 0, 32};
+  client.socket.send(asio::buffer(invalid_record));
+  ASSERT_TRUE(fixture.run_until([&] { return reason->has_value(); }));
+  std::array<uint8_t, 64> response{};
+  std::error_code error;
+  EXPECT_EQ(client.socket.read_some(asio::buffer(response), error), 0);
+  EXPECT_EQ(error, asio::error::eof);
+}
+
+TEST(TlsNetworkTest, DeliversMessagesThatEndAroundARecordBoundary) {
+  TlsFixture fixture;
+  DirectClient client(fixture);
+  for (const uint32_t header_bytes : {0, 1, 16'375, 16'376, 16'377, 40'000}) {
+    for (const uint32_t payload_bytes : {0, 1, 16'375, 16'376, 16'384, 300'000}) {
+      std::vector<uint8_t> expected(8 + header_bytes + payload_bytes);
+      ASSERT_EQ(RAND_bytes(expected.data(), static_cast<int>(expected.size())), 1);
+      std::memcpy(expected.data(), std::array{header_bytes, payload_bytes}.data(), 8);
+      fixture.accepted[0]->send_serialized({expected.begin() + 8, expected.end() - payload_bytes},
+                                           Buffer::copy_from(Bytes(expected).last(payload_bytes)));
+      std::vector<uint8_t> received(expected.size());
+      for (size_t offset = 0, byte_count = 0; offset < received.size(); offset += byte_count) {
+        ASSERT_EQ(SSL_read_ex(client.session.get(), &received[offset], received.size() - offset, &byte_count), 1);
+      }
+      EXPECT_EQ(received, expected);
+    }
   }
 }
 

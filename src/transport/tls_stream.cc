@@ -82,7 +82,7 @@ void TlsStream::start_timer(Duration timeout, const char* operation) {
 
 void TlsStream::connect_to(const Endpoint& endpoint) {
   start_timer(options_.handshake_timeout, "the handshake");
-  verification_.expected_peer = endpoint.identity;
+  handshake_.expected_peer = endpoint.identity;
   std::error_code parse_error;
   const auto numeric_address = asio::ip::make_address(endpoint.address.host, parse_error);
   if (!parse_error) {  // Does not queue behind a slow name resolution.
@@ -122,13 +122,13 @@ void TlsStream::start_tls() {
   socket_.non_blocking(true);
   set_socket_options(socket_.native_handle());
   context_ = holder_->get_context();
-  session_ = context_->create_session(socket_.native_handle(), verification_);
+  session_ = context_->create_session(socket_.native_handle(), handshake_);
   continue_handshake();
 }
 
 void TlsStream::continue_handshake() {
   int result = SSL_do_handshake(session_.get());
-  if (result == 1 && verification_.expected_peer) {
+  if (result == 1 && handshake_.expected_peer) {
     uint8_t accepted_byte = 0;
     result = SSL_read(session_.get(), &accepted_byte, 1);
   }
@@ -146,17 +146,17 @@ void TlsStream::continue_handshake() {
 
 void TlsStream::fail_handshake(int ssl_error) {
   const Error tls_error = context_->take_tls_error(ssl_error);
-  const auto& peer = verification_.result;
+  const auto& peer = handshake_.result;
   close_socket(peer && !peer->is_ok() ? peer->get_error() : tls_error);
 }
 
 void TlsStream::finish_handshake() {
   // Client certificates are required and sessions are never resumed, so each handshake verifies a certificate.
-  if (!verification_.result || !verification_.result->is_ok()) {
+  if (!handshake_.result || !handshake_.result->is_ok()) {
     close_socket(make_error(ErrorCode::kPermissionDenied, "the peer was not authenticated"));
     return;
   }
-  const identity::Identity peer = **verification_.result;
+  const identity::Identity peer = **handshake_.result;
   const Result<int> version = context_->get_protocol_version(session_.get());
   Status status = version.is_ok() ? check_peer_trust() : version.get_error();
   if (status.is_ok() && admit_peer_) {
@@ -166,14 +166,14 @@ void TlsStream::finish_handshake() {
     close_socket(status.get_error());
     return;
   }
+  SSL_set0_wbio(session_.get(), BIO_new(BIO_s_null()));  // An alert from OpenSSL would repeat a nonce of `writer_`.
+  writer_ = std::make_unique<TlsRecordWriter>(std::move(handshake_.sending_secret), options_.key_update_interval_bytes);
   phase_ = Phase::kOpen;
   protocol_version_ = *version;
   schedule_stall_check();
   std::exchange(on_handshake_, nullptr)(*this, peer);
   if (admit_peer_) {
-    if (SSL_write(session_.get(), &kAcceptedByte, 1) != 1) {  // The output buffer is empty, so this cannot block.
-      handle_write_failure(false);
-    }
+    writer_->append_record({&kAcceptedByte, 1}, {});
     write_messages();
   }
 }
@@ -183,9 +183,8 @@ Status TlsStream::check_peer_trust() const {
   if (current_context == context_) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto peer,
-                           current_context->get_trust_store().reauthenticate_chain(verification_.chain));
-  if (peer != **verification_.result) {
+  TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->get_trust_store().reauthenticate_chain(handshake_.chain));
+  if (peer != **handshake_.result) {
     return make_error(ErrorCode::kPermissionDenied, "the peer's CA now belongs to {}", peer.organisation);
   }
   return {};
@@ -327,93 +326,57 @@ void TlsStream::queue_message(std::string header, Payload payload) {
 }
 
 void TlsStream::write_messages() {
-  const size_t message_count = outgoing_.size();
-  size_t budget_bytes = kTurnBytes;
-  while (!outgoing_.empty() && write_front_message(budget_bytes)) {
-    const bool needs_key_update = bytes_since_key_update_ >= options_.key_update_interval_bytes;
-    // The last message stays in the queue until the kernel has it, so that the sender does not add another too early.
-    if ((outgoing_.size() == 1 || needs_key_update) && !flush_output()) {
-      break;
+  for (size_t turn_bytes = 0; !has_write_failed_ && flush_output(); turn_bytes += writer_->get_output().size()) {
+    // A message counts as queued until the kernel has it, so that the sender does not add another too early.
+    if (std::exchange(unflushed_message_count_, 0) > 0) {
+      mailbox_->remove_queued_bytes(std::exchange(unflushed_byte_count_, 0));
+      mailbox_->post_sent_notification();
     }
-    mailbox_->remove_queued_bytes(outgoing_.front().written_byte_count - kPrefixBytes);
-    outgoing_.pop_front();
-    if (needs_key_update) {
-      update_sending_key();
+    if (outgoing_.empty()) {
+      if (phase_ == Phase::kClosing) {
+        shutdown(socket_.native_handle(), SHUT_WR);
+      }
+      return;
     }
+    if (turn_bytes >= kTurnBytes) {
+      yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);
+      return;
+    }
+    encrypt_messages();
   }
-  if (has_write_failed_) {
-    return;
-  }
-  if (outgoing_.empty() && flush_output() && phase_ == Phase::kClosing) {
-    shutdown(socket_.native_handle(), SHUT_WR);
-  }
-  if (outgoing_.size() < message_count) {
-    mailbox_->post_sent_notification();
+}
+
+void TlsStream::encrypt_messages() {
+  while (!outgoing_.empty() && writer_->can_append_record()) {
+    auto& [prefixed_header, payload, offset] = outgoing_.front();
+    const Bytes header(reinterpret_cast<const uint8_t*>(prefixed_header.data()), prefixed_header.size());
+    const size_t header_offset = std::min(offset, header.size());
+    offset +=
+        writer_->append_record(header.subspan(header_offset), payload.get_bytes().subspan(offset - header_offset));
+    if (offset == header.size() + payload.get_bytes().size()) {
+      ++unflushed_message_count_;
+      unflushed_byte_count_ += offset - kPrefixBytes;
+      outgoing_.pop_front();
+    }
   }
 }
 
 bool TlsStream::flush_output() {
-  BIO* output = SSL_get_wbio(session_.get());
-  if (BIO_flush(output) != 1) {
-    handle_write_failure(BIO_should_retry(output) != 0);
-    return false;
-  }
-  return true;
-}
-
-// Requires an empty output buffer. OpenSSL reads nothing until it has flushed a KeyUpdate message, so two peers with
-// full sockets would deadlock. It therefore writes the message to memory.
-void TlsStream::update_sending_key() {
-  SSL* session = session_.get();
-  BIO* output = SSL_get_wbio(session);
-  BIO* memory = BIO_new(BIO_s_mem());
-  TWINFER_CHECK(memory != nullptr && BIO_up_ref(output) == 1);
-  SSL_set0_wbio(session, memory);
-  bool has_succeeded = SSL_key_update(session, SSL_KEY_UPDATE_NOT_REQUESTED) == 1 && SSL_do_handshake(session) == 1;
-  char* record = nullptr;
-  const auto record_size = static_cast<int>(BIO_get_mem_data(memory, &record));
-  has_succeeded = has_succeeded && BIO_write(output, record, record_size) == record_size;
-  SSL_set0_wbio(session, output);
-  bytes_since_key_update_ = 0;
-  if (!has_succeeded) {
-    handle_write_failure(false);
-  }
-}
-
-// A blocked SSL_write_ex() is repeated with the same arguments, as OpenSSL requires.
-bool TlsStream::write_front_message(size_t& budget_bytes) {
-  OutgoingMessage& message = outgoing_.front();
-  const Bytes header(reinterpret_cast<const uint8_t*>(message.prefixed_header.data()), message.prefixed_header.size());
-  const Bytes payload = message.payload.get_bytes();
-  while (message.written_byte_count < header.size() + payload.size()) {
-    if (budget_bytes == 0) {
-      yield_thread(tcp::socket::wait_write, &TlsStream::write_messages);
+  for (Bytes output = writer_->get_output(); !output.empty(); output = writer_->get_output()) {
+    const ssize_t byte_count = write(socket_.native_handle(), output.data(), output.size());
+    if (byte_count >= 0) {
+      writer_->consume_output(byte_count);
+    } else if (errno == EAGAIN || errno == EINTR) {
+      wait_for_socket(tcp::socket::wait_write, &TlsStream::write_messages);
+      return false;
+    } else {  // The reader reports the failure, after the messages that the peer sent before it closed.
+      has_write_failed_ = true;
+      outgoing_.clear();
+      shutdown(socket_.native_handle(), SHUT_RDWR);
       return false;
     }
-    const size_t offset = message.written_byte_count;
-    const Bytes remainder = offset < header.size() ? header.subspan(offset) : payload.subspan(offset - header.size());
-    size_t byte_count = 0;
-    if (SSL_write_ex(session_.get(), remainder.data(), std::min(remainder.size(), kTurnBytes), &byte_count) != 1) {
-      handle_write_failure(SSL_get_error(session_.get(), 0) == SSL_ERROR_WANT_WRITE);
-      return false;
-    }
-    message.written_byte_count += byte_count;
-    bytes_since_key_update_ += byte_count;
-    budget_bytes -= std::min(budget_bytes, byte_count);
   }
   return true;
-}
-
-// The reader reports the failure, after the messages that the peer sent before it closed.
-void TlsStream::handle_write_failure(bool is_retryable) {
-  if (is_retryable) {
-    wait_for_socket(tcp::socket::wait_write, &TlsStream::write_messages);
-    return;
-  }
-  ERR_clear_error();
-  has_write_failed_ = true;
-  outgoing_.clear();
-  shutdown(socket_.native_handle(), SHUT_RDWR);
 }
 
 void TlsStream::close_gracefully() {

@@ -1,4 +1,4 @@
-// One TLS connection, confined to one strand. OpenSSL calls the non-blocking socket itself; Asio only waits.
+// One TLS connection, confined to one strand. OpenSSL reads the non-blocking socket itself; Asio only waits.
 //
 // After the handshake the accepting side sends one byte, because a TLS 1.3 client otherwise finishes before its
 // certificate is checked. A message is its header size and payload size (4 bytes each, little-endian), the header and
@@ -17,6 +17,7 @@
 #include "transport/reactor_pool.h"
 #include "transport/tls_context.h"
 #include "transport/tls_network.h"
+#include "transport/tls_record_writer.h"
 
 namespace twinfer::transport {
 
@@ -76,7 +77,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   struct OutgoingMessage {
     std::string prefixed_header;
     Payload payload;
-    size_t written_byte_count = 0;
+    size_t encrypted_byte_count = 0;
   };
 
   template <typename Handler>
@@ -99,10 +100,9 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   // Returns whether the rest of a discarded payload has been read.
   bool skip_payload();
   void write_messages();
-  bool write_front_message(size_t& budget_bytes);
+  void encrypt_messages();
+  // Returns whether the kernel has taken all records.
   bool flush_output();
-  void update_sending_key();
-  void handle_write_failure(bool is_retryable);
   void discard_input();
 
   // Runs `step` when the socket is ready, or after the other I/O tasks. At most one step waits per direction.
@@ -123,7 +123,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   asio::ip::tcp::socket socket_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer timer_;
-  PeerVerification verification_;
+  HandshakeState handshake_;
   TlsSession session_{nullptr, nullptr};
   std::shared_ptr<Mailbox> mailbox_;
   Phase phase_ = Phase::kHandshake;
@@ -140,7 +140,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool has_read_since_stall_check_ = false;
 
   std::deque<OutgoingMessage> outgoing_;
-  size_t bytes_since_key_update_ = 0;
+  std::unique_ptr<TlsRecordWriter> writer_;
+  // The messages that have left `outgoing_` since the last complete flush, and their header and payload bytes.
+  size_t unflushed_message_count_ = 0;
+  size_t unflushed_byte_count_ = 0;
   bool is_write_waiting_ = false;
   bool has_write_failed_ = false;
 };

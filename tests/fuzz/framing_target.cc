@@ -40,14 +40,13 @@ int send_plaintext(const transport::TlsContext& context, const transport::Endpoi
   const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
   const sockaddr_in address{AF_INET, htons(endpoint.address.port), {htonl(INADDR_LOOPBACK)}};
   TWINFER_CHECK(connect(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0);
-  transport::PeerVerification verification{.expected_peer = endpoint.identity};
-  const transport::TlsSession session = context.create_session(descriptor, verification);
+  transport::HandshakeState handshake{.expected_peer = endpoint.identity};
+  const transport::TlsSession session = context.create_session(descriptor, handshake);
   uint8_t accepted_byte = 0;
   TWINFER_CHECK(SSL_do_handshake(session.get()) == 1 && SSL_read(session.get(), &accepted_byte, 1) == 1);
   // Two records, so that a part of a message can arrive alone.
   for (const std::string_view part : {input.substr(0, input.size() / 3), input.substr(input.size() / 3)}) {
     SSL_write(session.get(), part.data(), static_cast<int>(part.size()));
-    std::ignore = BIO_flush(SSL_get_wbio(session.get()));
   }
   shutdown(descriptor, SHUT_WR);
   return descriptor;
