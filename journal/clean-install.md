@@ -7,7 +7,7 @@ root, as a user with `sudo`, from a fresh clone, on 12 cores that other work ove
 |---|---|
 | `scripts/demo` | Passed unchanged in 6.6 minutes and 29 core-minutes, mostly for the build |
 | `scripts/test` | No package was missing. CTest passed. Of the Python tests 922 passed, 8 skipped with a message, and 2 failed (see the last section) |
-| The Debian package, in a second root | The runbook's commands gave a pair, a dealer and a gateway that ran as the user `twinfer`, and scores equal to the reference. systemd was not running, so the unit's sandbox is still untested |
+| The Debian package, in a second root | The runbook's commands gave a pair, a dealer and a gateway that ran as the user `twinfer`, and scores equal to the reference. systemd was not running, so the unit was [run later](systemd-unit.md) |
 
 ## Orthanc and Prometheus
 
@@ -28,6 +28,8 @@ tests.
 | A label file, or a label with a comma | No way to give one | `--labels-file`, with or without a byte order mark and CRLF |
 | A trace line with a trailing comma or `NaN` | The request was dropped without a message | An error with the line number |
 | A trace with `"hospital": 3.0` | Refused | Accepted |
+| A trace line without one of its four keys | Skipped with a warning | An error that names the line and the key |
+| A cluster file with CRLF, trailing spaces or blank lines | Another `cluster_file_digest`, so `status` would mark every node | The same digest, which also grew from 64 to 128 bits |
 | `Thumbs.db` among the scans | Calibration failed | Skipped, like `desktop.ini`, `__MACOSX` and `DICOMDIR` |
 
 ## Tests that need idle cores

@@ -26,6 +26,29 @@ connection, and removing an old CA closes those that still rest on it.
 A revoked vendor certificate also invalidates the records that it signed, at a server's next start. Honouring records
 from before the revocation would need a trusted time, which a thief of the key could forge.
 
+## Replacing a CA
+
+The runbook described this in two sentences that nobody had run. `tests/test_runbook.py` now replaces the CAs of all
+five organisations, with two pairs and two dealers, while four threads send scans through a gateway. One run each, with a
+linear model and no link delay:
+
+| Procedure | Outcome |
+|---|---|
+| As first documented, with no step for the vendor's records | Each restarted server ignored the vendor's activation and retirement. The gateway kept its last resolved version, so its requests still succeeded and hid the loss |
+| With `model renew-records`, and a restart of each renewed server and dealer | 1,212 of 1,212 results exact, the slowest after 0.08 s |
+| The same without restarts | 1,170 of 1,170, the slowest after 0.10 s |
+
+The restarts stay in the runbook. Without them, removing an operator's CA ends every pair's session at its reload, which
+costs little here but would repeat every running ResNet-18 scan and reopen every weight mask together. Gateways need no
+restart: they reconnect, and their requests are in the spool.
+
+`model activate` could repeat an activation, but it stamps the current time, so a renewal from an outdated listing would
+undo a later rollback. `renew-records` adds 1 to the sequence number instead, covers retirements too, and leaves other
+vendors' records alone.
+
+The renewal of a node's certificate began with "delete the old key". Until the CA answered, the node could then neither
+restart nor apply a revocation. The new key now waits in `ROLE.key.new`.
+
 ## Draining
 
 The first idea was for clients to skip pairs marked `draining`. That needs 400 gateways to reload before one pair can

@@ -55,3 +55,6 @@ def test_the_debian_package_has_its_dependencies_and_a_valid_unit(packages, tmp_
     unit.write_text(text.replace("/usr/bin/twinfer", f"{tmp_path}/usr/bin/twinfer"))
     assert "twinfer" not in run_program("systemd-analyze", "verify", unit).stderr
     assert (tmp_path / re.search("Documentation=file:/(.*)", text)[1]).is_file()
+    readme = tmp_path / "usr/share/doc/twinfer/README.md"
+    targets = re.findall(r"\]\((?!https?:)([^)#]+)", readme.read_text())
+    assert [target for target in targets if not (readme.parent / target).exists()] == []

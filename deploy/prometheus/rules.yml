@@ -9,9 +9,12 @@ groups:
           + sum without (cause) (rate(twinfer_refused_attempts_total[1m]))
       - record: instance:twinfer_supply:rate1m
         expr: rate(twinfer_received_bundles_total[1m])
-      # Present only while the pool falls. The slope also covers bundles that were received and then dropped.
+      # Present only while the pool falls, and a supply deficit explains at least half of that. A retirement does not.
       - record: instance:twinfer_pool_time_to_empty:seconds
-        expr: twinfer_pool_bundle_count / (-deriv(twinfer_pool_bundle_count[1m]) > 0)
+        expr: >
+          twinfer_pool_bundle_count / (-deriv(twinfer_pool_bundle_count[1m]) > 0)
+          unless instance:twinfer_demand:rate1m - instance:twinfer_supply:rate1m
+          < -deriv(twinfer_pool_bundle_count[1m]) / 2
       - record: instance:twinfer_attempt_seconds:p99_5m
         expr: histogram_quantile(0.99, rate(twinfer_attempt_seconds_bucket[5m]))
       - record: instance:twinfer_cpu_utilisation:rate1m

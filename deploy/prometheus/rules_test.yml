@@ -172,3 +172,14 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The PACS takes no reports from a"}
+
+  - name: a retirement halves a pool whose supply meets its demand
+    interval: 5s
+    input_series:
+      - {series: 'twinfer_ready{instance="a"}', values: '1x60'}
+      - {series: 'twinfer_pool_bundle_count{instance="a"}', values: '32x23 16x36'}
+      - {series: 'twinfer_accepted_attempts_total{instance="a"}', values: '0+20x60'}
+      - {series: 'twinfer_refused_attempts_total{instance="a", cause="overload"}', values: '0x60'}
+      - {series: 'twinfer_received_bundles_total{instance="a"}', values: '0+20x60'}
+    alert_rule_test:
+      - {alertname: TwinferPoolEmptySoon, eval_time: 160s}

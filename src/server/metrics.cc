@@ -18,8 +18,8 @@ prometheus::Counter& add_counter(prometheus::Registry& registry, const std::stri
 }
 
 prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::string& name, const std::string& help) {
-  const prometheus::Histogram::BucketBoundaries seconds = {0.001, 0.005, 0.02, 0.05, 0.1, 0.25, 0.5,
-                                                           1,     1.5,   2,    2.5,  3,   5,    10};
+  const prometheus::Histogram::BucketBoundaries seconds = {
+      0.001, 0.005, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1, 1.25, 1.5, 1.75, 2, 2.25, 2.5, 2.75, 3, 4, 5, 7.5, 10, 20};
   return prometheus::BuildHistogram().Name("twinfer_" + name).Help(help).Register(registry).Add({}, seconds);
 }
 
