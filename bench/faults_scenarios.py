@@ -5,6 +5,7 @@ import dataclasses
 import json
 import math
 import random
+import statistics
 import sys
 import time
 from collections import Counter
@@ -72,6 +73,10 @@ def compute_goodput(evidence: Evidence, start_s: float, end_s: float, max_latenc
         line for line in evidence.history if line["status"] == "succeeded" and line["latency_s"] <= max_latency_s
     ]
     return round(sum(start_s <= line["time_s"] + line["latency_s"] < end_s for line in results) / (end_s - start_s), 2)
+
+
+def have_retry_delays(lines: Sequence[Json]) -> bool:
+    return all(line["status"] == "succeeded" or line.get("retry_delay_s", 0) > 0 for line in lines)
 
 
 def measure_peak_memory(load: LoadRun, end_s: float) -> list[int]:
@@ -188,15 +193,46 @@ def run_overload(settings: Settings) -> Json:
     others = summarize_requests([line for line in select_period(evidence, 0, 87) if line["hospital"] != 0])
     periods = [(15, 90), (105, 180)]
     goodputs = [compute_goodput(evidence, *period) for period in periods]
+    timely_goodputs = [compute_goodput(evidence, *period, LATENCY_TARGET_S) for period in periods]
+    refusal_latencies_s = [line["latency_s"] for line in evidence.history if line["status"] == "refused"]
+    refusal_p90_s = round(statistics.quantiles(refusal_latencies_s, n=10)[-1], 2)
     return summarize_evidence(evidence) | {
         "goodput_scans_per_s": goodputs,
-        "goodput_within_3_s": [compute_goodput(evidence, *period, LATENCY_TARGET_S) for period in periods],
+        "goodput_within_3_s": timely_goodputs,
+        "refusal_p90_s": refusal_p90_s,
+        "quietest_hospitals": summarize_requests(
+            [line for line in select_period(evidence, *periods[1]) if line["hospital"] >= 30]
+        ),
         "other_hospitals": others,
         "peaks_mib": peaks_mib,
         "targets": {
-            "goodput": min(goodputs) >= 0.9 * capacity,
+            "goodput": min(timely_goodputs) >= 0.9 * capacity,
+            "refusals_are_quick": refusal_p90_s <= LATENCY_TARGET_S,
+            "errors_have_retry_delay": have_retry_delays(evidence.history),
             "memory_is_flat": max(peaks_mib[3:]) <= 1.1 * max(peaks_mib[:3]),
             "others_p99": others["p99_s"] is not None and others["p99_s"] <= LATENCY_TARGET_S,
+        },
+    }
+
+
+def run_cut(settings: Settings) -> Json:
+    """Two pairs at 50% of their capacity. Both links are cut from 10 s to 30 s, which the deadline outlasts."""
+    settings = dataclasses.replace(settings, deadline_s=max(settings.deadline_s, 30))
+    with settings.start_cluster(2, has_taps=False) as cluster:
+        injector = Injector(cluster, settings.inputs)
+        load = settings.start_load(cluster, generate_trace(settings.capacity_scans_per_s, 75, settings.seed))
+        load.sleep_until(10)
+        with injector.pause_processes(["pair0-shaper", "pair1-shaper"]):
+            load.sleep_until(30)
+        evidence = load.collect_evidence()
+    afterwards = summarize_requests(select_period(evidence, 45, 75))
+    last_late_time_s = max(line["time_s"] for line in evidence.history if line["latency_s"] > LATENCY_TARGET_S)
+    return summarize_evidence(evidence) | {
+        "last_late_submission_after_cut_s": round(last_late_time_s - 30, 1),
+        "afterwards": afterwards,
+        "targets": {
+            "only_delays": all(line["status"] == "succeeded" for line in evidence.history),
+            "full_service_within_15_s": afterwards["p99_s"] is not None and afterwards["p99_s"] <= LATENCY_TARGET_S,
         },
     }
 
@@ -267,6 +303,7 @@ SCENARIOS: dict[str, Callable[[Settings], Json]] = {
     "supply": run_supply,
     "pause": run_pause,
     "overload": run_overload,
+    "cut": run_cut,
     "recovery": run_recovery,
     "random": run_random,
 }

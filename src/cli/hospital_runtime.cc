@@ -65,6 +65,9 @@ nlohmann::ordered_json describe_response(const std::string& scan, const model::M
   description["request_id"] = response.request_id.to_hex();
   description["model_version"] = response.version_id.to_hex();
   description["latency_s"] = to_seconds(latency);
+  if (response.retry_delay) {
+    description["retry_delay_s"] = to_seconds(*response.retry_delay);
+  }
   return description;
 }
 

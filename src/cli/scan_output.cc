@@ -14,6 +14,9 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
   } else {
     line += fmt::format("  {}: {}", result.at("status").get<std::string>(), result.at("error").get<std::string>());
   }
+  if (result.contains("retry_delay_s")) {
+    line += fmt::format("; retry in {:.0f} s", result.at("retry_delay_s").get<double>());
+  }
   if (result.contains("latency_s") && result.at("latency_s").is_number()) {
     line += fmt::format("  ({:.2f} s)", result.at("latency_s").get<double>());
   }

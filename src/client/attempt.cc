@@ -40,21 +40,35 @@ std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource&
 }  // namespace
 
 Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-                 std::span<const uint32_t> input, Duration deadline, wire::PriorityClass priority_class)
+                 std::span<const uint32_t> input, Duration deadline, Duration request_age,
+                 wire::PriorityClass priority_class)
     : channel_(channel),
       version_(version),
       id_(AttemptId::generate(random)),
+      request_age_(request_age),
       output_sum_(RingArray::create_zeroed(model::get_output_element_count(version.manifest.program))) {
   wire::Attempt header;
   header.set_attempt_id(id_.to_bytes());
   header.set_version_id(version.id.to_bytes());
   header.set_deadline_ms(
       std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(deadline).count(), 1, kMaxDeadlineMs));
+  header.set_request_age_ms(static_cast<uint32_t>(request_age / std::chrono::milliseconds(1)));
   header.set_priority_class(priority_class);
   channel.open_attempt(id_, header, split_input(input, random));
 }
 
-Attempt::~Attempt() { channel_.close_attempt(id_, !has_output_share_[0] || !has_output_share_[1]); }
+Attempt::~Attempt() {
+  if (!has_output_share_[0] || !has_output_share_[1]) {
+    cancel_attempt();
+  }
+  channel_.close_attempt(id_);
+}
+
+void Attempt::cancel_attempt() {
+  if (!std::exchange(is_cancelled_, true)) {
+    channel_.cancel_attempt(id_);
+  }
+}
 
 Result<std::optional<AttemptResult>> Attempt::add_output_share(Party party, const wire::OutputShare& header,
                                                                Bytes payload) {

@@ -20,7 +20,7 @@ class Attempt {
  public:
   // Splits `input` and sends the shares. `channel` and `version` outlive the attempt.
   Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-          std::span<const uint32_t> input, Duration deadline, wire::PriorityClass priority_class);
+          std::span<const uint32_t> input, Duration deadline, Duration request_age, wire::PriorityClass priority_class);
   // Cancels the attempt at the servers, unless it has a result.
   ~Attempt();
   Attempt(const Attempt&) = delete;
@@ -28,8 +28,11 @@ class Attempt {
 
   AttemptId get_id() const { return id_; }
   PairChannel& get_channel() const { return channel_; }
+  Duration get_request_age() const { return request_age_; }
   bool is_accepted() const { return is_accepted_; }
   void mark_accepted() { is_accepted_ = true; }
+  // Frees the shares if they are still queued. An accepted attempt runs on, and may return its result.
+  void cancel_attempt();
 
   // Returns the result once both shares have arrived. Fails unless their sizes, versions and bundle ids match.
   Result<std::optional<AttemptResult>> add_output_share(Party party, const wire::OutputShare& header, Bytes payload);
@@ -38,7 +41,9 @@ class Attempt {
   PairChannel& channel_;
   const model::ModelVersion& version_;
   const AttemptId id_;
+  const Duration request_age_;
   bool is_accepted_ = false;
+  bool is_cancelled_ = false;
   std::optional<BundleId> bundle_id_;
   std::array<bool, 2> has_output_share_{};
   RingArray output_sum_;

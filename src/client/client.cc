@@ -12,6 +12,10 @@ constexpr Duration kCheckInterval = 25ms;
 constexpr Duration kRefusalTimeout = 1s;
 // Lets the load report of a pair that has just failed an attempt arrive before the next attempt on that pair.
 constexpr Duration kFailureRetryDelay = 200ms;
+// A request's n-th attempt moves to a pair with spare capacity once it has been queued for n times this duration.
+constexpr Duration kQueuedAttemptTimeout = 500ms;
+// About the interval at which servers and clients reconnect.
+constexpr Duration kOutageRetryDelay = 1s;
 
 bool is_capacity_error(ErrorCode code) {
   return code == ErrorCode::kResourceExhausted || code == ErrorCode::kUnavailable ||
@@ -41,7 +45,8 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   PendingRequest& pending = requests_[index];
   pending.index = index;
   pending.id = request.id ? *request.id : RequestId::generate(random_);
-  pending.deadline = loop_.get_time() + request.deadline;
+  pending.submission_time = loop_.get_time();
+  pending.deadline = pending.submission_time + request.deadline;
   pending.request = std::move(request);
   pending.on_done = std::move(on_done);
   retry_token_count_ = std::min(retry_token_count_ + options_.retry_tokens_per_request, options_.max_retry_token_count);
@@ -66,13 +71,13 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
     return;
   }
   const Result<AttemptId> attempt_id = AttemptId::parse_bytes(response.update().attempt_id());
-  const auto owner = attempt_id.is_ok() ? attempt_owners_.find(*attempt_id) : attempt_owners_.end();
-  if (owner == attempt_owners_.end()) {
+  const auto owner = attempt_id.is_ok() ? open_attempts_.find(*attempt_id) : open_attempts_.end();
+  if (owner == open_attempts_.end()) {
     return;  // The attempt has already ended.
   }
-  PendingRequest& pending = requests_.at(owner->second);
-  if (&pending.attempt->get_channel() == &channel) {
-    handle_update(pending, party, response.update(), payload);
+  PendingRequest& pending = requests_.at(owner->second.request_index);
+  if (Attempt& attempt = *owner->second.attempt; &attempt.get_channel() == &channel) {
+    handle_update(pending, attempt, party, response.update(), payload);
   }
 }
 
@@ -80,30 +85,46 @@ void Client::handle_disconnection(PairChannel& channel, const Error& error) {
   const Error cause = {ErrorCode::kUnavailable, error.message};
   for (auto next = requests_.begin(); next != requests_.end();) {
     PendingRequest& pending = next++->second;
+    for (size_t index = pending.superseded_attempts.size(); index-- > 0;) {
+      if (&pending.superseded_attempts[index]->get_channel() == &channel) {
+        close_attempt(pending, *pending.superseded_attempts[index]);
+      }
+    }
     if (pending.attempt && &pending.attempt->get_channel() == &channel) {
       retry_request(pending, cause, loop_.get_time() + kFailureRetryDelay);
     }
   }
 }
 
-void Client::handle_update(PendingRequest& pending, Party party, const wire::AttemptUpdate& update, Bytes payload) {
-  const std::string& server = pending.attempt->get_channel().get_pair().servers[get_party_index(party)].identity.name;
-  const TimePoint failure_retry_time = loop_.get_time() + kFailureRetryDelay;
-  if (update.has_accepted()) {
-    pending.attempt->mark_accepted();
-  } else if (update.has_refused()) {
-    handle_refusal(pending, add_context(decode_error(update.refused().error()), server),
-                   std::chrono::milliseconds(update.refused().retry_delay_ms()));
-  } else if (update.has_failed()) {
-    pending.attempt->mark_accepted();
-    retry_request(pending, add_context(decode_error(update.failed()), server), failure_retry_time);
+void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party party, const wire::AttemptUpdate& update,
+                           Bytes payload) {
+  const config::PairEntry& pair = attempt.get_channel().get_pair();
+  const std::string& server = pair.servers[get_party_index(party)].identity.name;
+  if (update.has_accepted() || update.has_failed()) {
+    attempt.mark_accepted();
+  }
+  Status status;
+  if (update.has_refused() || update.has_failed()) {
+    status = decode_error(update.has_refused() ? update.refused().error() : update.failed());
   } else if (update.has_output()) {
-    Result<std::optional<AttemptResult>> result = pending.attempt->add_output_share(party, update.output(), payload);
+    Result<std::optional<AttemptResult>> result = attempt.add_output_share(party, update.output(), payload);
     if (!result.is_ok()) {
-      retry_request(pending, add_context(result.get_error(), server), TimePoint::max());
+      status = result.get_error();
     } else if (std::optional<AttemptResult>& complete_result = *result) {
+      pending.last_pair_id = pair.id;
       finish_request(pending, std::move(*complete_result));
     }
+  }
+  if (status.is_ok()) {
+    return;
+  }
+  const Error error = add_context(status.get_error(), server);
+  if (&attempt != pending.attempt.get()) {
+    close_attempt(pending, attempt);
+  } else if (update.has_refused()) {
+    handle_refusal(pending, error, std::chrono::milliseconds(update.refused().retry_delay_ms()));
+  } else {
+    retry_request(pending, error, update.has_failed() ? loop_.get_time() + kFailureRetryDelay : TimePoint::max());
   }
 }
 
@@ -112,16 +133,15 @@ void Client::handle_refusal(PendingRequest& pending, const Error& error, Duratio
     finish_request(pending, error);
     return;
   }
+  bool has_retry_token = true;
   if (error.code == ErrorCode::kResourceExhausted || error.code == ErrorCode::kDeadlineExceeded) {
     pool_.report_overload();
-    if (retry_token_count_ < 1) {
-      finish_request(pending, error);
-      return;
-    }
-    retry_token_count_ -= 1;
+    has_retry_token = retry_token_count_ >= 1;
+    retry_token_count_ -= has_retry_token ? 1 : 0;
   }
   const Duration jittered_delay = from_seconds(to_seconds(retry_delay) * (1 + random_.generate_fraction() / 4));
-  retry_request(pending, error, retry_delay == Duration::zero() ? TimePoint::max() : loop_.get_time() + jittered_delay);
+  retry_request(pending, error, retry_delay == Duration::zero() ? TimePoint::max() : loop_.get_time() + jittered_delay,
+                has_retry_token);
 }
 
 void Client::run_periodic_checks() {
@@ -139,79 +159,141 @@ void Client::advance_requests() {
 
 void Client::advance_request(PendingRequest& pending) {
   const TimePoint now = loop_.get_time();
-  if (!pending.attempt) {
-    if (now >= pending.deadline) {
-      finish_request(pending, pending.last_error.value_or(pool_.describe_unavailability()));
-    } else if (PairChannel* channel = select_pair(pending)) {
-      start_attempt(pending, *channel);
-    }
-    return;
-  }
-
-  const bool is_accepted = pending.attempt->is_accepted();
-  const PairChannel& current_channel = pending.attempt->get_channel();
-  // A server cannot refuse an attempt that waits for its ledger record, and holds it until the session ends.
-  const bool is_blocked = current_channel.is_stalled() || (!is_accepted && current_channel.has_unready_report());
-  const Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
-  if (now >= pending.deadline - pending.request.deadline + timeout) {
-    finish_request(pending,
-                   make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s",
-                              current_channel.get_pair().id, is_accepted ? "finish" : "accept", to_seconds(timeout)));
-  } else if (is_blocked && now < pending.deadline && pending.attempt_count < options_.max_attempt_count) {
-    // Without another pair the attempt stays open, since a short pause resumes.
-    if (PairChannel* channel = select_pair(pending)) {
-      close_attempt(pending);
-      start_attempt(pending, *channel);
-    }
+  if (pending.attempt) {
+    advance_attempt(pending);
+  } else if (now >= pending.deadline) {
+    finish_request(pending, explain_expiry(pending));
+  } else if (PairChannel* channel = select_pair(pending)) {
+    start_attempt(pending, *channel);
+  } else {
+    pending.was_interrupted |= !pool_.has_ready_pair();
   }
 }
 
-PairChannel* Client::select_pair(const PendingRequest& pending) {
-  return pool_.select_pair(pending.request.version->id, [&](PairId pair_id) {
-    const auto retry_time = pending.earliest_retry_times.find(pair_id);
-    return retry_time == pending.earliest_retry_times.end() || retry_time->second <= loop_.get_time();
+void Client::advance_attempt(PendingRequest& pending) {
+  const Duration age = loop_.get_time() - pending.submission_time;
+  const bool is_accepted = pending.attempt->is_accepted();
+  const PairChannel& current_channel = pending.attempt->get_channel();
+  const Duration timeout = pending.request.deadline + (is_accepted ? options_.completion_timeout : kRefusalTimeout);
+  if (age >= timeout) {
+    finish_request(pending,
+                   make_error(ErrorCode::kDeadlineExceeded, "pair {} did not {} the scan within {} s",
+                              current_channel.get_pair().id, is_accepted ? "finish" : "accept", to_seconds(timeout)));
+    return;
+  }
+  // A server cannot refuse an attempt that waits for its ledger record, and holds it until the session ends.
+  const bool is_blocked = current_channel.is_stalled() || (!is_accepted && current_channel.has_unready_report());
+  const bool is_queued = !is_accepted && current_channel.has_queued_scans() &&
+                         age - pending.attempt->get_request_age() >= pending.attempt_count * kQueuedAttemptTimeout;
+  pending.was_interrupted |= is_blocked;
+  if ((!is_blocked && !is_queued) || age >= pending.request.deadline) {
+    return;
+  }
+  if (PairChannel* channel = select_pair(pending, /*requires_spare_capacity=*/!is_blocked)) {
+    pending.attempt->cancel_attempt();
+    pending.superseded_attempts.push_back(std::move(pending.attempt));
+    start_attempt(pending, *channel);
+  }
+}
+
+Error Client::explain_expiry(const PendingRequest& pending) const {
+  if (!pending.last_error) {
+    return pool_.describe_unavailability();
+  }
+  return pool_.has_ready_pair() ? *pending.last_error
+                                : make_error(pending.last_error->code, "{}; at the deadline, {}",
+                                             pending.last_error->message, pool_.describe_unavailability().message);
+}
+
+PairChannel* Client::select_pair(const PendingRequest& pending, bool requires_spare_capacity) {
+  if (loop_.get_time() < pending.next_attempt_time) {
+    return nullptr;
+  }
+  const ModelVersionId version_id = pending.request.version->id;
+  const bool is_new_request = loop_.get_time() - pending.submission_time < 2 * kQueuedAttemptTimeout;
+  return pool_.select_pair(version_id, is_new_request, [&](const PairChannel& channel) {
+    const auto uses_channel = [&](const std::unique_ptr<Attempt>& attempt) {
+      return attempt && &attempt->get_channel() == &channel;
+    };
+    const auto retry_time = pending.earliest_retry_times.find(channel.get_pair().id);
+    return (retry_time == pending.earliest_retry_times.end() || retry_time->second <= loop_.get_time()) &&
+           !uses_channel(pending.attempt) && std::ranges::none_of(pending.superseded_attempts, uses_channel) &&
+           (!requires_spare_capacity || channel.estimate_load(version_id, is_new_request).has_spare_capacity);
   });
 }
 
 void Client::start_attempt(PendingRequest& pending, PairChannel& channel) {
   const Request& request = pending.request;
-  pending.attempt = std::make_unique<Attempt>(channel, random_, *request.version, request.input,
-                                              pending.deadline - loop_.get_time(), request.priority_class);
-  attempt_owners_.emplace(pending.attempt->get_id(), pending.index);
+  const TimePoint now = loop_.get_time();
+  pending.attempt = std::make_unique<Attempt>(channel, random_, *request.version, request.input, pending.deadline - now,
+                                              now - pending.submission_time, request.priority_class);
+  open_attempts_.emplace(pending.attempt->get_id(), OpenAttempt{pending.index, pending.attempt.get()});
   ++pending.attempt_count;
   pending.last_pair_id = channel.get_pair().id;
 }
 
-void Client::close_attempt(PendingRequest& pending) {
-  if (pending.attempt) {
-    pending.was_accepted |= pending.attempt->is_accepted();
-    attempt_owners_.erase(pending.attempt->get_id());
+void Client::close_attempt(PendingRequest& pending, const Attempt& attempt) {
+  pending.was_accepted |= attempt.is_accepted();
+  open_attempts_.erase(attempt.get_id());
+  if (pending.attempt.get() == &attempt) {
     pending.attempt.reset();
+  } else {
+    std::erase_if(pending.superseded_attempts, [&](const auto& entry) { return entry.get() == &attempt; });
   }
 }
 
-void Client::retry_request(PendingRequest& pending, const Error& error, TimePoint earliest_retry_time) {
+void Client::retry_request(PendingRequest& pending, const Error& error, TimePoint earliest_retry_time,
+                           bool has_retry_token) {
   pending.earliest_retry_times[pending.attempt->get_channel().get_pair().id] = earliest_retry_time;
   pending.last_error = error;
-  close_attempt(pending);
+  pending.was_interrupted |= error.code == ErrorCode::kUnavailable;
+  close_attempt(pending, *pending.attempt);
+  const bool is_within_budget = has_retry_token && pending.attempt_count < options_.max_attempt_count;
+  if (!is_within_budget) {
+    pending.next_attempt_time = loop_.get_time() + kOutageRetryDelay;
+  }
   const size_t excluded_pair_count = std::ranges::count_if(
       pending.earliest_retry_times, [&](const auto& retry_time) { return retry_time.second >= pending.deadline; });
-  if (pending.attempt_count >= options_.max_attempt_count || excluded_pair_count >= pool_.get_fleet_size()) {
+  if (const auto accepted = std::ranges::find_if(pending.superseded_attempts, &Attempt::is_accepted);
+      accepted != pending.superseded_attempts.end()) {
+    pending.attempt = std::move(*accepted);
+    pending.superseded_attempts.erase(accepted);
+  } else if ((!is_within_budget && !pending.was_interrupted) || excluded_pair_count >= pool_.get_fleet_size()) {
     finish_request(pending, error);
   } else {
     advance_request(pending);
   }
 }
 
-void Client::finish_request(PendingRequest& pending, Result<AttemptResult> result) {
-  close_attempt(pending);
-  RequestStatus status = RequestStatus::kSucceeded;
-  if (!result.is_ok()) {
-    const bool is_refused = !pending.was_accepted && is_capacity_error(result.get_error().code);
-    status = is_refused ? RequestStatus::kRefused : RequestStatus::kFailed;
+// The delay that the last pair named, if it has not passed.
+std::optional<Duration> Client::get_retry_delay(const PendingRequest& pending) const {
+  const auto entry = pending.last_pair_id ? pending.earliest_retry_times.find(*pending.last_pair_id)
+                                          : pending.earliest_retry_times.end();
+  if (entry == pending.earliest_retry_times.end()) {
+    return kOutageRetryDelay;
   }
-  Response response = {pending.id,        pending.request.version->id, status,
-                       std::move(result), pending.attempt_count,       pending.last_pair_id};
+  if (entry->second == TimePoint::max()) {
+    return std::nullopt;
+  }
+  return std::max(entry->second - loop_.get_time(), kOutageRetryDelay);
+}
+
+void Client::finish_request(PendingRequest& pending, Result<AttemptResult> result) {
+  while (pending.attempt || !pending.superseded_attempts.empty()) {
+    close_attempt(pending, pending.attempt ? *pending.attempt : *pending.superseded_attempts.back());
+  }
+  RequestStatus status = RequestStatus::kSucceeded;
+  const bool is_temporary = !result.is_ok() && is_capacity_error(result.get_error().code);
+  if (!result.is_ok()) {
+    status = is_temporary && !pending.was_accepted ? RequestStatus::kRefused : RequestStatus::kFailed;
+  }
+  Response response = {.request_id = pending.id,
+                       .version_id = pending.request.version->id,
+                       .status = status,
+                       .result = std::move(result),
+                       .attempt_count = pending.attempt_count,
+                       .pair_id = pending.last_pair_id,
+                       .retry_delay = is_temporary ? get_retry_delay(pending) : std::nullopt};
   loop_.post(lifetime_.bind_callback([on_done = std::move(pending.on_done), response = std::move(response)]() mutable {
     on_done(std::move(response));
   }));

@@ -20,6 +20,7 @@ namespace twinfer::client {
 struct ClientOptions {
   // Unanswered requests. More are refused at once.
   size_t max_request_count = 1024;
+  // This limit and the retry tokens only slow the retries of a request that an outage has interrupted.
   uint32_t max_attempt_count = 5;
   // A retry after a refusal takes one token, so that retries cannot multiply an overload. Each request adds
   // `retry_tokens_per_request`. A retry after a failure takes none.
@@ -53,7 +54,9 @@ struct Response {
   RequestStatus status = RequestStatus::kFailed;
   Result<AttemptResult> result;  // An error unless the status is kSucceeded.
   uint32_t attempt_count = 0;
-  std::optional<PairId> pair_id;  // Of the last attempt.
+  std::optional<PairId> pair_id;  // Of the result, or else of the last attempt.
+  // Set if the error is temporary: the same request may succeed after this delay.
+  std::optional<Duration> retry_delay;
 };
 
 using ResponseCallback = Callback<void(Response)>;
@@ -77,7 +80,6 @@ class Client final : private PairChannel::Observer {
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
-  size_t get_request_count() const { return requests_.size(); }
 
  private:
   // Counts submissions, so that the oldest request is served first.
@@ -88,13 +90,22 @@ class Client final : private PairChannel::Observer {
     RequestId id;
     Request request;
     ResponseCallback on_done;
+    TimePoint submission_time;
     TimePoint deadline;
     std::unique_ptr<Attempt> attempt;
+    // Earlier attempts on pairs that were stalled or full. The first result of any attempt ends the request.
+    std::vector<std::unique_ptr<Attempt>> superseded_attempts;
     uint32_t attempt_count = 0;
     bool was_accepted = false;
+    bool was_interrupted = false;  // A pair failed under it, or no pair was ready.
     std::optional<PairId> last_pair_id;
     std::optional<Error> last_error;
+    TimePoint next_attempt_time;
     std::map<PairId, TimePoint> earliest_retry_times;
+  };
+  struct OpenAttempt {
+    RequestIndex request_index = 0;
+    Attempt* attempt = nullptr;
   };
 
   Client(EventLoop& loop, transport::Network& network, RandomSource& random, const ClientOptions& options);
@@ -102,17 +113,22 @@ class Client final : private PairChannel::Observer {
   void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                        Buffer payload) override;
   void handle_disconnection(PairChannel& channel, const Error& error) override;
-  void handle_update(PendingRequest& pending, Party party, const wire::AttemptUpdate& update, Bytes payload);
+  void handle_update(PendingRequest& pending, Attempt& attempt, Party party, const wire::AttemptUpdate& update,
+                     Bytes payload);
   void handle_refusal(PendingRequest& pending, const Error& error, Duration retry_delay);
 
   void run_periodic_checks();
   void advance_requests();
   void advance_request(PendingRequest& pending);
-  PairChannel* select_pair(const PendingRequest& pending);
+  void advance_attempt(PendingRequest& pending);
+  Error explain_expiry(const PendingRequest& pending) const;
+  PairChannel* select_pair(const PendingRequest& pending, bool requires_spare_capacity = false);
   void start_attempt(PendingRequest& pending, PairChannel& channel);
-  void close_attempt(PendingRequest& pending);
+  void close_attempt(PendingRequest& pending, const Attempt& attempt);
   // Ends the open attempt, and excludes its pair until `earliest_retry_time`.
-  void retry_request(PendingRequest& pending, const Error& error, TimePoint earliest_retry_time);
+  void retry_request(PendingRequest& pending, const Error& error, TimePoint earliest_retry_time,
+                     bool has_retry_token = true);
+  std::optional<Duration> get_retry_delay(const PendingRequest& pending) const;
   void finish_request(PendingRequest& pending, Result<AttemptResult> result);
 
   EventLoop& loop_;
@@ -121,7 +137,7 @@ class Client final : private PairChannel::Observer {
   PairPool pool_;
   ModelResolver resolver_;
   std::map<RequestIndex, PendingRequest> requests_;
-  std::map<AttemptId, RequestIndex> attempt_owners_;
+  std::map<AttemptId, OpenAttempt> open_attempts_;
   RequestIndex next_request_index_ = 0;
   double retry_token_count_;
   Lifetime lifetime_;

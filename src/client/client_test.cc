@@ -131,6 +131,79 @@ TEST_F(ClientTest, FailsOverWithNewSharesAndTheSameVersionWhenAPartnerIsSilent) 
   EXPECT_TRUE(pairs_[first_index]->cancelled_attempt_ids.contains(first_id));
 }
 
+TEST_F(ClientTest, TakesTheResultOfAStalledAttemptThatResumesFirst) {
+  const size_t first_index = start_first_attempt();
+  pairs_[first_index]->is_partner_silent = true;
+  loop_.run_for(500ms);
+  pairs_[first_index]->is_partner_silent = false;
+  const Response& response = wait_for_responses(450ms);
+  EXPECT_EQ(response.status, RequestStatus::kSucceeded);
+  EXPECT_EQ(response.attempt_count, 2);
+  EXPECT_EQ(response.pair_id, first_index);
+}
+
+TEST_F(ClientTest, KeepsAStalledAttemptWhenItsFailoverIsRefused) {
+  const size_t first_index = start_first_attempt();
+  pairs_[first_index]->is_partner_silent = true;
+  pairs_[1 - first_index]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
+  loop_.run_for(4s);
+  pairs_[first_index]->is_partner_silent = false;
+  EXPECT_EQ(wait_for_responses(50ms).status, RequestStatus::kSucceeded);
+}
+
+TEST_F(ClientTest, MovesAQueuedAttemptOnlyToAPairWithSpareCapacity) {
+  start_fleet(2);
+  pairs_[0]->drops_attempts = true;
+  pairs_[1]->bundle_count = 0;
+  loop_.run_for(200ms);
+  submit_scan();
+  pairs_[0]->queued_scan_count = 1;
+  loop_.run_for(2s);
+  EXPECT_TRUE(pairs_[1]->attempts.empty());
+  pairs_[1]->bundle_count = 1;
+  expect_failover(0, 1200ms);
+}
+
+TEST_F(ClientTest, InterruptedRequestOutlastsItsAttemptLimitAndRetryBudget) {
+  start_fleet(1, {.max_retry_token_count = 0});
+  pairs_[0]->is_ready = false;
+  loop_.run_for(200ms);
+  submit_scan(30s);
+  loop_.run_for(10s);
+  pairs_[0]->is_ready = true;
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
+  loop_.run_for(10s);
+  pairs_[0]->refusal.reset();
+  EXPECT_EQ(wait_for_responses(3s).status, RequestStatus::kSucceeded);
+  EXPECT_THAT(responses_[0].attempt_count, ::testing::AllOf(::testing::Gt(5), ::testing::Le(11)));
+}
+
+TEST_F(ClientTest, ReportsARetryDelayThatOutlastsTheDeadlineAtOnce) {
+  start_fleet(1);
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 12'000);
+  submit_scan();
+  EXPECT_EQ(wait_for_responses(50ms).status, RequestStatus::kRefused);
+  EXPECT_GE(responses_[0].retry_delay, 12s);
+}
+
+TEST_F(ClientTest, ReturnsToAPairThatHasRecovered) {
+  start_fleet(64);
+  FakePair& pair = *pairs_[client_->get_pair_pool().get_channels().front()->get_pair().id];
+  pair.is_ready = false;
+  for (const auto& other_pair : pairs_) {
+    other_pair->background_scan_count = other_pair.get() == &pair ? 0 : 5;
+  }
+  loop_.run_for(30s);
+  EXPECT_EQ(client_->get_pair_pool().get_channels().size(), PairPool::kMinPairCount + 1);
+  pair.is_ready = true;
+  for (int index = 0; index < 10; ++index) {
+    loop_.run_for(1500ms);
+    submit_scan();
+  }
+  EXPECT_FALSE(pair.attempts.empty());
+  EXPECT_EQ(client_->get_pair_pool().get_channels().size(), PairPool::kMinPairCount);
+}
+
 TEST_F(ClientTest, FailsOverWhenAPairBecomesUnreadyBeforeItAccepts) {
   start_fleet(2);
   pairs_[0]->drops_attempts = pairs_[1]->drops_attempts = true;

@@ -11,7 +11,7 @@ constexpr std::array kParties = {Party::kLeader, Party::kFollower};
 constexpr size_t kMaxPayloadBytes = size_t{64} << 20;
 constexpr size_t kMaxQueuedBytes = size_t{16} << 20;
 constexpr Duration kMinReconnectDelay = 100ms;
-constexpr uint32_t kMaxReconnectDoublingCount = 4;
+constexpr uint32_t kMaxReconnectDoublingCount = 3;
 // About one round trip between regions: a report that arrives sooner after an attempt was sent does not include it.
 constexpr Duration kReportLag = 30ms;
 
@@ -80,21 +80,29 @@ Error PairChannel::describe_unavailability() const {
                                              find_unready_reason(link).value_or("")));
 }
 
-size_t PairChannel::estimate_scan_count() const {
+LoadEstimate PairChannel::estimate_load(ModelVersionId version_id, bool is_new_request) const {
   const Link& leader = get_link(Party::kLeader);
-  const size_t reported_count =
-      leader.load ? size_t{leader.load->queued_scan_count()} + leader.load->running_scan_count() : 0;
-  return reported_count + std::ranges::count_if(attempt_start_times_, [&](const auto& attempt) {
-           return attempt.second + kReportLag > leader.load_time;
-         });
+  if (!leader.load) {
+    return {};
+  }
+  const wire::LoadReport& load = *leader.load;
+  size_t queued_count = load.queued_scan_count();
+  queued_count -= is_new_request ? std::min<size_t>(load.backlog_scan_count(), queued_count) : 0;
+  queued_count += std::ranges::count_if(
+      attempt_start_times_, [&](const auto& attempt) { return attempt.second + kReportLag > leader.load_time; });
+  const std::string encoded_id = version_id.to_bytes();
+  LoadEstimate estimate = {.scan_count = queued_count + load.running_scan_count()};
+  estimate.has_spare_bundle = std::ranges::any_of(load.versions(), [&](const wire::VersionLoad& version) {
+    return version.version_id() == encoded_id && version.bundle_count() > queued_count;
+  });
+  estimate.has_spare_capacity =
+      estimate.has_spare_bundle && (load.running_scan_limit() == 0 || estimate.scan_count < load.running_scan_limit());
+  return estimate;
 }
 
-bool PairChannel::has_spare_bundle(ModelVersionId version_id) const {
+bool PairChannel::has_queued_scans() const {
   const std::optional<wire::LoadReport>& load = get_link(Party::kLeader).load;
-  const std::string encoded_id = version_id.to_bytes();
-  return load && std::ranges::any_of(load->versions(), [&](const wire::VersionLoad& version) {
-           return version.version_id() == encoded_id && version.bundle_count() > load->queued_scan_count();
-         });
+  return load && load->queued_scan_count() > 0;
 }
 
 void PairChannel::open_attempt(AttemptId attempt_id, const wire::Attempt& attempt, std::array<Buffer, 2> shares) {
@@ -106,16 +114,15 @@ void PairChannel::open_attempt(AttemptId attempt_id, const wire::Attempt& attemp
   }
 }
 
-void PairChannel::close_attempt(AttemptId attempt_id, bool should_cancel) {
-  TWINFER_CHECK(attempt_start_times_.erase(attempt_id) == 1);
-  if (should_cancel) {
-    wire::ClientRequest request;
-    request.set_cancelled_attempt_id(attempt_id.to_bytes());
-    for (const Party party : kParties) {
-      send_request(party, request);
-    }
+void PairChannel::cancel_attempt(AttemptId attempt_id) {
+  wire::ClientRequest request;
+  request.set_cancelled_attempt_id(attempt_id.to_bytes());
+  for (const Party party : kParties) {
+    send_request(party, request);
   }
 }
+
+void PairChannel::close_attempt(AttemptId attempt_id) { TWINFER_CHECK(attempt_start_times_.erase(attempt_id) == 1); }
 
 void PairChannel::send_request(Party party, const wire::ClientRequest& request, transport::Payload payload) {
   if (const auto& connection = get_link(party).connection) {

@@ -16,6 +16,13 @@ namespace twinfer::client {
 
 using PairId = uint32_t;
 
+// A pair's last report, plus the attempts that the report cannot include yet.
+struct LoadEstimate {
+  size_t scan_count = 0;            // Running, or queued before the request.
+  bool has_spare_bundle = false;    // The pair has more bundles of the version than queued scans.
+  bool has_spare_capacity = false;  // The pair would admit the request at once.
+};
+
 class PairChannel {
  public:
   // A server reports its load at least every 500 ms.
@@ -58,15 +65,16 @@ class PairChannel {
   // Requires !is_ready().
   Error describe_unavailability() const;
 
-  // The scans that the pair holds: its last report, plus the attempts that the report cannot include yet.
-  size_t estimate_scan_count() const;
-  // The pair has more bundles for the version than scans that wait for one.
-  bool has_spare_bundle(ModelVersionId version_id) const;
+  LoadEstimate estimate_load(ModelVersionId version_id, bool is_new_request) const;
+  size_t estimate_scan_count() const { return estimate_load({}, /*is_new_request=*/false).scan_count; }
+  bool has_queued_scans() const;
 
   // Sends each server its share. Requires is_ready().
   void open_attempt(AttemptId attempt_id, const wire::Attempt& attempt, std::array<Buffer, 2> shares);
-  // Called once per open attempt. `should_cancel` tells the servers to free its shares.
-  void close_attempt(AttemptId attempt_id, bool should_cancel);
+  // Tells the servers to free the attempt's shares.
+  void cancel_attempt(AttemptId attempt_id);
+  // Called once per open attempt.
+  void close_attempt(AttemptId attempt_id);
   size_t get_attempt_count() const { return attempt_start_times_.size(); }
 
   // Discards the request if the server is not connected.

@@ -51,9 +51,10 @@ void PairPool::update_channels(size_t request_count) {
   for (const auto& channel : retired_channels_) {
     channel->maintain_connections();
   }
-  replace_unready_channels();
+  const size_t unready_count = replace_unready_channels();
 
-  const size_t target_count = std::min(pairs_.size(), kMinPairCount + request_count / kRequestsPerExtraPair);
+  const size_t target_count =
+      std::min(pairs_.size(), kMinPairCount + unready_count + request_count / kRequestsPerExtraPair);
   if (channels_.size() <= target_count) {
     next_shrink_time_ = now + kShrinkDelay;
   }
@@ -77,11 +78,16 @@ void PairPool::update_channels(size_t request_count) {
   }
 }
 
-PairChannel* PairPool::select_pair(ModelVersionId version_id, const std::function<bool(PairId)>& is_eligible) {
+PairChannel* PairPool::select_pair(ModelVersionId version_id, bool is_new_request,
+                                   const std::function<bool(const PairChannel&)>& is_eligible) {
   std::vector<PairChannel*> candidates = get_channels();
-  std::erase_if(candidates, [&](const PairChannel* channel) {
-    return !channel->is_ready() || !is_eligible(channel->get_pair().id);
-  });
+  std::erase_if(candidates, [&](const PairChannel* channel) { return !channel->is_ready() || !is_eligible(*channel); });
+  const auto is_full = [&](const PairChannel* channel) {
+    return !channel->estimate_load(version_id, is_new_request).has_spare_capacity;
+  };
+  if (!std::ranges::all_of(candidates, is_full)) {
+    std::erase_if(candidates, is_full);
+  }
   if (candidates.size() < 2) {
     return candidates.empty() ? nullptr : candidates.front();
   }
@@ -89,7 +95,8 @@ PairChannel* PairPool::select_pair(ModelVersionId version_id, const std::functio
   PairChannel* first = candidates.back();
   PairChannel* second = candidates[random_.generate_uint64() % (candidates.size() - 1)];
   const auto get_cost = [&](const PairChannel* channel) {
-    return std::pair(!channel->has_spare_bundle(version_id), channel->estimate_scan_count());
+    const LoadEstimate load = channel->estimate_load(version_id, is_new_request);
+    return std::pair(!load.has_spare_bundle, load.scan_count);
   };
   return get_cost(second) < get_cost(first) ? second : first;
 }
@@ -103,8 +110,12 @@ std::vector<PairChannel*> PairPool::get_channels() const {
   return channels;
 }
 
+bool PairPool::has_ready_pair() const {
+  return std::ranges::any_of(channels_, [](const auto& entry) { return entry.second->is_ready(); });
+}
+
 Error PairPool::describe_unavailability() const {
-  std::optional<Error> cause = last_unavailability_;
+  std::optional<Error> cause;
   for (const PairChannel* channel : get_channels()) {
     if (!channel->is_ready() && (channel->has_failed() || !cause)) {
       cause = channel->describe_unavailability();
@@ -128,18 +139,20 @@ void PairPool::retire_channel(PairId pair_id) {
   retired_channels_.push_back(std::move(channels_.extract(pair_id).mapped()));
 }
 
-void PairPool::replace_unready_channels() {
-  if (channels_.size() == pairs_.size()) {
-    return;
-  }
-  for (const PairChannel* channel : get_channels()) {
+size_t PairPool::replace_unready_channels() {
+  std::vector<PairChannel*> unready_channels = get_channels();
+  std::erase_if(unready_channels, [](const PairChannel* channel) {
     const Duration delay = channel->has_failed() ? kFailedReplacementDelay : kUnreadyReplacementDelay;
-    if (channel->get_unready_duration() >= delay && !channel->is_handshaking()) {
-      last_unavailability_ = channel->describe_unavailability();
+    return channel->get_unready_duration() < delay || channel->is_handshaking();
+  });
+  std::ranges::stable_sort(unready_channels, std::greater(), &PairChannel::get_unready_duration);
+  for (; unready_channels.size() > kMinPairCount; unready_channels.pop_back()) {
+    if (channels_.size() < pairs_.size()) {
       open_random_channel();
-      retire_channel(channel->get_pair().id);
+      retire_channel(unready_channels.back()->get_pair().id);
     }
   }
+  return unready_channels.size();
 }
 
 PairChannel* PairPool::find_most_loaded_idle_channel() const {

@@ -1,8 +1,8 @@
 // The pairs to which a client is connected, and the choice among them.
 //
 // The pool is a random subset of the fleet whose size follows the client's own demand, so a client's connections do
-// not grow with the fleet, and one busy client can still reach every pair. Pairs that are unready or overloaded are
-// exchanged for others.
+// not grow with the fleet, and one busy client can still reach every pair. An overloaded pair is exchanged for
+// another. An unready pair gets a substitute and stays connected, so that its load returns when it recovers.
 #pragma once
 
 #include <functional>
@@ -31,17 +31,21 @@ class PairPool {
   // Makes update_channels() exchange the most loaded pair on which this client has no attempt.
   void report_overload() { is_overloaded_ = true; }
 
-  // The less loaded of two random ready pairs for which `is_eligible` holds, or null.
-  PairChannel* select_pair(ModelVersionId version_id, const std::function<bool(PairId)>& is_eligible);
+  // The less loaded of two random ready pairs for which `is_eligible` holds, or null. Pairs with spare capacity go
+  // first.
+  PairChannel* select_pair(ModelVersionId version_id, bool is_new_request,
+                           const std::function<bool(const PairChannel&)>& is_eligible);
   // The channels that may take new work, ready or not.
   std::vector<PairChannel*> get_channels() const;
+  bool has_ready_pair() const;
   // Why no pair is ready.
   Error describe_unavailability() const;
 
  private:
   void open_random_channel();
   void retire_channel(PairId pair_id);
-  void replace_unready_channels();
+  // Returns the number of unready channels that stay open, which is at most kMinPairCount.
+  size_t replace_unready_channels();
   PairChannel* find_most_loaded_idle_channel() const;
 
   EventLoop& loop_;
@@ -51,7 +55,6 @@ class PairPool {
   std::map<PairId, config::PairEntry> pairs_;
   std::map<PairId, std::unique_ptr<PairChannel>> channels_;
   std::vector<std::unique_ptr<PairChannel>> retired_channels_;  // Closed once their attempts have ended.
-  std::optional<Error> last_unavailability_;
   bool is_overloaded_ = false;
   TimePoint next_exchange_time_;
   TimePoint next_shrink_time_;

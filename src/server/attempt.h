@@ -29,6 +29,7 @@ struct AttemptRequest {
   wire::PriorityClass priority_class = wire::PRIORITY_CLASS_ROUTINE;
   TimePoint arrival_time;
   TimePoint deadline;
+  Duration request_age{};  // At the arrival, as the client states it.
 };
 
 inline constexpr Duration kDefaultRetryDelay = std::chrono::milliseconds(500);

@@ -73,9 +73,29 @@ void AttemptQueue::match_entry(EntryIterator entry) {
 
 std::unique_ptr<Attempt> AttemptQueue::pop_attempt(const std::function<bool(const AttemptRequest&)>& is_admissible) {
   const std::optional<AttemptId> attempt_id =
-      fair_queue_.pop_attempt([&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request()); },
-                              [this](AttemptId id) { return is_overdue_(entries_.at(id).attempt->get_request()); });
+      fair_queue_.pop_attempt([&](AttemptId id) { return is_admissible(entries_.at(id).attempt->get_request()); });
   return attempt_id ? erase_entry(entries_.find(*attempt_id)) : nullptr;
+}
+
+std::unique_ptr<Attempt> AttemptQueue::pop_minimum_attempt(
+    const std::function<bool(const AttemptRequest&)>& is_admissible,
+    const std::function<double(const AttemptRequest&)>& get_key) {
+  std::optional<std::tuple<double, int, TimePoint, AttemptId>> minimum;
+  visit_matched_attempts([&](const AttemptRequest& request) {
+    if (is_admissible(request)) {
+      const std::tuple order(get_key(request), get_rank(request.priority_class), request.arrival_time, request.id);
+      minimum = std::min(minimum.value_or(order), order);
+    }
+  });
+  return minimum ? erase_entry(entries_.find(std::get<AttemptId>(*minimum))) : nullptr;
+}
+
+void AttemptQueue::visit_matched_attempts(const std::function<void(const AttemptRequest&)>& visit_attempt) const {
+  for (const auto& [attempt_id, entry] : entries_) {
+    if (entry.is_matched) {
+      visit_attempt(entry.attempt->get_request());
+    }
+  }
 }
 
 void AttemptQueue::refuse_stale_attempts() {
@@ -92,19 +112,20 @@ void AttemptQueue::refuse_stale_attempts() {
   });
 }
 
-void AttemptQueue::refuse_matched_attempts(const std::function<Status(Attempt&)>& check_attempt) {
-  refuse_entries([&](const Entry& entry) { return entry.is_matched ? check_attempt(*entry.attempt) : Status(); });
+void AttemptQueue::refuse_matched_attempts(const std::function<Status(Attempt&)>& check_attempt, Duration retry_delay) {
+  refuse_entries([&](const Entry& entry) { return entry.is_matched ? check_attempt(*entry.attempt) : Status(); },
+                 retry_delay);
 }
 
 void AttemptQueue::refuse_all_attempts(const Error& error) {
   refuse_entries([&](const Entry& /*entry*/) { return Status(error); });
 }
 
-void AttemptQueue::refuse_entries(const std::function<Status(const Entry&)>& check_entry) {
+void AttemptQueue::refuse_entries(const std::function<Status(const Entry&)>& check_entry, Duration retry_delay) {
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto entry = next++;
     if (const Status status = check_entry(entry->second); !status.is_ok()) {
-      refuse_entry(entry, status.get_error());
+      refuse_entry(entry, status.get_error(), retry_delay);
     }
   }
 }

@@ -218,7 +218,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .hospital_name = hospital_name,
                      .priority_class = message.priority_class(),
                      .arrival_time = now,
-                     .deadline = now + std::chrono::milliseconds(message.deadline_ms())},
+                     .deadline = now + std::chrono::milliseconds(message.deadline_ms()),
+                     .request_age = std::chrono::milliseconds(message.request_age_ms())},
       std::move(input_share), std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes));
 
   const std::shared_ptr<const ServedModel> model = server_.catalog.find_version(version_id);

@@ -15,6 +15,8 @@ constexpr double kSlowdownFactor = 1.5;
 constexpr double kSaturationShare = 0.8;
 constexpr double kGain = 0.2;
 constexpr double kGrowthFactor = 1.15;
+// Buffers in the network can hide congestion from the engine, so a late batch suspends the fast growth.
+constexpr int kLatencyTargetsPerRaiseDelay = 3;
 
 }  // namespace
 
@@ -72,11 +74,14 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());
   if (elapsed_s > target_s ? fitting_count < limit_ : is_saturated && fitting_count > limit_) {
     limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
+    if (elapsed_s > target_s) {
+      next_raise_time_ = update_time_ + kLatencyTargetsPerRaiseDelay * latency_target_;
+    }
   }
 }
 
-void ConcurrencyLimiter::raise_limit_if_reached(ModelVersionId version_id) {
-  if (running_count_ < get_limit()) {
+void ConcurrencyLimiter::raise_limit_if_reached(ModelVersionId version_id, double limit_share) {
+  if (is_below_limit(0, limit_share) || loop_.get_time() < next_raise_time_) {
     return;
   }
   const auto entry = latencies_.find(version_id);

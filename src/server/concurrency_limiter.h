@@ -24,6 +24,10 @@ class ConcurrencyLimiter {
 
   size_t get_limit() const { return static_cast<size_t>(limit_); }
   size_t get_running_count() const { return running_count_; }
+  // Whether the running scans and `starting_count` others take less than `limit_share` of the limit.
+  bool is_below_limit(size_t starting_count, double limit_share) const {
+    return static_cast<double>(running_count_ + starting_count) < limit_share * static_cast<double>(get_limit());
+  }
   // The recent time from admission to the result, with a margin. Zero before the version's first result.
   Duration get_expected_latency(ModelVersionId version_id) const;
 
@@ -33,7 +37,7 @@ class ConcurrencyLimiter {
   void record_interruption() { interruption_time_ = loop_.get_time(); }
   // For a waiting scan of `version_id` while the link and the workers have spare capacity. Does nothing while scans are
   // late, because the partner is then the bottleneck.
-  void raise_limit_if_reached(ModelVersionId version_id);
+  void raise_limit_if_reached(ModelVersionId version_id, double limit_share);
 
  private:
   struct Latency {
@@ -56,6 +60,7 @@ class ConcurrencyLimiter {
   double scan_seconds_ = 0;  // The integral of running_count_ over time.
   TimePoint update_time_;
   TimePoint interruption_time_ = TimePoint::min();
+  TimePoint next_raise_time_ = TimePoint::min();
   std::multiset<TimePoint> start_times_;  // Of the running batches.
   std::map<ModelVersionId, Latency> latencies_;
 };

@@ -23,19 +23,12 @@ void FairQueue::remove_attempt(const std::string& hospital_name, AttemptId attem
   }
 }
 
-std::optional<AttemptId> FairQueue::pop_attempt(const std::function<bool(AttemptId)>& is_admissible,
-                                                const std::function<bool(AttemptId)>& is_overdue) {
+std::optional<AttemptId> FairQueue::pop_attempt(const std::function<bool(AttemptId)>& is_admissible) {
   for (auto queue = rotation_.begin(); queue != rotation_.end(); ++queue) {
-    auto entry = std::ranges::find_if(queue->attempts, [&](const auto& item) { return is_admissible(item.second); });
+    const auto entry =
+        std::ranges::find_if(queue->attempts, [&](const auto& item) { return is_admissible(item.second); });
     if (entry == queue->attempts.end()) {
       continue;
-    }
-    if (is_overdue(entry->second)) {
-      for (auto newer = entry; newer != queue->attempts.upper_bound(entry->first); ++newer) {
-        if (is_admissible(newer->second) && !is_overdue(newer->second)) {
-          entry = newer;
-        }
-      }
     }
     const AttemptId attempt_id = entry->second;
     queue->attempts.erase(entry);

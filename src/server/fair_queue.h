@@ -19,10 +19,7 @@ class FairQueue {
   void remove_attempt(const std::string& hospital_name, AttemptId attempt_id);
 
   // Removes the first attempt that satisfies `is_admissible`, and moves its hospital to the end of the rotation.
-  // If that attempt `is_overdue`, the newest admissible one of its hospital and rank is removed instead, unless it is
-  // overdue too: serving a standing queue in order would make every result late.
-  std::optional<AttemptId> pop_attempt(const std::function<bool(AttemptId)>& is_admissible,
-                                       const std::function<bool(AttemptId)>& is_overdue);
+  std::optional<AttemptId> pop_attempt(const std::function<bool(AttemptId)>& is_admissible);
 
  private:
   struct HospitalQueue {

@@ -1,5 +1,7 @@
 #include "server/leader.h"
 
+#include <cmath>
+
 namespace twinfer::server {
 namespace {
 
@@ -7,17 +9,31 @@ using namespace std::chrono_literals;
 
 // An attempt may wait this long even if it cannot finish in time.
 constexpr Duration kMinQueueTime = 100ms;
-// An attempt keeps its position in the queue for at least this long.
-constexpr Duration kMinOverdueTime = 500ms;
+// Under overload a request may wait this long even if it then misses the latency target.
+constexpr Duration kMinOverloadWait = 300ms;
+// A client sends the first attempt of a request within this time, unless no pair is ready.
+constexpr Duration kMaxNewRequestAge = 50ms;
 // Longer than the time from an admission to the scan's first large flight.
 constexpr Duration kCongestionSampleInterval = 100ms;
+// About one scan's latency, because scans that started together leave the link idle during their last layers.
+constexpr double kCongestionTimeConstantSeconds = 2;
 constexpr double kMaxCongestedShare = 0.4;
 // A model's deadline on the workers and the link grows with its depth, so a deep model delays no shallow one.
 constexpr Duration kDeadlinePerFlight = 30ms;
-// A hospital floods the pair if its attempts within one latency target exceed both this and the limit on running scans.
-constexpr size_t kMinFloodCount = 6;
+constexpr size_t kMinContendedQueueLength = 3;
+// Under contention, 1 in this many of the pool's slots is kept for the hospitals within their fair share.
+constexpr size_t kSlotsPerReservedBundle = 4;
 // The rest of the limit stays with the round robin, so a flooding hospital keeps its turns.
 constexpr double kMaxExpeditedShare = 0.75;
+// Backlog leaves the rest of the limit to new requests.
+constexpr double kMaxBacklogShare = 0.75;
+
+// In multiples of the latency target.
+constexpr int kFairSharePeriod = 5;
+constexpr int kOverloadRetryDelay = 4;
+constexpr double kMinBacklogAge = 0.5;
+constexpr double kMaxFailoverAge = 1.5;
+constexpr double kExpeditedAdvance = 0.25;  // A larger one makes the overtaken scans late.
 
 }  // namespace
 
@@ -26,14 +42,7 @@ Leader::Leader(SessionContext session, size_t follower_memory_bytes)
       start_time_(session_.server.loop.get_time()),
       memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
       pool_(session_, memory_),
-      arrivals_(session_.server.config.latency_target),
-      queue_(
-          session_,
-          [this](const AttemptRequest& request) {
-            pool_.record_demand(request.version_id);
-            arrivals_.record_arrival(request.hospital_name, session_.server.loop.get_time());
-          },
-          [this](const AttemptRequest& request) { return is_overdue(request); }) {}
+      queue_(session_, [this](const AttemptRequest& request) { record_arrival(request); }) {}
 
 Status Leader::handle_message(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
@@ -56,73 +65,148 @@ Status Leader::handle_message(const wire::PeerMessage& message) {
 Status Leader::update_state(const Status& readiness) {
   if (!readiness.is_ok()) {
     queue_.refuse_all_attempts(readiness.get_error());
-    for (auto& [name, limiter] : limiters_) {
-      limiter.record_interruption();
+    for (auto& [name, load] : loads_) {
+      load.limiter.record_interruption();
     }
     return {};
   }
   queue_.refuse_stale_attempts();
+  update_loads();
   release_unused_memory();
   use_spare_capacity();
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_expedited_scans());
   TWINFER_RETURN_IF_ERROR(admit_scans());
   queue_.refuse_matched_attempts([this](Attempt& attempt) { return check_deadline(attempt); });
+  queue_.refuse_matched_attempts([this](Attempt& attempt) { return check_overload(attempt); },
+                                 kOverloadRetryDelay * session_.server.config.latency_target);
   TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts()));
   session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader)));
   return {};
 }
 
-ConcurrencyLimiter& Leader::get_limiter(const VersionPool& pool) {
-  const config::ServerConfig& config = session_.server.config;
-  const std::string& name = pool.get_model().served->version->manifest.name;
-  return limiters_.try_emplace(name, session_.server.loop, config.latency_target, config.max_running_scan_count)
-      .first->second;
+bool Leader::ModelLoad::is_contended() const {
+  return overload_detector.is_overloaded() || queued_count >= kMinContendedQueueLength;
 }
 
-const VersionPool* Leader::find_ready_pool(ModelVersionId version_id) {
+Leader::ModelLoad* Leader::find_load(ModelVersionId version_id) {
   const VersionPool* pool = pool_.find_pool(version_id);
-  const bool is_ready = pool != nullptr && pool->has_ready_bundle() &&
-                        memory_.get_free_bytes() >= pool->get_model().tiled->scan_memory_bytes;
-  return is_ready ? pool : nullptr;
+  if (pool == nullptr) {
+    return nullptr;
+  }
+  const std::string& name = pool->get_model().served->version->manifest.name;
+  auto load = loads_.find(name);
+  if (load == loads_.end()) {
+    const config::ServerConfig& config = session_.server.config;
+    ModelLoad new_load = {.limiter = {session_.server.loop, config.latency_target, config.max_running_scan_count},
+                          .fair_share = FairShare(kFairSharePeriod * config.latency_target),
+                          .overload_detector = OverloadDetector(config.latency_target)};
+    load = loads_.emplace(name, std::move(new_load)).first;
+  }
+  return &load->second;
 }
 
-bool Leader::is_admissible(ModelVersionId version_id, const Batch& batch) {
-  const VersionPool* pool = find_ready_pool(version_id);
-  if (pool == nullptr) {
+void Leader::record_arrival(const AttemptRequest& request) {
+  pool_.record_demand(request.version_id);
+  if (ModelLoad* load = find_load(request.version_id)) {
+    load->fair_share.record_arrival(request.hospital_name);
+    if (request.request_age <= kMaxNewRequestAge) {
+      load->overload_detector.record_request();
+    }
+  }
+}
+
+void Leader::update_loads() {
+  for (auto& [name, load] : loads_) {
+    load.queued_count = 0;
+    load.backlog_count = 0;
+  }
+  queue_.visit_matched_attempts([this](const AttemptRequest& request) {
+    if (ModelLoad* load = find_load(request.version_id)) {
+      ++(is_backlog(request) ? load->backlog_count : load->queued_count);
+    }
+  });
+  const TimePoint now = session_.server.loop.get_time();
+  for (auto& [name, load] : loads_) {
+    load.fair_share.update_share(now);
+    load.overload_detector.update_state(now, load.queued_count);
+  }
+}
+
+bool Leader::has_resources(const AttemptRequest& request) {
+  const VersionPool* pool = pool_.find_pool(request.version_id);
+  if (pool == nullptr || memory_.get_free_bytes() < pool->get_model().tiled->scan_memory_bytes) {
     return false;
   }
-  const ConcurrencyLimiter& limiter = get_limiter(*pool);
+  const ModelLoad& load = *find_load(request.version_id);
+  const bool may_use_reserve = !load.is_contended() || load.fair_share.is_within_share(request.hospital_name);
+  if (load.limiter.get_running_count() == 0) {
+    return pool->has_ready_bundle();
+  }
+  return pool->get_opened_count() > (may_use_reserve ? 0 : pool->get_slot_count() / kSlotsPerReservedBundle);
+}
+
+bool Leader::is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share) {
+  const ModelLoad* load = find_load(request.version_id);
+  if (load == nullptr) {
+    return false;
+  }
   const bool shares_limiter =
-      !batch.scans.empty() &&
-      &limiter == &get_limiter(*pool_.find_pool(batch.scans.front().attempt->get_request().version_id));
-  return limiter.get_running_count() + (shares_limiter ? batch.scans.size() : 0) < limiter.get_limit();
+      !batch.scans.empty() && load == find_load(batch.scans.front().attempt->get_request().version_id);
+  return load->limiter.is_below_limit(shares_limiter ? batch.scans.size() : 0, limit_share) && has_resources(request);
 }
 
 bool Leader::can_expedite(const AttemptRequest& request) {
-  const VersionPool* pool = find_ready_pool(request.version_id);
-  if (pool == nullptr) {
-    return false;
+  const ModelLoad* load = find_load(request.version_id);
+  return load != nullptr && load->is_contended() && !is_backlog(request) &&
+         load->fair_share.is_within_share(request.hospital_name) &&
+         static_cast<double>(load->expedited_count + 1) <=
+             kMaxExpeditedShare * static_cast<double>(load->limiter.get_limit()) &&
+         has_resources(request);
+}
+
+bool Leader::is_backlog(const AttemptRequest& request) const {
+  return request.request_age > kMinBacklogAge * session_.server.config.latency_target;
+}
+
+bool Leader::is_expiring_backlog(const AttemptRequest& request) {
+  const TimePoint latest_start_time = get_latest_start_time(request, request.deadline);
+  return !find_load(request.version_id)->overload_detector.is_overloaded() &&
+         latest_start_time - session_.server.loop.get_time() <
+             std::max((latest_start_time - request.arrival_time) / 4, session_.server.config.latency_target / 2);
+}
+
+std::unique_ptr<Attempt> Leader::pop_admissible_attempt(const Batch& batch) {
+  const auto get_deadline_s = [this](const AttemptRequest& request) {
+    return to_seconds(request.deadline - start_time_);
+  };
+  if (auto attempt = queue_.pop_minimum_attempt(
+          [&](const AttemptRequest& request) {
+            return is_backlog(request) && is_admissible(request, batch) && is_expiring_backlog(request);
+          },
+          get_deadline_s)) {
+    return attempt;
   }
-  const ConcurrencyLimiter& limiter = get_limiter(*pool);
-  const auto flood_count = static_cast<double>(std::max(limiter.get_limit(), kMinFloodCount));
-  const TimePoint now = session_.server.loop.get_time();
-  if (arrivals_.get_largest_count(now) <= flood_count ||
-      arrivals_.get_count(request.hospital_name, now) > flood_count) {
-    return false;
+  if (auto attempt = queue_.pop_attempt(
+          [&](const AttemptRequest& request) { return !is_backlog(request) && is_admissible(request, batch); })) {
+    return attempt;
   }
-  const auto expedited_count = std::ranges::count_if(running_batches_, [&](const auto& entry) {
-    return entry.second.is_expedited && entry.second.limiter == &limiter;
-  });
-  return static_cast<double>(expedited_count + 1) <= kMaxExpeditedShare * static_cast<double>(limiter.get_limit());
+  return queue_.pop_minimum_attempt(
+      [&](const AttemptRequest& request) {
+        return is_backlog(request) && is_admissible(request, batch, kMaxBacklogShare);
+      },
+      get_deadline_s);
 }
 
 Status Leader::admit_expedited_scans() {
   const ServerContext& server = session_.server;
   while (server.pipeline_options.interleaving &&
          session_.batch_runner.get_scan_count() < server.config.max_running_scan_count) {
-    std::unique_ptr<Attempt> attempt =
-        queue_.pop_attempt([this](const AttemptRequest& request) { return can_expedite(request); });
+    std::unique_ptr<Attempt> attempt = queue_.pop_minimum_attempt(
+        [this](const AttemptRequest& request) { return can_expedite(request); },
+        [this](const AttemptRequest& request) {
+          return find_load(request.version_id)->fair_share.get_arrival_count(request.hospital_name);
+        });
     if (attempt == nullptr) {
       break;
     }
@@ -154,13 +238,17 @@ void Leader::use_spare_capacity() {
   }
   const Duration congested_time = session_.engine.get_congested_time();
   const Duration increase = congested_time - std::exchange(sampled_congested_time_, congested_time);
-  if (increase > kMaxCongestedShare * (now - std::exchange(sample_time_, now)) ||
+  const double interval_s = to_seconds(now - std::exchange(sample_time_, now));
+  const double congested_share = to_seconds(increase) / interval_s;
+  mean_congested_share_ =
+      std::lerp(congested_share, mean_congested_share_, std::exp(-interval_s / kCongestionTimeConstantSeconds));
+  if (std::max(congested_share, mean_congested_share_) > kMaxCongestedShare ||
       !session_.server.pipeline_options.interleaving) {
     return;
   }
   for (const auto& [version_id, count] : queue_.get_matched_counts()) {
-    if (const VersionPool* pool = pool_.find_pool(version_id)) {
-      get_limiter(*pool).raise_limit_if_reached(version_id);
+    if (ModelLoad* load = find_load(version_id)) {
+      load->limiter.raise_limit_if_reached(version_id, load->backlog_count > 0 ? kMaxBacklogShare : 1);
     }
   }
 }
@@ -178,8 +266,7 @@ Status Leader::admit_scans() {
             (running_batches_.size() < 2 && batch.scans.size() < max_scan_count));
   };
   while (has_room()) {
-    std::unique_ptr<Attempt> attempt =
-        queue_.pop_attempt([&](const AttemptRequest& request) { return is_admissible(request.version_id, batch); });
+    std::unique_ptr<Attempt> attempt = pop_admissible_attempt(batch);
     if (attempt == nullptr) {
       break;
     }
@@ -196,11 +283,36 @@ Status Leader::admit_scans() {
 void Leader::add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
                       std::vector<ScanReservation>& reservations) {
   const VersionPool& pool = *pool_.find_pool(attempt->get_request().version_id);
+  ModelLoad& load = *find_load(attempt->get_request().version_id);
+  load.fair_share.record_admission();
+  load.overload_detector.record_admission();
+  pool_.record_consumption();
   batch.weight_mask_id = bundle.weight_mask_id;
   batch.plan = pool.get_model().served->plan;
   batch.scans.push_back({.attempt = std::move(attempt), .bundle_id = bundle.id, .bundle = std::move(bundle.half)});
   reservations.push_back(
       {std::move(bundle.reservation), memory_.reserve_on_both(pool.get_model().tiled->scan_memory_bytes)});
+}
+
+Duration Leader::compute_batch_deadline(const Batch& batch, bool is_expedited) {
+  const Duration admission_time = session_.server.loop.get_time() - start_time_;
+  if (!session_.server.pipeline_options.interleaving) {
+    return admission_time;
+  }
+  const Duration latency_target = session_.server.config.latency_target;
+  Duration advance{};
+  for (const AdmittedScan& scan : batch.scans) {
+    const AttemptRequest& request = scan.attempt->get_request();
+    // A flood fills the slots before it forms a queue.
+    if (is_expedited || find_load(request.version_id)->fair_share.is_outnumbered(request.hospital_name)) {
+      advance = std::max(advance, from_seconds(kExpeditedAdvance * to_seconds(latency_target)));
+    }
+    // A scan that has failed over keeps the position of its first attempt.
+    if (request.request_age <= kMaxFailoverAge * latency_target) {
+      advance = std::clamp(request.request_age, advance, latency_target);
+    }
+  }
+  return admission_time + kDeadlinePerFlight * batch.plan->cost.flight_count + latency_target - advance;
 }
 
 Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservations, bool is_expedited) {
@@ -212,11 +324,7 @@ Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservati
     record.bundles.push_back({scan.attempt->get_request().id, scan.bundle_id});
   }
 
-  Duration deadline = session_.server.loop.get_time() - start_time_;
-  if (session_.server.pipeline_options.interleaving) {
-    deadline += kDeadlinePerFlight * pool_.find_pool(record.version_id)->get_model().served->plan->cost.flight_count;
-    deadline += is_expedited ? Duration::zero() : session_.server.config.latency_target;
-  }
+  const Duration deadline = compute_batch_deadline(batch, is_expedited);
   const BatchId batch_id{next_batch_id_++};
   batch.id = batch_id;
   batch.priority = static_cast<uint64_t>(deadline / 1us) + static_cast<uint64_t>(batch_id);
@@ -224,12 +332,14 @@ Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservati
   proposal.set_batch_id(static_cast<uint64_t>(batch_id));
   proposal.set_priority(batch.priority);
 
-  ConcurrencyLimiter& limiter = get_limiter(*pool_.find_pool(record.version_id));
-  running_batches_.emplace(batch_id, RunningBatch{.weight_mask_id = batch.weight_mask_id,
-                                                  .limiter = &limiter,
-                                                  .ticket = limiter.start_batch(record.version_id, batch.scans.size()),
-                                                  .reservations = std::move(reservations),
-                                                  .is_expedited = is_expedited});
+  ModelLoad& load = *find_load(record.version_id);
+  load.expedited_count += is_expedited ? 1 : 0;
+  running_batches_.emplace(batch_id,
+                           RunningBatch{.weight_mask_id = batch.weight_mask_id,
+                                        .load = &load,
+                                        .ticket = load.limiter.start_batch(record.version_id, batch.scans.size()),
+                                        .reservations = std::move(reservations),
+                                        .is_expedited = is_expedited});
   TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
   session_.record_log.propose_record(std::move(record), std::move(proposal), [this, batch_id] {
     return session_.batch_runner.start_batch(batch_id, [this, batch_id] { finish_batch(batch_id); });
@@ -239,35 +349,53 @@ Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservati
 
 void Leader::finish_batch(BatchId batch_id) {
   const RunningBatch batch = std::move(running_batches_.extract(batch_id).mapped());
-  batch.limiter->finish_batch(batch.ticket);
+  batch.load->limiter.finish_batch(batch.ticket);
+  batch.load->expedited_count -= batch.is_expedited ? 1 : 0;
   pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
   session_.request_update();
 }
 
-bool Leader::is_overdue(const AttemptRequest& request) {
-  const VersionPool* pool = pool_.find_pool(request.version_id);
-  const Duration slack =
-      session_.server.config.latency_target - get_limiter(*pool).get_expected_latency(request.version_id);
-  return session_.server.loop.get_time() - request.arrival_time > std::max(slack, kMinOverdueTime);
+TimePoint Leader::get_latest_start_time(const AttemptRequest& request, TimePoint end_time) {
+  const ModelLoad* load = find_load(request.version_id);
+  return end_time - (load == nullptr ? Duration::zero() : load->limiter.get_expected_latency(request.version_id));
 }
 
 Status Leader::check_deadline(Attempt& attempt) {
   const AttemptRequest& request = attempt.get_request();
   TWINFER_RETURN_IF_ERROR(pool_.check_version(request.version_id));
-  const VersionPool* pool = pool_.find_pool(request.version_id);
-  const Duration latency =
-      pool == nullptr ? Duration::zero() : get_limiter(*pool).get_expected_latency(request.version_id);
-  const TimePoint latest_start_time = std::max(request.deadline - latency, request.arrival_time + kMinQueueTime);
-  if (session_.server.loop.get_time() <= latest_start_time) {
+  if (session_.server.loop.get_time() <=
+      std::max(get_latest_start_time(request, request.deadline), request.arrival_time + kMinQueueTime)) {
     return {};
   }
-  if (pool == nullptr || !pool->has_ready_bundle()) {
+  return explain_refusal(attempt, "its deadline");
+}
+
+// A standing queue would make every result late. An attempt whose deadline outlasts the retry delay waits instead.
+Status Leader::check_overload(Attempt& attempt) {
+  const AttemptRequest& request = attempt.get_request();
+  const ModelLoad* load = find_load(request.version_id);
+  const Duration latency_target = session_.server.config.latency_target;
+  const TimePoint submission_time = request.arrival_time - request.request_age;
+  if (load == nullptr || !load->overload_detector.is_overloaded() ||
+      load->fair_share.is_within_share(request.hospital_name) ||
+      request.deadline - submission_time > kOverloadRetryDelay * latency_target ||
+      session_.server.loop.get_time() <= std::max(get_latest_start_time(request, submission_time + latency_target),
+                                                  submission_time + kMinOverloadWait)) {
+    return {};
+  }
+  return explain_refusal(attempt, "the latency target");
+}
+
+Error Leader::explain_refusal(Attempt& attempt, std::string_view missed_limit) {
+  const ModelVersionId version_id = attempt.get_request().version_id;
+  const VersionPool* pool = pool_.find_pool(version_id);
+  if (pool == nullptr || pool->get_ready_count() <= pool->get_slot_count() / kSlotsPerReservedBundle) {
     attempt.set_refusal_cause(RefusalCause::kTripleSupply);
-    return pool_.explain_shortage(request.version_id);
+    return pool_.explain_shortage(version_id);
   }
   return make_error(ErrorCode::kResourceExhausted,
-                    "the pair is overloaded: {} scans are running, and this one could not finish by its deadline",
-                    session_.batch_runner.get_scan_count());
+                    "the pair is overloaded: {} scans are running, and this one could not finish within {}",
+                    session_.batch_runner.get_scan_count(), missed_limit);
 }
 
 void Leader::report_load(wire::LoadReport& report) const {
@@ -276,9 +404,14 @@ void Leader::report_load(wire::LoadReport& report) const {
     queued_count += count;
   }
   report.set_queued_scan_count(static_cast<uint32_t>(queued_count));
+  for (const auto& [name, load] : loads_) {
+    report.set_backlog_scan_count(
+        std::min(report.backlog_scan_count() + static_cast<uint32_t>(load.backlog_count), report.queued_scan_count()));
+  }
   const auto busiest =
-      std::ranges::max_element(limiters_, {}, [](const auto& entry) { return entry.second.get_running_count(); });
-  report.set_running_scan_limit(static_cast<uint32_t>(busiest == limiters_.end() ? 0 : busiest->second.get_limit()));
+      std::ranges::max_element(loads_, {}, [](const auto& entry) { return entry.second.limiter.get_running_count(); });
+  report.set_running_scan_limit(
+      static_cast<uint32_t>(busiest == loads_.end() ? 0 : busiest->second.limiter.get_limit()));
   pool_.report_load(report);
 }
 

@@ -4,9 +4,10 @@
 #include <map>
 #include <vector>
 
-#include "server/arrival_counter.h"
 #include "server/attempt_queue.h"
 #include "server/concurrency_limiter.h"
+#include "server/fair_share.h"
+#include "server/overload_detector.h"
 #include "server/triple_pool.h"
 
 namespace twinfer::server {
@@ -25,45 +26,71 @@ class Leader final : public SessionRole {
     MemoryBudget::Reservation corrections;
     MemoryBudget::Reservation working_memory;
   };
+  // The versions of one model share this.
+  struct ModelLoad {
+    ConcurrencyLimiter limiter;
+    FairShare fair_share;
+    OverloadDetector overload_detector;
+    size_t queued_count = 0;  // Without the backlog.
+    size_t backlog_count = 0;
+    size_t expedited_count = 0;
+
+    // Whether hospitals compete for admission, beyond the queueing of a normal load.
+    bool is_contended() const;
+  };
   struct RunningBatch {
     WeightMaskId weight_mask_id;
-    ConcurrencyLimiter* limiter = nullptr;
+    ModelLoad* load = nullptr;
     ConcurrencyLimiter::Ticket ticket;
     std::vector<ScanReservation> reservations;
     bool is_expedited = false;
   };
 
-  ConcurrencyLimiter& get_limiter(const VersionPool& pool);
-  // The version's pool, if it has a ready bundle and there is memory for one more scan.
-  const VersionPool* find_ready_pool(ModelVersionId version_id);
-  // Whether there is a ready bundle, memory and a slot for one more scan beside those of the unproposed `batch`.
-  bool is_admissible(ModelVersionId version_id, const Batch& batch);
+  // Null unless the version is loaded.
+  ModelLoad* find_load(ModelVersionId version_id);
+  void record_arrival(const AttemptRequest& request);
+  void update_loads();
   void release_unused_memory();
   void use_spare_capacity();
-  // While a hospital floods the pair, the attempts of the others need no slot, and overtake its running scans.
+
+  // Whether there is a ready bundle that the attempt may take, and memory for its scan.
+  bool has_resources(const AttemptRequest& request);
+  // Whether there are resources and a slot for one more scan beside those of the unproposed `batch`.
+  bool is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share = 1);
+  // Under contention, the attempts of a hospital within its fair share need no slot, and overtake running scans.
   bool can_expedite(const AttemptRequest& request);
+  // Whether the request was already late when this attempt arrived, as after an outage.
+  bool is_backlog(const AttemptRequest& request) const;
+  bool is_expiring_backlog(const AttemptRequest& request);
+  // Backlog whose deadline is near, then the other requests with the hospitals in turn, then the remaining backlog.
+  std::unique_ptr<Attempt> pop_admissible_attempt(const Batch& batch);
   Status admit_expedited_scans();
   Status admit_scans();
   void add_scan(std::unique_ptr<Attempt> attempt, TakenBundle bundle, Batch& batch,
                 std::vector<ScanReservation>& reservations);
+  // From the session's start. The earliest goes first on the workers and the link.
+  Duration compute_batch_deadline(const Batch& batch, bool is_expedited);
   Status propose_batch(Batch batch, std::vector<ScanReservation> reservations, bool is_expedited = false);
   void finish_batch(BatchId batch_id);
-  // Whether an admissible attempt has waited too long to finish within the latency target.
-  bool is_overdue(const AttemptRequest& request);
+
+  // The last time at which the attempt can start and still finish by `end_time`.
+  TimePoint get_latest_start_time(const AttemptRequest& request, TimePoint end_time);
   Status check_deadline(Attempt& attempt);
+  Status check_overload(Attempt& attempt);
+  Error explain_refusal(Attempt& attempt, std::string_view missed_limit);
 
   SessionContext session_;
   TimePoint start_time_;
   MemoryBudget memory_;
   TriplePool pool_;
-  ArrivalCounter arrivals_;
   AttemptQueue queue_;
-  // By model name, so that a slow model's scans take no slot of a fast one's. The versions of a model share a limit.
-  std::map<std::string, ConcurrencyLimiter> limiters_;
+  // By model name, so that a slow model's scans take no slot of a fast one's.
+  std::map<std::string, ModelLoad> loads_;
   std::map<BatchId, RunningBatch> running_batches_;
   uint64_t next_batch_id_ = 0;
   TimePoint sample_time_;
   Duration sampled_congested_time_{};
+  double mean_congested_share_ = 0;
 };
 
 }  // namespace twinfer::server

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 constexpr double kDemandTimeConstantSeconds = 5;
 // The demand that a loaded version has at least, so that idle versions share the pool equally.
 constexpr double kIdleDemandScansPerSecond = 0.05;
-// The pool grows beyond pool_bundle_count to hold this much demand.
+// The pool grows beyond pool_bundle_count to hold this much consumption. Refused attempts need no bundle.
 constexpr double kBufferSeconds = 1;
 constexpr size_t kMaxPrefilledVersionCount = 4;
 constexpr Duration kIdleTimeout = 10min;
@@ -30,6 +30,8 @@ void TriplePool::record_demand(ModelVersionId version_id) {
     version->second.demand_time = session_.server.loop.get_time();
   }
 }
+
+void TriplePool::record_consumption() { consumed_bundles_per_s_ += 1 / kDemandTimeConstantSeconds; }
 
 Status TriplePool::refill_pool(const std::map<ModelVersionId, size_t>& queued_counts) {
   update_demand(queued_counts);
@@ -59,6 +61,7 @@ void TriplePool::update_demand(const std::map<ModelVersionId, size_t>& queued_co
   }
   const double decay = std::exp(-to_seconds(now - update_time_.value_or(now)) / kDemandTimeConstantSeconds);
   update_time_ = now;
+  consumed_bundles_per_s_ *= decay;
   for (auto& [version_id, version] : versions_) {
     const auto served = catalog.find_version(version_id);
     const auto queued = queued_counts.find(version_id);
@@ -140,7 +143,7 @@ void TriplePool::set_targets() {
     total_demand += version.pool == nullptr ? 0 : version.demand_scans_per_s + kIdleDemandScansPerSecond;
   }
   const double total_slot_count =
-      std::max(static_cast<double>(config.pool_bundle_count), total_demand * kBufferSeconds);
+      std::max(static_cast<double>(config.pool_bundle_count), consumed_bundles_per_s_ * kBufferSeconds);
   const size_t pool_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), model_bytes_)) / 2;
   for (auto& [version_id, version] : versions_) {
     if (version.pool == nullptr) {
@@ -269,7 +272,7 @@ void TriplePool::report_load(wire::LoadReport& report) const {
     if (version.pool != nullptr) {
       wire::VersionLoad& load = *report.add_versions();
       load.set_version_id(version_id.to_bytes());
-      load.set_bundle_count(static_cast<uint32_t>(version.pool->get_ready_count()));
+      load.set_bundle_count(static_cast<uint32_t>(version.pool->get_opened_count()));
     }
   }
 }

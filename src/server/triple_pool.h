@@ -15,6 +15,8 @@ class TriplePool {
 
   // Counts one matched attempt toward the version's demand.
   void record_demand(ModelVersionId version_id);
+  // Counts one admitted scan toward the size of the pool.
+  void record_consumption();
   // Loads, unloads and orders. `queued_counts` has the matched attempts that wait, by version.
   Status refill_pool(const std::map<ModelVersionId, size_t>& queued_counts);
 
@@ -61,6 +63,7 @@ class TriplePool {
   SupplierSelector selector_;
   std::map<ModelVersionId, Version> versions_;
   std::optional<TimePoint> update_time_;
+  double consumed_bundles_per_s_ = 0;
   size_t model_bytes_ = 0;
   Lifetime lifetime_;
 };

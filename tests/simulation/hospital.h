@@ -13,6 +13,7 @@ struct RequestRecord {
   ModelVersionId version_id;
   uint32_t attempt_count = 0;
   std::string error_message;
+  std::optional<Duration> retry_delay;
 };
 
 class Hospital {

@@ -13,7 +13,7 @@ constexpr std::array<std::string_view, kFaultKindCount> kFaultNames = {
     "connection reset", "dealer crash",     "dealer pause", "dealer partition",  "supply outage",
     "client pause",     "client partition", "overload",     "malformed client"};
 constexpr std::array kDiskLossNames = {"none", "unsynced writes", "old disk", "empty disk"};
-constexpr std::array kModelNames = {"tiny", "residual", "random", "large residual"};
+constexpr std::array kModelNames = {"tiny", "residual", "random", "large residual", "scaled ResNet-18"};
 
 config::ServerConfig generate_server_config(Generator& generator) {
   config::ServerConfig config;

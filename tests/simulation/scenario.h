@@ -51,7 +51,13 @@ struct Fault {
   DiskLoss disk_loss = DiskLoss::kNone;
 };
 
-enum class ModelKind { kTiny, kResidual, kRandom, kLargeResidual };
+enum class ModelKind {
+  kTiny,
+  kResidual,
+  kRandom,
+  kLargeResidual,
+  kScaledResNet,  // ResNet-18's layers and flights, with about 1/64 of its activations and weights.
+};
 
 struct Scenario {
   uint64_t seed = 0;

@@ -8,6 +8,9 @@ namespace {
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
 
 model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
+  if (kind == ModelKind::kScaledResNet) {
+    return model::testing::build_residual_model(seed, 80, 8, {1, 1, 2, 1, 2, 1, 2, 1});
+  }
   if (kind == ModelKind::kLargeResidual) {
     return model::testing::build_residual_model(seed, 64, 16);
   }

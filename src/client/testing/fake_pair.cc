@@ -49,6 +49,10 @@ void FakePair::send_load_report(transport::Connection& connection) const {
   response.mutable_load()->set_is_ready(is_ready && !is_partner_silent);
   response.mutable_load()->set_is_partner_silent(is_partner_silent);
   response.mutable_load()->set_running_scan_count(running_scan_count_ + background_scan_count);
+  response.mutable_load()->set_queued_scan_count(queued_scan_count);
+  wire::VersionLoad& version = *response.mutable_load()->add_versions();
+  version.set_version_id(models_[activation_sequence - 1].version->id.to_bytes());
+  version.set_bundle_count(bundle_count);
   connection.send_message(response);
 }
 
@@ -99,6 +103,11 @@ void FakePair::handle_share(size_t party_index, transport::Connection& connectio
 }
 
 void FakePair::send_outputs(const ReceivedAttempt& attempt) {
+  if (is_partner_silent) {
+    loop_.post_after(std::chrono::milliseconds(10),
+                     lifetime_.bind_callback([this, &attempt] { send_outputs(attempt); }));
+    return;
+  }
   --running_scan_count_;
   std::vector<uint32_t> input(attempt.shares[0].size());
   std::ranges::transform(attempt.shares[0], attempt.shares[1], input.begin(), std::plus());

@@ -41,8 +41,10 @@ class FakePair {
   Duration service_time = std::chrono::seconds(1);
   uint64_t activation_sequence = 1;
   uint32_t background_scan_count = 0;
+  uint32_t queued_scan_count = 0;
+  uint32_t bundle_count = 1000;
   bool is_ready = true;
-  bool is_partner_silent = false;
+  bool is_partner_silent = false;  // Also delays the outputs.
   bool drops_attempts = false;
   std::optional<wire::AttemptRefused> refusal;
   std::function<void(wire::OutputShare&, Buffer&)> corrupt_follower_output;
