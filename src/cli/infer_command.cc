@@ -7,6 +7,7 @@
 #include "cli/progress_bar.h"
 #include "cli/scan_output.h"
 #include "imaging/preprocessing.h"
+#include "imaging/scan_list.h"
 
 namespace twinfer::cli {
 namespace {

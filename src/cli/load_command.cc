@@ -8,6 +8,7 @@
 #include "cli/load/load_run.h"
 #include "cli/scan_output.h"
 #include "imaging/preprocessing.h"
+#include "imaging/scan_list.h"
 #include "launcher/signal_watcher.h"
 
 namespace twinfer::cli {

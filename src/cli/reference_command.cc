@@ -1,6 +1,7 @@
 #include "base/worker_pool.h"
 #include "cli/command.h"
 #include "cli/scan_output.h"
+#include "imaging/scan_list.h"
 #include "model/evaluator.h"
 #include "model/model_file.h"
 

@@ -13,8 +13,9 @@ constexpr Duration kPurgeInterval = std::chrono::seconds(1);
 
 }  // namespace
 
-Result<std::unique_ptr<Gateway>> Gateway::start(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor,
-                                                transport::Network& network, prometheus::Registry& metrics) {
+Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& config, EventLoop& loop,
+                                                        Executor& disk_executor, transport::Network& network,
+                                                        prometheus::Registry& metrics) {
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_directory(config.data_directory, config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto client,
                            client::Client::create(loop, network, get_system_random(), config.node.cluster.pairs));

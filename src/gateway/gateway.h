@@ -10,8 +10,9 @@ namespace twinfer::gateway {
 class Gateway {
  public:
   // Resumes the spool's pending requests and starts to listen.
-  static Result<std::unique_ptr<Gateway>> start(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor,
-                                                transport::Network& network, prometheus::Registry& metrics);
+  static Result<std::unique_ptr<Gateway>> start_gateway(const GatewayConfig& config, EventLoop& loop,
+                                                        Executor& disk_executor, transport::Network& network,
+                                                        prometheus::Registry& metrics);
   ~Gateway();
 
   // Success if the spool works and a pair takes scans. Without a ready pair, requests are still accepted and wait.

@@ -9,8 +9,6 @@
 namespace twinfer::imaging {
 namespace {
 
-namespace fs = std::filesystem;
-
 Result<Image> decode_image(std::string_view file_contents, Windowing windowing) {
   TWINFER_RETURN_IF_ERROR(check_file_size(file_contents.size()));
   // A DICOM preamble may hold anything, so this format is tested first.
@@ -34,33 +32,6 @@ PixelTensor convert_to_tensor(const Image& image, uint32_t channel_count) {
     tensor.insert(tensor.end(), channel_count / image.channel_count, sample / 255.0F);
   }
   return tensor;
-}
-
-// Hidden entries, what Windows and macOS archives add to a directory, and the index of a DICOM export.
-bool is_metadata_name(std::string_view name) {
-  return name.starts_with('.') || name == "Thumbs.db" || name == "desktop.ini" || name == "__MACOSX" ||
-         name == "DICOMDIR";
-}
-
-Result<std::vector<fs::path>> list_directory(const fs::path& directory) {
-  std::vector<fs::path> files;
-  try {
-    const auto options = fs::directory_options::follow_directory_symlink;
-    for (fs::recursive_directory_iterator entry(directory, options), end; entry != end; ++entry) {
-      if (is_metadata_name(entry->path().filename().string())) {
-        entry.disable_recursion_pending();
-      } else if (!entry->is_directory()) {
-        files.push_back(entry->path());
-      }
-    }
-  } catch (const fs::filesystem_error& error) {
-    return make_error(ErrorCode::kIoFailure, "cannot list {}: {}", directory.string(), error.code().message());
-  }
-  if (files.empty()) {
-    return make_error(ErrorCode::kNotFound, "directory {} contains no files", directory.string());
-  }
-  std::sort(files.begin(), files.end());
-  return files;
 }
 
 }  // namespace
@@ -102,19 +73,6 @@ Result<PixelTensor> preprocess_image(std::string_view file_contents, const Prepr
     image = crop_center(image, preprocessing.height, preprocessing.width);
   }
   return convert_to_tensor(resize_image(image, preprocessing.height, preprocessing.width), preprocessing.channel_count);
-}
-
-Result<std::vector<fs::path>> list_scans(const std::vector<fs::path>& paths) {
-  std::vector<fs::path> scans;
-  for (const fs::path& path : paths) {
-    if (std::error_code ignored; fs::is_directory(path, ignored)) {
-      TWINFER_ASSIGN_OR_RETURN(const std::vector<fs::path> files, list_directory(path));
-      scans.insert(scans.end(), files.begin(), files.end());
-    } else {
-      scans.push_back(path);
-    }
-  }
-  return scans;
 }
 
 }  // namespace twinfer::imaging

@@ -50,8 +50,4 @@ Status check_file_size(size_t byte_count);
 // Recognises the format by content. Thread-safe. `preprocessing` must be valid. See also DecoderPool.
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing);
 
-// Replaces each directory in `paths` with its files: recursive, sorted, and without hidden and metadata entries.
-// Other paths are kept, even missing ones, so that reading reports them. A directory without files is an error.
-Result<std::vector<std::filesystem::path>> list_scans(const std::vector<std::filesystem::path>& paths);
-
 }  // namespace twinfer::imaging

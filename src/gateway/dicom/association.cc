@@ -7,7 +7,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
-#include "gateway/http/server.h"
+#include "gateway/request_body.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {

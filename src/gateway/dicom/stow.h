@@ -2,7 +2,7 @@
 #pragma once
 
 #include "gateway/dicom/intake.h"
-#include "gateway/http/server.h"
+#include "gateway/http/response.h"
 
 namespace twinfer::gateway {
 

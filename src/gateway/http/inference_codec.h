@@ -1,7 +1,7 @@
 // Request and response bodies of the Open Inference Protocol, with the binary tensor extension.
 #pragma once
 
-#include "gateway/http/server.h"
+#include "gateway/http/response.h"
 #include "gateway/request.h"
 
 namespace twinfer::gateway {

@@ -48,60 +48,8 @@ Status select_form_file(RequestBody& body, const std::string& content_type) {
 
 }  // namespace
 
-size_t RequestBody::append_data(std::string_view data) {
-  contents_.append(data);
-  return buffered_bytes_ += data.size();
-}
-
-void RequestBody::release_contents() {
-  buffered_bytes_ -= contents_.size();
-  explicit_bzero(contents_.data(), contents_.size());
-  std::string().swap(contents_);
-  selected_part_.reset();
-}
-
 std::string HttpRequest::get_header(const std::string& name) const { return message.get_header_value(name); }
 std::string HttpRequest::get_parameter(const std::string& name) const { return message.get_param_value(name); }
-
-std::string format_json(const Json& value) { return value.dump(-1, ' ', false, Json::error_handler_t::replace); }
-
-HttpResponse make_json_response(const Json& value, int status) {
-  return {status, "application/json", format_json(value) + "\n"};
-}
-
-HttpResponse make_error_response(int status, std::string_view message) {
-  HttpResponse response = make_json_response({{"error", message}}, status);
-  if (status == 503 || status == 507) {
-    response.headers.emplace("Retry-After", "1");
-  }
-  return response;
-}
-
-int get_http_status(ErrorCode code) {
-  switch (code) {
-    case ErrorCode::kInvalidArgument:
-      return 400;
-    case ErrorCode::kPermissionDenied:
-      return 403;
-    case ErrorCode::kNotFound:
-      return 404;
-    case ErrorCode::kFailedPrecondition:
-      return 409;
-    case ErrorCode::kUnavailable:
-    case ErrorCode::kIoFailure:
-      return 503;
-    case ErrorCode::kDeadlineExceeded:
-      return 504;
-    case ErrorCode::kResourceExhausted:
-      return 507;
-    default:
-      return 500;
-  }
-}
-
-HttpResponse make_error_response(const Error& error) {
-  return make_error_response(get_http_status(error.code), error.message);
-}
 
 HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response)
     : options_(std::move(options)),

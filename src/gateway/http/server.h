@@ -4,13 +4,13 @@
 #include <atomic>
 #include <filesystem>
 #include <functional>
-#include <map>
-#include <nlohmann/json.hpp>
 #include <regex>
 
 #include "base/result.h"
 #include "config/endpoint.h"
 #include "gateway/http/access_policy.h"
+#include "gateway/http/response.h"
+#include "gateway/request_body.h"
 #include "identity/credentials.h"
 
 namespace httplib {
@@ -32,29 +32,6 @@ struct HttpOptions {
   size_t thread_count = 256;
 };
 
-// A request's body, counted against HttpOptions::max_buffered_bytes until it is released.
-class RequestBody {
- public:
-  explicit RequestBody(std::atomic<size_t>& buffered_bytes) : buffered_bytes_(buffered_bytes) {}
-  RequestBody(const RequestBody&) = delete;
-  RequestBody& operator=(const RequestBody&) = delete;
-  ~RequestBody() { release_contents(); }
-
-  std::string_view get_contents() const { return selected_part_.value_or(contents_); }
-  void reserve_capacity(size_t byte_count) { contents_.reserve(byte_count); }
-  // Returns the bytes that all bodies now hold.
-  size_t append_data(std::string_view data);
-  // Restricts get_contents() to `part`, which lies within it.
-  void select_part(std::string_view part) { selected_part_ = part; }
-  // Wipes and frees the contents. A handler calls this before a long wait.
-  void release_contents();
-
- private:
-  std::atomic<size_t>& buffered_bytes_;
-  std::string contents_;
-  std::optional<std::string_view> selected_part_;
-};
-
 struct HttpRequest {
   const httplib::Request& message;
   std::vector<std::string> path_groups;  // The route's capture groups, from index 0. Empty if not matched.
@@ -64,23 +41,6 @@ struct HttpRequest {
   std::string get_header(const std::string& name) const;
   std::string get_parameter(const std::string& name) const;
 };
-
-struct HttpResponse {
-  int status = 200;
-  std::string content_type;
-  std::string body;
-  std::map<std::string, std::string> headers;
-};
-
-using Json = nlohmann::ordered_json;
-
-// Invalid UTF-8 becomes U+FFFD.
-std::string format_json(const Json& value);
-int get_http_status(ErrorCode code);
-HttpResponse make_json_response(const Json& value, int status = 200);
-// {"error": message}.
-HttpResponse make_error_response(int status, std::string_view message);
-HttpResponse make_error_response(const Error& error);
 
 class HttpServer {
  public:

@@ -1,4 +1,5 @@
 #include "server/models/service.h"
+#include "server/wire_format.h"
 
 namespace twinfer::server {
 namespace {
@@ -6,14 +7,9 @@ namespace {
 // A peer that does not read its responses is disconnected.
 constexpr size_t kMaxQueuedResponseBytes = 8 * model::kUploadChunkBytes;
 
-void encode_error(const Error& error, wire::Error& message) {
-  message.set_code(static_cast<uint32_t>(error.code));
-  message.set_message(error.message);
-}
-
 wire::VendorResponse make_response(const Error& error) {
   wire::VendorResponse response;
-  encode_error(error, *response.mutable_error());
+  *response.mutable_error() = encode_error(error);
   return response;
 }
 
@@ -162,7 +158,7 @@ ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::M
     response.answer.set_version_id(version->id.to_bytes());
     response.description = {version, model::view_as_bytes(version->description)};
   } else {
-    encode_error(model.get_error(), *response.answer.mutable_error());
+    *response.answer.mutable_error() = encode_error(model.get_error());
   }
   return response;
 }

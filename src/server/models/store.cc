@@ -3,90 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include "model/model_file.h"
+#include "server/models/store_files.h"
 
 namespace twinfer::server {
 namespace {
 
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
-constexpr const char* kRecordTemporaryName = "record.tmp";
-
-std::string get_share_name(ModelVersionId version_id) { return version_id.to_hex() + ".share"; }
-std::string get_partial_name(ModelVersionId version_id) { return version_id.to_hex() + ".partial"; }
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
   progress.set_received_byte_count(received_byte_count);
   progress.set_is_stored(is_stored);
   return progress;
-}
-
-struct LoadedShare {
-  std::shared_ptr<const ServedModel> model;
-  size_t byte_count = 0;
-};
-
-// `name` begins with the version id that the file must have.
-Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party) {
-  TWINFER_ASSIGN_OR_RETURN(std::string file, disk.read_file(name));
-  Result<model::ModelShare> share = model::parse_share(model::view_as_bytes(file));
-  explicit_bzero(file.data(), file.size());
-  if (!share.is_ok()) {
-    return share.get_error();
-  }
-  if (!name.starts_with(share->version->id.to_hex()) || share->party != party) {
-    return make_error(ErrorCode::kInvalidArgument, "{} holds the share of party {} of version {}; this is party {}",
-                      name, get_party_index(share->party), share->version->id.to_hex(), get_party_index(party));
-  }
-  TWINFER_ASSIGN_OR_RETURN(auto model, create_served_model(*std::move(share)));
-  return LoadedShare{std::move(model), file.size()};
-}
-
-Result<LoadedShare> commit_share(ModelDisk& disk, ModelVersionId version_id, Party party) {
-  Result<LoadedShare> share = load_share(disk, get_partial_name(version_id), party);
-  TWINFER_RETURN_IF_ERROR(share.is_ok() ? disk.commit_file(get_partial_name(version_id), get_share_name(version_id))
-                                        : disk.remove_file(get_partial_name(version_id)));
-  return share;
-}
-
-// Returns the progress of one upload. Above `max_partial_count`, removes the partial files of abandoned uploads.
-Result<wire::UploadProgress> prepare_partial_file(ModelDisk& disk, ModelVersionId version_id,
-                                                  const std::map<ModelVersionId, size_t>& upload_byte_counts,
-                                                  size_t max_partial_count) {
-  TWINFER_ASSIGN_OR_RETURN(auto sizes, disk.list_files());
-  std::erase_if(sizes, [](const auto& entry) { return !entry.first.ends_with(".partial"); });
-  size_t received_byte_count = sizes[get_partial_name(version_id)];
-  if (received_byte_count > upload_byte_counts.at(version_id)) {
-    TWINFER_RETURN_IF_ERROR(disk.remove_file(get_partial_name(version_id)));
-    received_byte_count = 0;
-  }
-  if (sizes.size() > max_partial_count) {
-    for (const auto& [current_id, byte_count] : upload_byte_counts) {
-      sizes.erase(get_partial_name(current_id));
-    }
-    for (const auto& [name, size] : sizes) {
-      TWINFER_RETURN_IF_ERROR(disk.remove_file(name));
-    }
-  }
-  return make_progress(received_byte_count, false);
-}
-
-// A failure leaves a file that is never served, and that the next start removes.
-void remove_version_files(ModelDisk& disk, ModelVersionId version_id) {
-  for (const std::string& name : {get_share_name(version_id), get_partial_name(version_id)}) {
-    if (const Status status = disk.remove_file(name); !status.is_ok()) {
-      spdlog::warn("{}", status.get_error().message);
-    }
-  }
-}
-
-Status commit_record(ModelDisk& disk, const model::LifecycleRecord& record, const std::string& contents) {
-  TWINFER_RETURN_IF_ERROR(disk.remove_file(kRecordTemporaryName));
-  TWINFER_RETURN_IF_ERROR(disk.write_at(kRecordTemporaryName, 0, model::view_as_bytes(contents)));
-  TWINFER_RETURN_IF_ERROR(disk.commit_file(kRecordTemporaryName, model::get_record_key(record)));
-  if (record.kind == model::RecordKind::kRetirement) {
-    remove_version_files(disk, record.version_id);
-  }
-  return {};
 }
 
 }  // namespace
@@ -266,9 +194,14 @@ void ModelStore::begin_upload(ModelVersionId version_id, size_t byte_count, Prog
       upload_byte_counts_.erase(upload_byte_counts_.begin());
     }
     upload_byte_counts_[version_id] = byte_count;
-    run_on_disk([version_id, uploads = upload_byte_counts_, limit = limits_.max_partial_upload_count](
-                    ModelDisk& disk) { return prepare_partial_file(disk, version_id, uploads, limit); },
-                std::move(on_done));
+    run_on_disk(
+        [version_id, uploads = upload_byte_counts_,
+         limit = limits_.max_partial_upload_count](ModelDisk& disk) -> Result<wire::UploadProgress> {
+          TWINFER_ASSIGN_OR_RETURN(const size_t received_byte_count,
+                                   prepare_partial_file(disk, version_id, uploads, limit));
+          return make_progress(received_byte_count, false);
+        },
+        std::move(on_done));
     return {};
   });
 }

@@ -1,0 +1,33 @@
+// The buffer of an HTTP upload or a DICOM instance.
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <string>
+
+namespace twinfer::gateway {
+
+// A request's body, counted in `buffered_bytes` until it is released.
+class RequestBody {
+ public:
+  explicit RequestBody(std::atomic<size_t>& buffered_bytes) : buffered_bytes_(buffered_bytes) {}
+  RequestBody(const RequestBody&) = delete;
+  RequestBody& operator=(const RequestBody&) = delete;
+  ~RequestBody() { release_contents(); }
+
+  std::string_view get_contents() const { return selected_part_.value_or(contents_); }
+  void reserve_capacity(size_t byte_count) { contents_.reserve(byte_count); }
+  // Returns the bytes that all bodies now hold.
+  size_t append_data(std::string_view data);
+  // Restricts get_contents() to `part`, which lies within it.
+  void select_part(std::string_view part) { selected_part_ = part; }
+  // Wipes and frees the contents. A handler calls this before a long wait.
+  void release_contents();
+
+ private:
+  std::atomic<size_t>& buffered_bytes_;
+  std::string contents_;
+  std::optional<std::string_view> selected_part_;
+};
+
+}  // namespace twinfer::gateway
