@@ -163,8 +163,9 @@ const OSSL_ALGORITHM* query_operation(void* /*provider*/, int operation_id, int*
   static const std::array kCiphers = {OSSL_ALGORITHM{"id-aes128-GCM", "provider=twinfer", kFunctions.data(), nullptr},
                                       OSSL_ALGORITHM{}};
   *is_uncached = 0;
-  const bool has_vaes = (get_manager()->features & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
-  return operation_id == OSSL_OP_CIPHER && has_vaes ? kCiphers.data() : nullptr;
+  constexpr uint64_t kRequiredFeatures = IMB_CPUFLAGS_AVX512_T2 | IMB_FEATURE_SELF_TEST_PASS;
+  const bool is_usable = (get_manager()->features & kRequiredFeatures) == kRequiredFeatures;
+  return operation_id == OSSL_OP_CIPHER && is_usable ? kCiphers.data() : nullptr;
 }
 
 int initialize_provider(const OSSL_CORE_HANDLE* /*core*/, const OSSL_DISPATCH* /*core_functions*/,

@@ -36,9 +36,6 @@ class ModelStore {
              const identity::SignatureVerifier& verifier, Party party, ModelCatalog& catalog,
              ModelStoreLimits limits = {});
 
-  // Whether the first load has ended. Until then the catalog can lack stored versions.
-  bool is_loaded() const { return is_loaded_; }
-
   // Reports how much of the share file, which has `byte_count` bytes, is already here.
   void begin_upload(ModelVersionId version_id, size_t byte_count, ProgressCallback on_done);
   void write_chunk(ModelVersionId version_id, size_t offset, Buffer chunk, ProgressCallback on_done);
