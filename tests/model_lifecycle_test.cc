@@ -164,6 +164,29 @@ TEST_F(ModelLifecycleTest, AVersionIsUnavailableAndNotUnknownWhileItIsLoadedOrCo
   expect_query_errors(ErrorCode::kNotFound);
 }
 
+TEST_F(ModelLifecycleTest, ARenewalSkipsOtherVendorsRecordsAndUndoesNoLaterActivation) {
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  ASSERT_TRUE(publish_version(second_).is_ok());
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  const auto listing =
+      wait_for_result<Result<client::ModelListing>>([&](auto on_done) { publisher_->list_models(on_done); });
+  const auto changes_disk = [&](const std::string& organisation) {
+    const auto original_files = disks_[0]->files;
+    const auto start = [&](auto on_done) { publisher_->renew_records(*listing, organisation, on_done); };
+    EXPECT_TRUE(wait_for_result<Result<ServerReport>>(start).is_ok());
+    return disks_[0]->files != original_files;
+  };
+  EXPECT_FALSE(changes_disk("other-vendor"));
+  EXPECT_TRUE(changes_disk(vendor_.organisation));
+
+  const auto start_activation = [&](auto on_done) {
+    publisher_->change_version(*listing, RecordKind::kActivation, second_[0].version->id, 1000, on_done);
+  };
+  ASSERT_TRUE(wait_for_result<Result<ServerReport>>(start_activation).is_ok());
+  EXPECT_FALSE(changes_disk(vendor_.organisation));
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
 TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {
   internet_.set_isolated("server1", true);
   disks_[3]->is_full = true;

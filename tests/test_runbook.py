@@ -186,3 +186,13 @@ def test_every_organisation_replaces_its_ca_without_a_failed_request(fleet, run_
     states = {version["model_version"]: version["state"] for version in run_vendor_command("list")["versions"]}
     assert states == {active_version: "active", retired_version: "retired"}
     assert fleet.executed_sections >= CA_REPLACEMENT_SECTIONS
+
+
+def test_status_shows_a_node_that_still_needs_the_previous_ca(fleet):
+    fleet.start_nodes("dealer0", "pair0-party0", "pair0-party1")
+    fleet.edit_cluster_file("Replace a CA", "dealer-operator")
+    fleet.edit_cluster_file("Remove the previous CA", "dealer-operator")
+    fleet.send_file("editor", "cluster.toml", "status")
+    result = fleet.run_section("Check the fleet", "status", check=False)
+    assert result.returncode == 1
+    assert re.findall(r"(?m)^(\S+) .*invalid certificate", result.stdout) == ["dealer0"]
