@@ -1,6 +1,6 @@
 // twinfer audit and twinfer ledger export.
 #include "cli/command.h"
-#include "cli/scan_output.h"
+#include "cli/field_output.h"
 #include "launcher/local_cluster.h"
 #include "server/audit.h"
 

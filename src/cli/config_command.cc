@@ -3,7 +3,7 @@
 #include <map>
 
 #include "cli/command.h"
-#include "cli/scan_output.h"
+#include "cli/field_output.h"
 #include "config/node_config.h"
 #include "gateway/config.h"
 #include "launcher/node_http_client.h"

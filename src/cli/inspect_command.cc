@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "cli/field_output.h"
 #include "cli/performance_model.h"
-#include "cli/scan_output.h"
 #include "model/model_file.h"
 #include "protocol/plan.h"
 

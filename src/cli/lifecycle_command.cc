@@ -1,6 +1,6 @@
 // twinfer model publish, list, activate, retire and renew-records.
 #include "cli/command.h"
-#include "cli/scan_output.h"
+#include "cli/field_output.h"
 #include "cli/vendor_runtime.h"
 #include "model/model_file.h"
 #include "model/publication.h"

@@ -50,29 +50,9 @@ nlohmann::ordered_json describe_failure(const std::string& scan, const Error& er
   return {{"scan", scan}, {"status", is_refused ? "refused" : "failed"}, {"error", error.message}};
 }
 
-std::string format_json_line(const nlohmann::ordered_json& value) {
-  return value.dump(-1, ' ', false, nlohmann::ordered_json::error_handler_t::replace);
-}
-
 void print_scan_result(const nlohmann::ordered_json& result, bool prints_json) {
   fmt::print("{}\n", prints_json ? format_json_line(result) : format_text_line(result));
   std::fflush(stdout);
-}
-
-void print_fields(const nlohmann::ordered_json& fields, bool prints_json) {
-  if (prints_json) {
-    fmt::print("{}\n", format_json_line(fields));
-    return;
-  }
-  size_t key_width = 0;
-  for (const auto& field : fields.items()) {
-    key_width = std::max(key_width, field.key().size());
-  }
-  for (const auto& field : fields.items()) {
-    const nlohmann::ordered_json& value = field.value();
-    fmt::print("{:<{}}  {}\n", field.key(), key_width,
-               value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : format_json_line(value));
-  }
 }
 
 }  // namespace twinfer::cli

@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
+#include "cli/field_output.h"
 #include "imaging/decoder_pool.h"
 #include "model/manifest.h"
 
@@ -23,13 +24,7 @@ nlohmann::ordered_json describe_success(const std::string& scan, const model::Ma
 // The keys `scan`, `status` ("refused" or "failed") and `error`.
 nlohmann::ordered_json describe_failure(const std::string& scan, const Error& error, bool is_refused = false);
 
-// One line of JSON, without a newline. Invalid UTF-8, as in some file names, becomes U+FFFD.
-std::string format_json_line(const nlohmann::ordered_json& value);
-
 // Prints a result of describe_*() to stdout as one line. The text form also shows `latency_s` if present.
 void print_scan_result(const nlohmann::ordered_json& result, bool prints_json);
-
-// Prints a flat object as one line of JSON, or as one line per key.
-void print_fields(const nlohmann::ordered_json& fields, bool prints_json);
 
 }  // namespace twinfer::cli

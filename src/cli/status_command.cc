@@ -2,7 +2,7 @@
 #include "base/system_event_loop.h"
 #include "cli/client_credentials.h"
 #include "cli/command.h"
-#include "cli/scan_output.h"
+#include "cli/field_output.h"
 #include "config/cluster_config.h"
 #include "node_status.pb.h"
 #include "transport/tls_network.h"

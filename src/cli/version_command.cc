@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "cli/scan_output.h"
+#include "cli/field_output.h"
 #include "config/table_reader.h"
 #include "gateway/spool_format.h"
 #include "model/container.h"
