@@ -1,5 +1,7 @@
 #include "ring/elementwise.h"
 
+#include <bit>
+
 #include "base/check.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -11,10 +13,14 @@ HWY_BEFORE_NAMESPACE();
 namespace twinfer::ring::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
+// A pool reads a tensor one pixel per call, so the prefetch extends past `values`.
+constexpr size_t kPrefetchBytes = 4096;
+
 void multiply_add_values(std::span<const uint32_t> values, uint32_t multiplier, uint32_t ring_mask, uint32_t* sum) {
   const hn::ScalableTag<uint32_t> tag;
   size_t index = 0;
   for (; index + hn::Lanes(tag) <= values.size(); index += hn::Lanes(tag)) {
+    __builtin_prefetch(std::bit_cast<const void*>(reinterpret_cast<uintptr_t>(&values[index]) + kPrefetchBytes), 0, 2);
     const auto product = hn::Mul(hn::LoadU(tag, &values[index]), hn::Set(tag, multiplier));
     hn::StoreU(hn::And(hn::Add(hn::LoadU(tag, sum + index), product), hn::Set(tag, ring_mask)), tag, sum + index);
   }
