@@ -30,6 +30,7 @@ declarations that the scheduler sends by, so they cannot drift.
   has no stage and no buffer.
 - **`F * A` depends on the sending of `E`**, although it could run at admission. Run at admission, it would allocate
   every layer's output at once. Run behind `E`, it has a whole flight of idle time, which is far longer than it needs.
+  The stage is gone since a party computes one product.
 - **Dependencies are tested by laziness.** The test runs single units in random order, each pulling only its declared
   dependencies. A range that is too small reads a value that does not exist yet and changes the result.
 
@@ -38,5 +39,6 @@ declarations that the scheduler sends by, so they cannot drift.
 - Open `E` in a 12-bit ring and widen it locally, to save 16 bits per activation on the link. The wrap term is a
   secret bit times a public bit that is known only online, so `B * wrap` cannot be prepared.
 - One convolution per party instead of two. `B` known to one party forbids `F` being public; with `F` private, `F * E`
-  is a new cross term. Every assignment that we tried leaves two products.
+  is a new cross term. Every assignment that we tried leaves two products. That conclusion was wrong:
+  see [One product per convolution](one-product.md).
 - Absorb one of the gate's dealt ring values into `A`. `F * A` then needs shares of that value again.

@@ -1,6 +1,7 @@
 # Ring kernels
 
-A server does two `uint32` convolutions per layer and scan, 3.5 GMAC for ResNet-18. A bare AVX-512 GEMM microkernel
+A server did two `uint32` convolutions per layer and scan, 3.5 GMAC for ResNet-18, and [now does one](one-product.md).
+A bare AVX-512 GEMM microkernel
 reaches 58 to 88 GMAC/s on one Zen 5 core, which is the roofline of direct convolution.
 
 ## Direct convolution
@@ -62,6 +63,34 @@ layer on one core, as minimum / median / maximum of 7 alternated runs on a busy 
   (4.4 against 3.1 ms) and 7 (41 against 7.5 ms), so single-use weights take it only from 400 pixels.
 - The cost is memory: ResNet-18's prepared weights grow from 45 MB to about 95 MB, per model share and per weight mask.
 
+## Transforming the weights at each use
+
+Stored transforms made the deep layers wait for memory, and a fresh weight mask needed a staging buffer and a finishing
+task per layer. The kernel now transforms 16 input channels of one panel at a time, in the L1 cache. The odd divisors
+moved to the output transform, so the weights' transform has only shifts and additions. A mask is written into its final
+layout as it arrives and takes 45 MB. The rows `once/` and `repeated/` of the tables above no longer exist.
+
+Microseconds per layer, minimum / median of 100, with weights from memory. Both builds ran at once on one core of a busy
+machine and counted CPU time, so that they met the same noise.
+
+| layer | Stored, AVX-512 | At each use | Stored, AVX2 | At each use | Products at the AVX-512 peak |
+|---|---|---|---|---|---|
+| 56x56x64 | 736 / 929 | 744 / 959 | 1321 / 1554 | 1284 / 1615 | 340 |
+| 28x28x128 | 691 / 817 | 688 / 814 | 1084 / 1317 | 1144 / 1344 | 340 |
+| 14x14x256 | 868 / 1253 | 827 / 955 | 1605 / 2072 | 1341 / 1569 | 450 |
+| 7x7x512, F(2x2) | 1308 / 1745 | 1273 / 1521 | 2739 / 3523 | 2039 / 2429 | 800 |
+| 7x7x512, F(4x4), now chosen | 2451 / 3444 | 1033 / 1274 | 3075 / 4624 | 1652 / 1898 | 450 |
+
+| Step, each against the one before | Median time of F(4x4) |
+|---|---|
+| The 9 taps of a slice are adjacent, so the weights are one sequential stream | 0 to -8%. Kept |
+| GCC's vector type for the accumulators. With Highway's, the loop had 16 extra moves and a spill | -6 to -11%. Kept |
+| `-fno-tree-pre` instead | -1 to -8%; the moves stayed |
+| Unrolling the 16 rows instead | +13 to +27% |
+| Groups of 64 tiles instead of 16 | +17% at 56x56 |
+| Slices of 32 channels | +5% |
+| Prefetching products and inputs into the L1 cache | +1 to -10%, about 0.5 ms per scan. Dropped |
+
 ## PRG and bit packing
 
 | bytes per call | VAES, GiB/s | AES-NI | OpenSSL (portable) |
@@ -76,7 +105,11 @@ run at 4.5 to 10 billion elements per second.
 
 ## Not built
 
-All figures here are arithmetic, not measurements.
+One core ran these loops on registers, in ns per 512-bit step: multiply and add 0.19, `vpdpwssd` 0.17, `vpmadd52luq` 0.17,
+multiply and three adds 0.34. The rest is arithmetic.
 
-- **16-bit dot products (VNNI).** A 32-bit product takes 1.5 `vpdpwssd`, against one `vpmulld`. That can only win where
+- **52-bit products (IFMA)** have 8 lanes: 0.34 ns per 16 products.
+- **Winograd's inner product** takes one multiplication and three additions for two products: 0.17 ns, before its
+  correction terms.
+- **16-bit dot products (VNNI).** A 32-bit product takes 1.5 `vpdpwssd`, 0.25 ns. That can only win where
   `vpmulld` takes two micro-operations, as on Intel.
