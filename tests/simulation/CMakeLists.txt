@@ -98,8 +98,12 @@ add_mutant(plaintext_share seeds "private" client/attempt.cc
 add_mutant(swapped_result seeds "exact" server/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
+# Uses the other version's weights under this version's plan, since the plans' widths may differ.
 add_mutant(mixed_version ActivationUnderLoad "exact" server/session_model.cc
            "[served = std::move(served),"
            "[served = std::make_shared<ServedModel>(ServedModel{served->version, served->plan, \
+[&](const model::Parameters& shares) { model::Parameters copy$<SEMICOLON> for (const auto& node : shares) \
+copy.push_back({RingArray::copy_from(node.weights), RingArray::copy_from(node.bias)})$<SEMICOLON> \
+return std::make_shared<protocol::PartyModel>(served->plan, std::move(copy))$<SEMICOLON> }( \
 std::next(server.catalog.get_versions().begin(), server.catalog.get_versions().size() > 1 && \
-server.catalog.get_versions().begin()->second == served)->second->party_model}),")
+server.catalog.get_versions().begin()->second == served)->second->party_model->get_shares())}),")
