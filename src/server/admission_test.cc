@@ -202,6 +202,22 @@ TEST_F(AdmissionTest, BadInputIsRefusedWithItsCause) {
   expect_service();
 }
 
+TEST_F(AdmissionTest, ModelsThatArePublishedToAnIdlePairDisplaceItsSurplusBundles) {
+  constexpr size_t kLimitBytes = 2 << 20;
+  start_pair({.configure_server = [](config::ServerConfig& config) {
+    config.node.memory_limit_bytes = kLimitBytes;
+    config.pool_bundle_count = 10000;
+  }});
+  for (int index = 0; index < 30; ++index) {
+    version_id_ = harness_->publish_model(model_);
+    run_for(5s);
+    const auto families = harness_->get_process(Party::kLeader).metrics.Collect();
+    const auto reserved = std::ranges::find(families, "twinfer_reserved_memory_bytes", &prometheus::MetricFamily::name);
+    ASSERT_LE(reserved->metric[0].gauge.value, kLimitBytes - kLimitBytes / 16 - kLimitBytes / 32);
+  }
+  expect_service();
+}
+
 TEST_F(AdmissionTest, MemoryLimitBoundsThePoolAndTheScans) {
   start_pair();
   const auto served = harness_->get_server(Party::kLeader).get_catalog().find_version(version_id_);

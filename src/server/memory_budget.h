@@ -66,6 +66,8 @@ class MemoryBudget {
   }
   // The smaller of the two servers' values.
   size_t get_free_bytes() const { return std::min(get_free_bytes(Party::kLeader), get_free_bytes(Party::kFollower)); }
+  // A published model is reserved without a check of the free bytes.
+  bool is_exceeded() const { return reserved_[0] > limits_[0] || reserved_[1] > limits_[1]; }
   size_t get_limit_bytes() const { return std::min(limits_[0], limits_[1]); }
 
  private:

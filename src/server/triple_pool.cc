@@ -162,15 +162,15 @@ void TriplePool::set_targets() {
   }
 }
 
-// While attempts wait and memory is short, surplus bundles go. If nothing runs that would free memory, so does the
-// version that was requested least recently.
+// While the limit is exceeded, or attempts wait and memory is short, surplus bundles go. If nothing runs that would
+// free memory, so does the version that was requested least recently.
 void TriplePool::reclaim_memory() {
   const bool is_short = std::ranges::any_of(versions_, [&](const auto& entry) {
     const Version& version = entry.second;
     return version.pool != nullptr && version.queued_count > 0 &&
            memory_.get_free_bytes() < version.pool->get_minimum_memory_bytes();
   });
-  if (!is_short) {
+  if (!is_short && !memory_.is_exceeded()) {
     return;
   }
   std::pair<const ModelVersionId, Version>* victim = nullptr;
