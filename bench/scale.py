@@ -14,7 +14,7 @@ from local_cluster import DEFAULT_BINARY, MODEL_NAME, Cluster, Program, read_pro
 
 PAIRS_PER_DEALER = 2
 RATE_PER_PAIR_SCANS_PER_S = 0.2
-THREAD_SETTINGS = ("worker_thread_count=1", "io_thread_count=1")
+THREAD_SETTINGS = ("worker_thread_count=1",)
 
 
 def read_cpu_times_s(cluster: Cluster) -> list[float]:

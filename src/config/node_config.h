@@ -21,7 +21,7 @@ struct NodeConfig {
   ClusterConfig cluster;  // With the node's `address_overrides` applied.
 
   size_t worker_thread_count = 0;  // 0 selects one per available core.
-  size_t io_thread_count = 0;      // 0 selects a number from the available cores.
+  size_t io_thread_count = 0;      // In addition to the workers, which also do I/O.
   size_t memory_limit_bytes = size_t{3} << 30;
   size_t max_connection_count = 4096;
   Duration handshake_timeout = std::chrono::seconds(5);

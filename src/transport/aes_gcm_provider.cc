@@ -7,6 +7,7 @@
 #include <openssl/params.h>
 #include <openssl/provider.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <utility>
@@ -111,6 +112,20 @@ int start_message(Cipher* cipher, const uint8_t* key, size_t key_size, const uin
   return set_cipher_parameters(cipher, parameters);
 }
 
+// A large message has usually left the core's cache, so the next bytes are fetched while each piece is encrypted.
+void encrypt_text(Cipher& cipher, uint8_t* output, const uint8_t* input, size_t byte_count) {
+  constexpr size_t kPieceBytes = 2304;  // Three iterations of the library's main loop.
+  constexpr size_t kPrefetchDistanceBytes = 8192;
+  constexpr size_t kCacheLineBytes = 64;
+  for (size_t begin = 0; begin < byte_count; begin += kPieceBytes) {
+    const size_t end = std::min(begin + kPieceBytes, byte_count);
+    for (size_t offset = begin; offset < end; offset += kCacheLineBytes) {
+      __builtin_prefetch(input + offset + kPrefetchDistanceBytes, /*rw=*/0, /*locality=*/2);
+    }
+    IMB_AES128_GCM_ENC_UPDATE(get_manager(), &cipher.key, &cipher.state, output + begin, input + begin, end - begin);
+  }
+}
+
 // A null `output` marks associated data.
 int update_message(Cipher* cipher, uint8_t* output, size_t* output_size, size_t output_capacity, const uint8_t* input,
                    size_t input_size) {
@@ -120,7 +135,7 @@ int update_message(Cipher* cipher, uint8_t* output, size_t* output_size, size_t 
   } else if (output == nullptr || cipher->phase != Cipher::Phase::kText || output_capacity < input_size) {
     return 0;
   } else if (cipher->is_encrypting) {
-    IMB_AES128_GCM_ENC_UPDATE(get_manager(), &cipher->key, &cipher->state, output, input, input_size);
+    encrypt_text(*cipher, output, input, input_size);
   } else {
     IMB_AES128_GCM_DEC_UPDATE(get_manager(), &cipher->key, &cipher->state, output, input, input_size);
   }
