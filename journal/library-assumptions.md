@@ -60,6 +60,7 @@ The decoder now follows the SOT markers itself.
 | cpp-httplib keeps accepting | It closes its socket after any error but `EMFILE`, `EINTR` and `EAGAIN` | After one `ECONNABORTED` the gateway ran on without its HTTP port. HTTP now shares the DICOM listener's accept loop |
 | A CA file makes its certificate a trust anchor | Only a self-signed one, without `X509_V_FLAG_PARTIAL_CHAIN` | A hospital's issuing CA refused every HTTP and DICOM peer. Adding its root would have admitted every other CA below that root |
 | DCMTK has its data dictionary | Debian's build loads it from `DCMDICTPATH` if that is set, and only logs a failure | Not detected, although implicit VR files and reports need it. The decoder now reports it, and the gateway does not start |
+| Only TLS calls leave errors on an I/O thread | The event loop now shares those threads, and `EVP_PKEY_eq` on an RSA and an EC CA leaves an error | With an error in the queue, the next read that had to wait closed its connection. A refused reload could cause that. The queue is now cleared before each read |
 | intel-ipsec-mb is usable once initialised | Its README asks the caller to check the self-test | Not checked. A failure now selects OpenSSL's cipher; no test can cause one |
 
 A limit on the bytes that DCMTK reads for a command would not work, because it reads whole PDUs of up to 128 KiB.
@@ -91,8 +92,7 @@ A limit on the bytes that DCMTK reads for a command would not work, because it r
 
 - OpenSSL calls the choice between two matching providers "indeterminate". The gateway's TLS 1.2 needs the default one,
   and gets it; `IsNotSelectedWithoutItsQuery` would show a change.
-- OpenSSL forbids further calls after a fatal error. A cluster connection still reads after a failed write, to deliver the
-  peer's last messages, and an HTTP connection may still call `SSL_shutdown`.
+- OpenSSL forbids `SSL_shutdown` after a fatal error, and an HTTP connection may still call it before it closes.
 - The nodes' metrics port still uses cpp-httplib's accept loop. A health check detects its loss.
 - cpp-httplib percent-decodes header values, so the idempotency keys `a%41` and `aA` are equal. Other contents under an
   equal key give 409. It also accepts a truncated gzip body; the decoders refuse a truncated file.

@@ -74,6 +74,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
   // A ticket would also be a record under the secret that only TlsRecordWriter may use.
   TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);  // openssl.cnf could give that secret to the kernel too.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
   SSL_CTX_set_keylog_callback(context, store_sending_secret);

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
 
@@ -89,6 +90,26 @@ TEST(TlsNetworkTest, ARevocationClosesOnlyTheRevokedPeersConnection) {
   EXPECT_FALSE(fixture.connect_and_wait(*revoked_client, fixture.get_endpoint()).is_ok());
   EXPECT_TRUE(fixture.connect_and_wait(*other_client, fixture.get_endpoint()).is_ok());
   EXPECT_FALSE(other_reason->has_value());
+}
+
+TEST(TlsNetworkTest, IgnoresAnOpenSslErrorThatOtherCodeLeftOnTheThread) {
+  TlsFixture fixture;
+  const auto client = fixture.create_client(fixture.hospital_authority);
+  const auto connection = *fixture.connect_and_wait(*client, fixture.get_endpoint());
+  const auto raise_error = [](size_t) {
+    ERR_raise(ERR_LIB_EVP, ERR_R_INTERNAL_ERROR);
+    return std::make_shared<int>();
+  };
+  size_t message_count = 0;
+  bool is_closed = false;
+  fixture.accepted.at(0)->start_receiving(
+      {.max_payload_bytes = 1, .reserve_payload = raise_error},
+      {.on_message = [&](Message) { ++message_count; }, .on_closed = [&](const Error&) { is_closed = true; }});
+  for (size_t sent_count = 1; sent_count <= 10; ++sent_count) {
+    connection->send_serialized("", Buffer::create_zeroed(1));
+    ASSERT_TRUE(fixture.run_until([&] { return message_count == sent_count || is_closed; }));
+  }
+  EXPECT_FALSE(is_closed);
 }
 
 TEST(TlsNetworkTest, SelectsTheHighestCommonProtocolVersion) {

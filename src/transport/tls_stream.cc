@@ -128,6 +128,9 @@ void TlsStream::start_tls() {
 
 void TlsStream::continue_handshake() {
   int result = SSL_do_handshake(session_.get());
+  if (result == 1) {  // A later record from OpenSSL, such as an alert, would repeat a nonce of `writer_`.
+    SSL_set0_wbio(session_.get(), BIO_new(BIO_s_null()));
+  }
   if (result == 1 && handshake_.expected_peer) {
     uint8_t accepted_byte = 0;
     result = SSL_read(session_.get(), &accepted_byte, 1);
@@ -166,7 +169,6 @@ void TlsStream::finish_handshake() {
     close_socket(status.get_error());
     return;
   }
-  SSL_set0_wbio(session_.get(), BIO_new(BIO_s_null()));  // An alert from OpenSSL would repeat a nonce of `writer_`.
   writer_ = std::make_unique<TlsRecordWriter>(std::move(handshake_.sending_secret), options_.key_update_interval_bytes);
   phase_ = Phase::kOpen;
   protocol_version_ = *version;
@@ -285,6 +287,10 @@ bool TlsStream::read_part(void* part, size_t size) {
     if (read_budget_bytes_ == 0) {
       yield_thread(tcp::socket::wait_read, &TlsStream::read_messages);
       return false;
+    }
+    // SSL_get_error() needs an empty queue, and other tasks on this thread, such as a reload, also call OpenSSL.
+    if (ERR_peek_error() != 0) {
+      ERR_clear_error();
     }
     size_t byte_count = 0;
     if (SSL_read_ex(session_.get(), static_cast<uint8_t*>(part) + part_offset_, size - part_offset_, &byte_count) !=
