@@ -40,7 +40,7 @@ std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource&
 }  // namespace
 
 Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-                 std::span<const uint32_t> input, Duration deadline, Duration request_age,
+                 std::span<const uint32_t> input, Duration deadline, Duration request_age, bool is_backlog,
                  wire::PriorityClass priority_class)
     : channel_(channel),
       version_(version),
@@ -53,6 +53,7 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_deadline_ms(
       std::clamp<int64_t>(std::chrono::ceil<std::chrono::milliseconds>(deadline).count(), 1, kMaxDeadlineMs));
   header.set_request_age_ms(static_cast<uint32_t>(request_age / std::chrono::milliseconds(1)));
+  header.set_is_backlog(is_backlog);
   header.set_priority_class(priority_class);
   channel.open_attempt(id_, header, split_input(input, random));
 }

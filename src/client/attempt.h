@@ -20,7 +20,8 @@ class Attempt {
  public:
   // Splits `input` and sends the shares. `channel` and `version` outlive the attempt.
   Attempt(PairChannel& channel, RandomSource& random, const model::ModelVersion& version,
-          std::span<const uint32_t> input, Duration deadline, Duration request_age, wire::PriorityClass priority_class);
+          std::span<const uint32_t> input, Duration deadline, Duration request_age, bool is_backlog,
+          wire::PriorityClass priority_class);
   // Cancels the attempt at the servers, unless it has a result.
   ~Attempt();
   Attempt(const Attempt&) = delete;

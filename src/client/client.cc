@@ -14,6 +14,8 @@ constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kFailureRetryDelay = 200ms;
 // A request's n-th attempt moves to a pair with spare capacity once it has been queued for n times this duration.
 constexpr Duration kQueuedAttemptTimeout = 500ms;
+// A request of this age that finds no ready pair can no longer have a normal latency.
+constexpr Duration kMinBacklogAge = 1500ms;
 // About the interval at which servers and clients reconnect.
 constexpr Duration kOutageRetryDelay = 1s;
 
@@ -148,7 +150,9 @@ void Client::run_periodic_checks() {
   pool_.update_channels(requests_.size());
   resolver_.advance_queries();
   advance_requests();
-  loop_.post_after(kCheckInterval, lifetime_.bind_callback([this] { run_periodic_checks(); }));
+  // The clients of one process share each wake-up.
+  loop_.post_after(kCheckInterval - loop_.get_time().time_since_epoch() % kCheckInterval,
+                   lifetime_.bind_callback([this] { run_periodic_checks(); }));
 }
 
 void Client::advance_requests() {
@@ -159,6 +163,7 @@ void Client::advance_requests() {
 
 void Client::advance_request(PendingRequest& pending) {
   const TimePoint now = loop_.get_time();
+  pending.is_backlog |= now - pending.submission_time > kMinBacklogAge && !pool_.has_ready_pair();
   if (pending.attempt) {
     advance_attempt(pending);
   } else if (now >= pending.deadline) {
@@ -210,23 +215,23 @@ PairChannel* Client::select_pair(const PendingRequest& pending, bool requires_sp
     return nullptr;
   }
   const ModelVersionId version_id = pending.request.version->id;
-  const bool is_new_request = loop_.get_time() - pending.submission_time < 2 * kQueuedAttemptTimeout;
-  return pool_.select_pair(version_id, is_new_request, [&](const PairChannel& channel) {
+  return pool_.select_pair(version_id, pending.is_backlog, [&](const PairChannel& channel) {
     const auto uses_channel = [&](const std::unique_ptr<Attempt>& attempt) {
       return attempt && &attempt->get_channel() == &channel;
     };
     const auto retry_time = pending.earliest_retry_times.find(channel.get_pair().id);
     return (retry_time == pending.earliest_retry_times.end() || retry_time->second <= loop_.get_time()) &&
            !uses_channel(pending.attempt) && std::ranges::none_of(pending.superseded_attempts, uses_channel) &&
-           (!requires_spare_capacity || channel.estimate_load(version_id, is_new_request).has_spare_capacity);
+           (!requires_spare_capacity || channel.estimate_load(version_id, pending.is_backlog).has_spare_capacity);
   });
 }
 
 void Client::start_attempt(PendingRequest& pending, PairChannel& channel) {
   const Request& request = pending.request;
   const TimePoint now = loop_.get_time();
-  pending.attempt = std::make_unique<Attempt>(channel, random_, *request.version, request.input, pending.deadline - now,
-                                              now - pending.submission_time, request.priority_class);
+  pending.attempt =
+      std::make_unique<Attempt>(channel, random_, *request.version, request.input, pending.deadline - now,
+                                now - pending.submission_time, pending.is_backlog, request.priority_class);
   open_attempts_.emplace(pending.attempt->get_id(), OpenAttempt{pending.index, pending.attempt.get()});
   ++pending.attempt_count;
   pending.last_pair_id = channel.get_pair().id;

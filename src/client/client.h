@@ -98,6 +98,7 @@ class Client final : private PairChannel::Observer {
     uint32_t attempt_count = 0;
     bool was_accepted = false;
     bool was_interrupted = false;  // A pair failed under it, or no pair was ready.
+    bool is_backlog = false;       // See wire::Attempt.
     std::optional<PairId> last_pair_id;
     std::optional<Error> last_error;
     TimePoint next_attempt_time;

@@ -176,6 +176,7 @@ TEST_F(ClientTest, InterruptedRequestOutlastsItsAttemptLimitAndRetryBudget) {
   pairs_[0]->refusal.reset();
   EXPECT_EQ(wait_for_responses(3s).status, RequestStatus::kSucceeded);
   EXPECT_THAT(responses_[0].attempt_count, ::testing::AllOf(::testing::Gt(5), ::testing::Le(11)));
+  EXPECT_TRUE(pairs_[0]->attempts.begin()->second.header.is_backlog());
 }
 
 TEST_F(ClientTest, ReportsARetryDelayThatOutlastsTheDeadlineAtOnce) {

@@ -80,14 +80,14 @@ Error PairChannel::describe_unavailability() const {
                                              find_unready_reason(link).value_or("")));
 }
 
-LoadEstimate PairChannel::estimate_load(ModelVersionId version_id, bool is_new_request) const {
+LoadEstimate PairChannel::estimate_load(ModelVersionId version_id, bool is_backlog) const {
   const Link& leader = get_link(Party::kLeader);
   if (!leader.load) {
     return {};
   }
   const wire::LoadReport& load = *leader.load;
   size_t queued_count = load.queued_scan_count();
-  queued_count -= is_new_request ? std::min<size_t>(load.backlog_scan_count(), queued_count) : 0;
+  queued_count -= is_backlog ? 0 : std::min<size_t>(load.backlog_scan_count(), queued_count);
   queued_count += std::ranges::count_if(
       attempt_start_times_, [&](const auto& attempt) { return attempt.second + kReportLag > leader.load_time; });
   const std::string encoded_id = version_id.to_bytes();

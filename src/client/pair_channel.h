@@ -65,8 +65,8 @@ class PairChannel {
   // Requires !is_ready().
   Error describe_unavailability() const;
 
-  LoadEstimate estimate_load(ModelVersionId version_id, bool is_new_request) const;
-  size_t estimate_scan_count() const { return estimate_load({}, /*is_new_request=*/false).scan_count; }
+  LoadEstimate estimate_load(ModelVersionId version_id, bool is_backlog) const;
+  size_t estimate_scan_count() const { return estimate_load({}, /*is_backlog=*/true).scan_count; }
   bool has_queued_scans() const;
 
   // Sends each server its share. Requires is_ready().

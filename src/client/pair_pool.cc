@@ -78,12 +78,12 @@ void PairPool::update_channels(size_t request_count) {
   }
 }
 
-PairChannel* PairPool::select_pair(ModelVersionId version_id, bool is_new_request,
+PairChannel* PairPool::select_pair(ModelVersionId version_id, bool is_backlog,
                                    const std::function<bool(const PairChannel&)>& is_eligible) {
   std::vector<PairChannel*> candidates = get_channels();
   std::erase_if(candidates, [&](const PairChannel* channel) { return !channel->is_ready() || !is_eligible(*channel); });
   const auto is_full = [&](const PairChannel* channel) {
-    return !channel->estimate_load(version_id, is_new_request).has_spare_capacity;
+    return !channel->estimate_load(version_id, is_backlog).has_spare_capacity;
   };
   if (!std::ranges::all_of(candidates, is_full)) {
     std::erase_if(candidates, is_full);
@@ -95,7 +95,7 @@ PairChannel* PairPool::select_pair(ModelVersionId version_id, bool is_new_reques
   PairChannel* first = candidates.back();
   PairChannel* second = candidates[random_.generate_uint64() % (candidates.size() - 1)];
   const auto get_cost = [&](const PairChannel* channel) {
-    const LoadEstimate load = channel->estimate_load(version_id, is_new_request);
+    const LoadEstimate load = channel->estimate_load(version_id, is_backlog);
     return std::pair(!load.has_spare_bundle, load.scan_count);
   };
   return get_cost(second) < get_cost(first) ? second : first;

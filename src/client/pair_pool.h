@@ -33,7 +33,7 @@ class PairPool {
 
   // The less loaded of two random ready pairs for which `is_eligible` holds, or null. Pairs with spare capacity go
   // first.
-  PairChannel* select_pair(ModelVersionId version_id, bool is_new_request,
+  PairChannel* select_pair(ModelVersionId version_id, bool is_backlog,
                            const std::function<bool(const PairChannel&)>& is_eligible);
   // The channels that may take new work, ready or not.
   std::vector<PairChannel*> get_channels() const;

@@ -30,6 +30,9 @@ struct AttemptRequest {
   TimePoint arrival_time;
   TimePoint deadline;
   Duration request_age{};  // At the arrival, as the client states it.
+  bool is_backlog = false;
+
+  TimePoint get_submission_time() const { return arrival_time - request_age; }
 };
 
 inline constexpr Duration kDefaultRetryDelay = std::chrono::milliseconds(500);

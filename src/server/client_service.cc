@@ -219,7 +219,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .priority_class = message.priority_class(),
                      .arrival_time = now,
                      .deadline = now + std::chrono::milliseconds(message.deadline_ms()),
-                     .request_age = std::chrono::milliseconds(message.request_age_ms())},
+                     .request_age = std::chrono::milliseconds(message.request_age_ms()),
+                     .is_backlog = message.is_backlog()},
       std::move(input_share), std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes));
 
   const std::shared_ptr<const ServedModel> model = server_.catalog.find_version(version_id);
@@ -276,10 +277,12 @@ void ClientService::broadcast_load() {
   wire::ClientResponse response;
   const wire::LoadReport& report = *response.mutable_load() = callbacks_.report_load();
   const Duration age = server_.loop.get_time() - report_time_;
+  // Clients route by the leader's counts alone.
   const bool is_due = report.is_ready() != sent_report_.is_ready() ||
                       report.is_partner_silent() != sent_report_.is_partner_silent() ||
                       age >= kUnchangedReportInterval ||
-                      (age >= kChangedReportInterval && report.SerializeAsString() != sent_report_.SerializeAsString());
+                      (server_.is_leader() && age >= kChangedReportInterval &&
+                       report.SerializeAsString() != sent_report_.SerializeAsString());
   if (!is_due) {
     return;
   }

@@ -11,12 +11,13 @@ constexpr double kMinLimit = 2;
 constexpr double kEvaluationShare = 0.8;
 // A model that is too slow for the target even alone may take this multiple of its unloaded latency.
 constexpr double kSlowdownFactor = 1.5;
+constexpr double kUnloadedSlowdownFactor = 1.05;
 // The share of the limit that must be in use for the limit to grow.
 constexpr double kSaturationShare = 0.8;
 constexpr double kGain = 0.2;
 constexpr double kGrowthFactor = 1.15;
 // Buffers in the network can hide congestion from the engine, so a late batch suspends the fast growth.
-constexpr int kLatencyTargetsPerRaiseDelay = 3;
+constexpr int kLatencyTargetsPerRaiseDelay = 20;
 
 }  // namespace
 
@@ -37,6 +38,11 @@ double ConcurrencyLimiter::Latency::get_target_s(Duration latency_target) const 
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
   const auto latency = latencies_.find(version_id);
   return latency == latencies_.end() ? Duration::zero() : latency->second.mean + latency->second.get_margin();
+}
+
+bool ConcurrencyLimiter::is_latency_unloaded(ModelVersionId version_id) const {
+  const auto latency = latencies_.find(version_id);
+  return latency != latencies_.end() && latency->second.mean < kUnloadedSlowdownFactor * latency->second.minimum;
 }
 
 ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
@@ -63,18 +69,24 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
 
   const double elapsed_s = to_seconds(elapsed);
   const double mean_running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s;
-  if (mean_running_count < kMinLimit + 1) {
+  if (mean_running_count < kMinLimit + 1 || latency.unloaded_minimum) {
     latency.unloaded_minimum = std::min(latency.unloaded_minimum.value_or(elapsed), elapsed);
+  }
+  // Scans that are late at the lowest limit are not late because of their number: the link or a server has slowed.
+  if (std::max(limit_, mean_running_count) < kMinLimit + 1) {
+    latency.unloaded_minimum = elapsed;
   }
 
   // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
   const double target_s = latency.get_target_s(latency_target_);
   const double fitting_count = mean_running_count * target_s / elapsed_s;
-  // A fast batch on a pair that is not full says nothing about the limit.
+  // On a pair that is not full, only a batch that misses the whole latency target says something about the limit.
   const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());
-  if (elapsed_s > target_s ? fitting_count < limit_ : is_saturated && fitting_count > limit_) {
+  const bool is_late = elapsed_s > target_s;
+  if (is_late ? (is_saturated || elapsed > latency_target_) && fitting_count < limit_
+              : is_saturated && fitting_count > limit_) {
     limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
-    if (elapsed_s > target_s) {
+    if (is_late) {
       next_raise_time_ = update_time_ + kLatencyTargetsPerRaiseDelay * latency_target_;
     }
   }

@@ -30,6 +30,8 @@ class ConcurrencyLimiter {
   }
   // The recent time from admission to the result, with a margin. Zero before the version's first result.
   Duration get_expected_latency(ModelVersionId version_id) const;
+  // Whether recent scans took little longer than the fastest one.
+  bool is_latency_unloaded(ModelVersionId version_id) const;
 
   Ticket start_batch(ModelVersionId version_id, size_t scan_count);
   void finish_batch(const Ticket& ticket);

@@ -31,7 +31,7 @@ constexpr double kMaxBacklogShare = 0.75;
 // In multiples of the latency target.
 constexpr int kFairSharePeriod = 5;
 constexpr int kOverloadRetryDelay = 4;
-constexpr double kMinBacklogAge = 0.5;
+constexpr double kMinExpiringAge = 0.5;
 constexpr double kMaxFailoverAge = 1.5;
 constexpr double kExpeditedAdvance = 0.25;  // A larger one makes the overtaken scans late.
 
@@ -98,9 +98,10 @@ Leader::ModelLoad* Leader::find_load(ModelVersionId version_id) {
   auto load = loads_.find(name);
   if (load == loads_.end()) {
     const config::ServerConfig& config = session_.server.config;
-    ModelLoad new_load = {.limiter = {session_.server.loop, config.latency_target, config.max_running_scan_count},
-                          .fair_share = FairShare(kFairSharePeriod * config.latency_target),
-                          .overload_detector = OverloadDetector(config.latency_target)};
+    ModelLoad new_load = {
+        .limiter = {session_.server.loop, config.latency_target, config.max_running_scan_count},
+        .fair_share = FairShare(kFairSharePeriod * config.latency_target),
+        .overload_detector = OverloadDetector(config.latency_target, session_.server.loop.get_time())};
     load = loads_.emplace(name, std::move(new_load)).first;
   }
   return &load->second;
@@ -123,7 +124,7 @@ void Leader::update_loads() {
   }
   queue_.visit_matched_attempts([this](const AttemptRequest& request) {
     if (ModelLoad* load = find_load(request.version_id)) {
-      ++(is_backlog(request) ? load->backlog_count : load->queued_count);
+      ++(request.is_backlog ? load->backlog_count : load->queued_count);
     }
   });
   const TimePoint now = session_.server.loop.get_time();
@@ -143,7 +144,10 @@ bool Leader::has_resources(const AttemptRequest& request) {
   if (load.limiter.get_running_count() == 0) {
     return pool->has_ready_bundle();
   }
-  return pool->get_opened_count() > (may_use_reserve ? 0 : pool->get_slot_count() / kSlotsPerReservedBundle);
+  // On a busy pair a scan waits for its weight mask in the queue, where it can still be refused or moved.
+  const size_t usable_count =
+      load.limiter.is_latency_unloaded(request.version_id) ? pool->get_ready_count() : pool->get_opened_count();
+  return usable_count > (may_use_reserve ? 0 : pool->get_slot_count() / kSlotsPerReservedBundle);
 }
 
 bool Leader::is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share) {
@@ -158,22 +162,31 @@ bool Leader::is_admissible(const AttemptRequest& request, const Batch& batch, do
 
 bool Leader::can_expedite(const AttemptRequest& request) {
   const ModelLoad* load = find_load(request.version_id);
-  return load != nullptr && load->is_contended() && !is_backlog(request) &&
+  return load != nullptr && load->is_contended() && !request.is_backlog &&
          load->fair_share.is_within_share(request.hospital_name) &&
          static_cast<double>(load->expedited_count + 1) <=
              kMaxExpeditedShare * static_cast<double>(load->limiter.get_limit()) &&
          has_resources(request);
 }
 
-bool Leader::is_backlog(const AttemptRequest& request) const {
-  return request.request_age > kMinBacklogAge * session_.server.config.latency_target;
+bool Leader::is_sheddable(const AttemptRequest& request) {
+  const ModelLoad* load = find_load(request.version_id);
+  return load != nullptr && load->overload_detector.is_overloaded() &&
+         !load->fair_share.is_within_share(request.hospital_name) &&
+         request.deadline - request.get_submission_time() <=
+             kOverloadRetryDelay * session_.server.config.latency_target;
 }
 
-bool Leader::is_expiring_backlog(const AttemptRequest& request) {
+bool Leader::is_expiring(const AttemptRequest& request) {
+  const TimePoint now = session_.server.loop.get_time();
   const TimePoint latest_start_time = get_latest_start_time(request, request.deadline);
-  return !find_load(request.version_id)->overload_detector.is_overloaded() &&
-         latest_start_time - session_.server.loop.get_time() <
-             std::max((latest_start_time - request.arrival_time) / 4, session_.server.config.latency_target / 2);
+  const Duration latency_target = session_.server.config.latency_target;
+  // Behind a standing queue, no spare capacity will serve the request.
+  const Duration margin = find_load(request.version_id)->overload_detector.has_standing_queue()
+                              ? (latest_start_time - request.get_submission_time()) / 2
+                              : std::max((latest_start_time - request.arrival_time) / 4, latency_target / 2);
+  return now - request.get_submission_time() > kMinExpiringAge * latency_target && latest_start_time - now < margin &&
+         !is_sheddable(request);
 }
 
 std::unique_ptr<Attempt> Leader::pop_admissible_attempt(const Batch& batch) {
@@ -181,19 +194,17 @@ std::unique_ptr<Attempt> Leader::pop_admissible_attempt(const Batch& batch) {
     return to_seconds(request.deadline - start_time_);
   };
   if (auto attempt = queue_.pop_minimum_attempt(
-          [&](const AttemptRequest& request) {
-            return is_backlog(request) && is_admissible(request, batch) && is_expiring_backlog(request);
-          },
+          [&](const AttemptRequest& request) { return is_admissible(request, batch) && is_expiring(request); },
           get_deadline_s)) {
     return attempt;
   }
   if (auto attempt = queue_.pop_attempt(
-          [&](const AttemptRequest& request) { return !is_backlog(request) && is_admissible(request, batch); })) {
+          [&](const AttemptRequest& request) { return !request.is_backlog && is_admissible(request, batch); })) {
     return attempt;
   }
   return queue_.pop_minimum_attempt(
       [&](const AttemptRequest& request) {
-        return is_backlog(request) && is_admissible(request, batch, kMaxBacklogShare);
+        return request.is_backlog && is_admissible(request, batch, kMaxBacklogShare);
       },
       get_deadline_s);
 }
@@ -370,17 +381,14 @@ Status Leader::check_deadline(Attempt& attempt) {
   return explain_refusal(attempt, "its deadline");
 }
 
-// A standing queue would make every result late. An attempt whose deadline outlasts the retry delay waits instead.
+// A standing queue would make every result late.
 Status Leader::check_overload(Attempt& attempt) {
   const AttemptRequest& request = attempt.get_request();
-  const ModelLoad* load = find_load(request.version_id);
-  const Duration latency_target = session_.server.config.latency_target;
-  const TimePoint submission_time = request.arrival_time - request.request_age;
-  if (load == nullptr || !load->overload_detector.is_overloaded() ||
-      load->fair_share.is_within_share(request.hospital_name) ||
-      request.deadline - submission_time > kOverloadRetryDelay * latency_target ||
-      session_.server.loop.get_time() <= std::max(get_latest_start_time(request, submission_time + latency_target),
-                                                  submission_time + kMinOverloadWait)) {
+  const TimePoint submission_time = request.get_submission_time();
+  if (!is_sheddable(request) ||
+      session_.server.loop.get_time() <=
+          std::max(get_latest_start_time(request, submission_time + session_.server.config.latency_target),
+                   submission_time + kMinOverloadWait)) {
     return {};
   }
   return explain_refusal(attempt, "the latency target");

@@ -59,10 +59,11 @@ class Leader final : public SessionRole {
   bool is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share = 1);
   // Under contention, the attempts of a hospital within its fair share need no slot, and overtake running scans.
   bool can_expedite(const AttemptRequest& request);
-  // Whether the request was already late when this attempt arrived, as after an outage.
-  bool is_backlog(const AttemptRequest& request) const;
-  bool is_expiring_backlog(const AttemptRequest& request);
-  // Backlog whose deadline is near, then the other requests with the hospitals in turn, then the remaining backlog.
+  // Whether the pair is overloaded, the hospital is above its fair share, and the deadline is within the retry delay.
+  bool is_sheddable(const AttemptRequest& request);
+  // Whether a request that has waited long must start soon to meet its deadline.
+  bool is_expiring(const AttemptRequest& request);
+  // Expiring requests, then new ones with the hospitals in turn, then the remaining backlog.
   std::unique_ptr<Attempt> pop_admissible_attempt(const Batch& batch);
   Status admit_expedited_scans();
   Status admit_scans();

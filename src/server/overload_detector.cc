@@ -12,6 +12,8 @@ constexpr int kMaxIntervalCount = 3;
 }  // namespace
 
 void OverloadDetector::update_state(TimePoint time, size_t queued_count) {
+  empty_queue_time_ = queued_count == 0 ? time : empty_queue_time_;
+  has_standing_queue_ = time - empty_queue_time_ > kOverloadIntervalCount * interval_;
   // The first interval starts with the queue, so that a burst does not span two.
   if (queued_count > 0 || excess_interval_count_ > 0) {
     if (time - interval_start_time_ < interval_) {

@@ -198,6 +198,17 @@ TEST_P(SimulatedLoadTest, BurstIsDelayedAndNotRefused) {
   EXPECT_GT(get_quantile(summary.succeeded_s, 1), 3);
 }
 
+TEST_P(SimulatedLoadTest, LimitAdaptsToALongerRoundTrip) {
+  start_simulation();
+  schedule_load(0.7 * get_capacity_scans_per_s(), 0s, 70s);
+  run_until_time(10s);
+  scenario_.peer_link.delay = 35ms;
+  simulation_->get_environment().internet.set_link_conditions("pair0-party0", "pair0-party1", scenario_.peer_link);
+  run_until_time(80s);
+  summarize_requests(10s, 50s);
+  EXPECT_EQ(summarize_requests(50s, 70s).get_miss_count(), 0);
+}
+
 TEST_P(SimulatedLoadTest, FastLinkIsUsedFromAColdStart) {
   scenario_.peer_link.bandwidth_mbit_s *= 10;
   scenario_.worker_thread_count = 32;
