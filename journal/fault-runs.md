@@ -116,7 +116,8 @@ starved of CPU (2 results/s), and is left out.
 **The resident set can exceed the limit by far.** In `random`, no leader's sampled reservations exceeded 2,064 MiB, but
 one reached 4,869 MiB resident. The steps followed the activations. In one sample, 3,008 of 3,500 MiB were in 80 heaps of
 glibc's thread arenas, which probably keep what other threads have freed. One arena saved 330 MiB above, at 4% fewer
-results in one run. That is too little evidence to change the default, so this is open.
+results in one run. That is too little evidence to change the default, so this stayed open until the
+[buffer cache](buffer-cache.md).
 
 **The recovery probe was weaker than the test that it replaced.** Its condition was the same, but a fault after the end
 of the load hit an idle cluster and passed, and no check compared the probe's results. It is removed. The short test now

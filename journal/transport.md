@@ -26,7 +26,8 @@ AES-GCM at 2.6 to 4.5 GB/s explains only 0.45 to 0.8 s per GB for both ends, so 
 not varied. A profile at 256 KiB has 47% in the kernel (wake-ups lead), 39% in libcrypto and 10% in copies and wiping.
 A server that takes 1 GB/s needs at least two connections on separate I/O threads.
 
-The cipher, the wake-ups and the socket queues were tuned later: see [link queues and CPU time](link-queues-and-cpu.md).
+The cipher, the wake-ups and the socket queues were tuned later: see [link queues and CPU time](link-queues-and-cpu.md),
+[shared threads](shared-threads.md) and [TLS copies](tls-copies.md).
 
 ## Details that were not obvious
 

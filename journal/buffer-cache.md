@@ -1,0 +1,49 @@
+# One bounded cache for large buffers
+
+## Problem
+
+A server with 32 workers reached 4,869 MiB resident under a limit of 3,072 MiB ([fault runs](fault-runs.md)). glibc
+returns a freed block to the arena that it came from, and shrinks an arena only from its top. Bundles, tensors and masks
+are allocated on whichever thread is free, so the resident set tends to the sum of every arena's peak.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| `MALLOC_ARENA_MAX=1` | Saved 330 MiB in an earlier run. Every small allocation shares one lock, and nothing bounds the rest |
+| jemalloc | Gained no CPU time earlier. It returns pages after a delay, and knows no limit |
+| One `mmap` per buffer | Not built. Each use would fault and zero its pages, and holes count against `vm.max_map_count` |
+| **Size classes shared by all threads, over `malloc`** | Chosen |
+
+`BufferCache` keeps wiped blocks of 16 KiB and more, in 16 classes per doubling, so a block wastes at most 6%. An evicted
+block's pages return to the kernel before the block returns to `malloc`, so an arena keeps only addresses. A node caches
+at most a quarter of its limit, evicts while allocated and cached blocks exceed 7/8 of it, and evicts what stayed unused
+for 10 to 20 s. Cached blocks are poisoned for AddressSanitizer.
+
+ResNet-18 with 32 workers and a limit of 1,536 MiB; 7 scans/s for 32 s, three versions and six activations; one run each:
+
+| | Highest sampled reservation, MiB | Resident peak of both servers, MiB | 21 s after the load, MiB |
+|---|---|---|---|
+| Before | 1,383 | 1,911; 1,965 | 1,911; 1,965 |
+| With the cache | 1,358 | 1,375; 1,388 | 1,018; 1,017 |
+| With the cache, one mask per scan | 1,293 | 1,220; 1,223 | 938; 937 |
+
+Models and masks also became smaller between the rows, so compare each peak with its own reservation.
+
+The cache alone took a server from 0.35 to 0.31 s of CPU time per scan, but the unchanged shaper's time fell as much
+between those runs on a busy machine. So no gain is shown. Page faults stay at 500 to 1,900 per scan in a 14 s run, which
+includes the growth to the working set; they are 0.3% of a profile.
+
+## A second cause
+
+A run without load showed the reservations themselves at 2,502 MiB under a limit of 2,048 MiB. A published model is
+reserved without a check, and surplus bundles were dropped only while attempts waited. So each version published to an
+idle pair added to a full account. They are now also dropped while the account exceeds the limit. The limit can still be
+exceeded briefly by a model that is being published.
+
+## Huge pages
+
+They took the arithmetic alone from 75 to 54 ms per scan, when page faults were removed too. With the cache,
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` changed a server's CPU time by -11% to +5% (median -1%) and a dealer's by -11% to
++3% (median -3%), in six side-by-side runs on an idle machine. First touches of huge pages once stalled a thread for
+seconds, so they stay off.
