@@ -109,7 +109,6 @@ class Engine::State {
   void erase_batch(BatchId id) {
     const auto batch = batches_.extract(id);
     for (const ScheduledFlow& scan : batch.mapped().scans) {
-      counters_.buffered_bytes -= scan.progress.get_buffered_bytes();
       WeightMask& mask = get_weight_mask(*scan.weight_mask);
       --mask.scan_count;
       erase_weight_mask_if_unused(mask);
@@ -411,13 +410,6 @@ Status Engine::announce_batch(BatchId id, std::span<const WeightMaskId> weight_m
     }
   }
   return {};
-}
-
-void Engine::cancel_batch(BatchId id) {
-  const auto batch = state_->batches_.find(id);
-  if (batch != state_->batches_.end() && !batch->second.is_started) {
-    state_->erase_batch(id);
-  }
 }
 
 Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput> scans, BatchCallback on_complete) {

@@ -105,8 +105,6 @@ class Engine {
 
   // `weight_masks` has one announced mask per scan. Fails if it is empty, if a mask is unknown or if `id` is in use.
   Status announce_batch(BatchId id, std::span<const WeightMaskId> weight_masks);
-  // Removes an announced batch that neither party has started. Does nothing for any other `id`.
-  void cancel_batch(BatchId id);
   // The lowest `priority`, which the leader sets, goes first on the workers and on the link. It is also the priority
   // of the batch's tasks on the executor. Fails, with no effect, if `scans` do not match the announcement or model.
   Status start_batch(BatchId id, uint64_t priority, std::vector<ScanInput> scans, BatchCallback on_complete);

@@ -132,14 +132,6 @@ TEST_F(EngineTest, ViolationStopsAllWork) {
   EXPECT_EQ(engine_.get_counters().sent.frame_count, 0U);
 }
 
-TEST_F(EngineTest, CancellationFreesTheFramesOfABatch) {
-  ASSERT_TRUE(receive_frame(header_, payload_bytes_).is_ok());
-  EXPECT_EQ(engine_.get_counters().buffered_bytes, payload_bytes_);
-  engine_.cancel_batch(batch_);
-  EXPECT_EQ(engine_.get_counters().buffered_bytes, 0U);
-  expect_violation(receive_frame(header_, payload_bytes_), "unknown or complete flow");
-}
-
 TEST_F(EngineTest, InvalidCallsHaveNoEffect) {
   const auto start_batch = [&](BatchId id, ScanInput input) {
     std::vector<ScanInput> inputs;

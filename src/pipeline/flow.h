@@ -22,7 +22,6 @@ class Flow {
   // `graph` outlives the flow.
   explicit Flow(const TileGraph& graph);
 
-  const TileGraph& get_graph() const { return graph_; }
   bool is_complete() const { return incomplete_node_count_ == 0; }
   size_t get_buffered_bytes() const;
   size_t get_unsent_bytes() const;
