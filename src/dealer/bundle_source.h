@@ -49,6 +49,9 @@ class BundleSource {
   // arrived.
   virtual void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) = 0;
 
+  // When the supplier last reported that it sends corrections to this pair. Only the leader gets reports.
+  virtual TimePoint get_progress_time(const std::string& supplier_name) const = 0;
+
   // Drops the callback and everything received. Does nothing for a finished request.
   virtual void cancel_bundle(BundleId bundle_id) = 0;
 };

@@ -17,6 +17,7 @@ constexpr size_t kMaxOrdersPerPair = 512;
 constexpr Duration kStallTimeout = 5s;
 constexpr Duration kUnusedMaskTimeout = 5min;
 constexpr Duration kTimeoutCheckInterval = 1s;
+constexpr Duration kProgressReportInterval = 1s;
 // The longest time for which one request can delay a job.
 constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
@@ -319,9 +320,20 @@ void Dealer::send_chunk(uint64_t sequence_number, Result<Buffer> chunk) {
   wire::DealerResponse response;
   response.set_chunk_index(job->chunk_count++);
   send_response(*job, config_.region, std::move(response), *std::move(chunk));
+  report_progress(*job);
   if (!job->generation->generator->has_next_chunk()) {
     ++counters_.completed_bundle_count;
     jobs_.erase(job);
+  }
+}
+
+void Dealer::report_progress(const Job& job) {
+  Server& leader = servers_.at({job.pair_id, Party::kLeader});
+  if (loop_.get_time() >= leader.next_report_time) {
+    leader.next_report_time = loop_.get_time() + kProgressReportInterval;
+    wire::DealerResponse response;
+    response.set_is_progress_report(true);
+    send_response(job, Party::kLeader, std::move(response));
   }
 }
 

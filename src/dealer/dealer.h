@@ -44,6 +44,7 @@ class Dealer {
   struct Server {
     std::unique_ptr<transport::Connection> connection;
     TimePoint last_progress_time;
+    TimePoint next_report_time;
     DeadlinePacer pacer;
     size_t last_bundle_bytes = 0;  // The estimated size of a job whose plan is not loaded.
   };
@@ -86,6 +87,7 @@ class Dealer {
   void start_job(Job& job);
   void run_job(Job& job);
   void send_chunk(uint64_t sequence_number, Result<Buffer> chunk);
+  void report_progress(const Job& job);
   void check_timeouts();
 
   config::DealerConfig config_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "dealer/remote_bundle_source.h"
@@ -228,6 +230,21 @@ TEST_F(DealerTest, PacedBundlesOfAPairAreGeneratedOneAtATime) {
   EXPECT_FALSE(bundles[1][0] || bundles[2][0]);
   EXPECT_TRUE(wait_for_halves(bundles[0], 1s));
   EXPECT_TRUE(wait_for_halves(bundles[2], 3s));
+}
+
+TEST_F(DealerTest, PairsUseOverlappingGroupsOfDealersEqually) {
+  for (const size_t dealer_count : {4, 5, 10}) {
+    std::vector<config::DealerEntry> dealers(dealer_count, cluster_.dealers[0]);
+    for (size_t index = 0; index < dealer_count; ++index) {
+      dealers[index].endpoint.identity.name += std::to_string(index);
+    }
+    std::set<std::string> first_dealer_names;
+    for (size_t pair_index = 0; pair_index < dealer_count; ++pair_index) {
+      servers_[0].source->set_dealers({pair_index, Party::kLeader}, dealers);
+      first_dealer_names.insert(servers_[0].source->get_suppliers().front().name);
+    }
+    EXPECT_EQ(first_dealer_names.size(), dealer_count);
+  }
 }
 
 TEST_F(DealerTest, HospitalIsDisconnected) {

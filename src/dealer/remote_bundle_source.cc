@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "dealer/order.h"
 
@@ -13,6 +14,13 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr double kMeanRetryDelayS = 0.4;
+
+// Where the pairs would repeat the same disjoint groups of dealers, each repetition is shifted by one, so that load can
+// move between all dealers.
+size_t get_first_dealer_index(size_t pair_index, size_t dealer_count) {
+  const size_t position = pair_index * RemoteBundleSource::kDealersPerRegion;
+  return (position + position / std::lcm(dealer_count, RemoteBundleSource::kDealersPerRegion)) % dealer_count;
+}
 
 }  // namespace
 
@@ -42,7 +50,8 @@ void RemoteBundleSource::set_dealers(config::ServerLocation location, const std:
   }
   for (std::vector<Link*>& links : preferences_) {
     if (!links.empty()) {
-      std::rotate(links.begin(), links.begin() + location.pair_index * kDealersPerRegion % links.size(), links.end());
+      std::rotate(links.begin(), links.begin() + get_first_dealer_index(location.pair_index, links.size()),
+                  links.end());
     }
   }
   for (auto& [name, link] : previous_links) {
@@ -83,6 +92,11 @@ void RemoteBundleSource::set_due_time(const std::string& supplier_name, BundleId
         static_cast<uint32_t>(std::max(due_time - loop_.get_time(), Duration::zero()) / 1ms));
     link->second->connection->send_message(message);
   }
+}
+
+TimePoint RemoteBundleSource::get_progress_time(const std::string& supplier_name) const {
+  const auto link = links_.find(supplier_name);
+  return link == links_.end() ? TimePoint() : link->second->progress_time;
 }
 
 void RemoteBundleSource::cancel_bundle(BundleId bundle_id) {
@@ -171,8 +185,12 @@ void RemoteBundleSource::send_order(Link& link, const BundleRequest& request) {
                                           {reinterpret_cast<const uint8_t*>(description.data()), description.size()}});
 }
 
-Status RemoteBundleSource::handle_message(const Link& link, transport::Message message) {
+Status RemoteBundleSource::handle_message(Link& link, transport::Message message) {
   TWINFER_ASSIGN_OR_RETURN(const auto response, message.parse_header<wire::DealerResponse>());
+  if (response.is_progress_report()) {
+    link.progress_time = loop_.get_time();
+    return {};
+  }
   TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(response.bundle_id()));
   const std::string& name = link.dealer.endpoint.identity.name;
   const auto position = pending_.find(bundle_id);

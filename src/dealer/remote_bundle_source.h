@@ -27,6 +27,7 @@ class RemoteBundleSource final : public BundleSource {
   std::vector<Supplier> get_suppliers() const override;
   void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) override;
   void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) override;
+  TimePoint get_progress_time(const std::string& supplier_name) const override;
   void cancel_bundle(BundleId bundle_id) override;
 
  private:
@@ -36,6 +37,7 @@ class RemoteBundleSource final : public BundleSource {
     bool is_connecting = false;
     bool has_failed = false;  // Since it was last connected.
     TimePoint retry_time;
+    TimePoint progress_time;
     Lifetime lifetime;
   };
   struct PendingBundle {
@@ -51,7 +53,7 @@ class RemoteBundleSource final : public BundleSource {
   void adopt_connection(Link& link, std::unique_ptr<transport::Connection> connection);
   void fail_link(Link& link, const Error& cause);
   void send_order(Link& link, const BundleRequest& request);
-  Status handle_message(const Link& link, transport::Message message);
+  Status handle_message(Link& link, transport::Message message);
   void finish_bundle(BundleId bundle_id, Result<protocol::BundleHalf> result);
   // Calls the bundle's callback from a later task, unless the bundle is cancelled first.
   void post_failure(PendingBundle& bundle, Error error);

@@ -1,6 +1,7 @@
 #include "server/supplier_selector.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace twinfer::server {
 namespace {
@@ -15,9 +16,9 @@ constexpr Duration kMaxBackoff = 2s;
 }  // namespace
 
 const dealer::Supplier* SupplierSelector::select_supplier(const std::vector<dealer::Supplier>& suppliers,
-                                                          Party corrected_party) {
+                                                          Party corrected_party, bool is_paced) {
   const dealer::Supplier* best_supplier = nullptr;
-  Duration best_delay = Duration::max();
+  std::tuple<Duration, size_t, TimePoint> best_rank;
   for (const dealer::Supplier& supplier : suppliers) {
     const State& state = states_[supplier.name];
     if (supplier.corrected_party != corrected_party || !supplier.is_connected ||
@@ -25,9 +26,10 @@ const dealer::Supplier* SupplierSelector::select_supplier(const std::vector<deal
       continue;
     }
     const Duration delay = state.mean_latency * static_cast<int64_t>(state.outstanding_count + 1);
-    if (delay < best_delay) {
+    const std::tuple rank(is_paced ? Duration::zero() : delay, state.outstanding_count, state.last_order_time);
+    if (best_supplier == nullptr || rank < best_rank) {
       best_supplier = &supplier;
-      best_delay = delay;
+      best_rank = rank;
     }
   }
   return best_supplier;
@@ -36,6 +38,7 @@ const dealer::Supplier* SupplierSelector::select_supplier(const std::vector<deal
 Duration SupplierSelector::record_order(const std::string& name) {
   State& state = states_[name];
   ++state.outstanding_count;
+  state.last_order_time = loop_.get_time();
   return std::clamp(4 * state.mean_latency, min_timeout_, 24 * min_timeout_);
 }
 

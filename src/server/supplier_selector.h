@@ -17,10 +17,12 @@ class SupplierSelector {
   SupplierSelector(EventLoop& loop, Duration min_timeout) : loop_(loop), min_timeout_(min_timeout) {}
 
   // The connected supplier with a free window that is expected to deliver first, among those that send corrections
-  // to `corrected_party`. Null if there is none.
-  const dealer::Supplier* select_supplier(const std::vector<dealer::Supplier>& suppliers, Party corrected_party);
+  // to `corrected_party`. Null if there is none. Paced orders can wait and say little about a supplier's latency, so
+  // they rotate among the suppliers with the fewest outstanding orders.
+  const dealer::Supplier* select_supplier(const std::vector<dealer::Supplier>& suppliers, Party corrected_party,
+                                          bool is_paced);
 
-  // Returns the order's timeout, which counts from its due time.
+  // Returns the order's timeout, which counts from its due time or from the supplier's last progress.
   Duration record_order(const std::string& name);
   // Each order ends with one of these three.
   void record_delivery(const std::string& name, TimePoint order_time, TimePoint due_time);
@@ -34,6 +36,7 @@ class SupplierSelector {
     Duration mean_latency = std::chrono::milliseconds(200);
     Duration backoff{};
     TimePoint retry_time;
+    TimePoint last_order_time;
   };
 
   EventLoop& loop_;

@@ -9,12 +9,15 @@ namespace {
 
 // The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
 constexpr size_t kMaskLookaheadCount = 64;
+constexpr Duration kMaxTimeoutExtension = std::chrono::minutes(1);
 // Below this share of its target, the pool refills at full speed.
 constexpr double kReserveShare = 0.5;
 // A refill may take this share of the time in which the demand would drain the pool to its reserve.
 constexpr double kRefillTimeShare = 0.5;
 // A slower refill would gain nothing, so small bundles take less than kMaxRefillDuration.
-constexpr double kMinRefillBytesPerSecond = 25e6;
+constexpr double kMinPacedBytesPerSecond = 25e6;
+// A faster refill fills a slow network's queues anyway, and its timers cost CPU time, so it is not paced.
+constexpr double kMaxPacedBytesPerSecond = 75e6;
 
 }  // namespace
 
@@ -110,7 +113,7 @@ bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
   const dealer::Supplier* supplier = nullptr;
   for (const Party party : {preferred_party, get_partner(preferred_party)}) {
     if (supplier == nullptr && memory_.get_free_bytes(party) >= bundle_bytes_ + model_.tiled->scan_memory_bytes) {
-      supplier = selector_.select_supplier(suppliers, party);
+      supplier = selector_.select_supplier(suppliers, party, /*is_paced=*/pacing_duration_ > Duration::zero());
     }
   }
   if (supplier == nullptr) {
@@ -148,9 +151,12 @@ bool VersionPool::order_bundle(const std::vector<dealer::Supplier>& suppliers) {
 void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_s) {
   const double spare_count =
       static_cast<double>(get_opened_count()) - kReserveShare * static_cast<double>(target_slot_count);
-  const double max_duration_s =
-      std::min(to_seconds(kMaxRefillDuration), static_cast<double>(bundle_bytes_) / kMinRefillBytesPerSecond);
-  pacing_duration_ = from_seconds(std::clamp(kRefillTimeShare * spare_count / demand_scans_per_s, 0.0, max_duration_s));
+  const double allowed_s = kRefillTimeShare * spare_count / demand_scans_per_s;
+  const auto byte_count = static_cast<double>(bundle_bytes_);
+  pacing_duration_ =
+      allowed_s < byte_count / kMaxPacedBytesPerSecond
+          ? Duration::zero()
+          : std::min(kMaxRefillDuration, from_seconds(std::min(allowed_s, byte_count / kMinPacedBytesPerSecond)));
   const TimePoint due_time = session_.server.loop.get_time() + pacing_duration_;
   for (Slot& slot : slots_) {
     if (!slot.is_ready() && due_time < slot.due_time) {
@@ -187,7 +193,13 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
 void VersionPool::drop_timed_out_slots() {
   for (auto next = slots_.begin(); next != slots_.end();) {
     const auto slot = next++;
-    if (!slot->is_ready() && session_.server.loop.get_time() - slot->due_time > slot->timeout) {
+    if (slot->is_ready()) {
+      continue;
+    }
+    // A timeout at a dealer that is only busy would waste the bytes that it has sent.
+    const TimePoint start_time = std::clamp(session_.server.bundle_source.get_progress_time(slot->supplier_name),
+                                            slot->due_time, slot->due_time + kMaxTimeoutExtension);
+    if (session_.server.loop.get_time() - start_time > slot->timeout) {
       fail_slot(slot, make_error(ErrorCode::kDeadlineExceeded, "timeout after {:.1f} s", to_seconds(slot->timeout)));
     }
   }

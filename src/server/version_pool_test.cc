@@ -28,5 +28,40 @@ TEST_F(VersionPoolTest, RefillIsSlowWhileThePoolIsNearlyFullAndFastOnceItDrains)
   EXPECT_EQ(count_exact_results(), 4);
 }
 
+TEST_F(VersionPoolTest, BusyDealersFillThePoolWithoutATimeout) {
+  start_pair({.configure_server = [](config::ServerConfig& config) { config.pool_bundle_count = 8; }});
+  const model::CompiledModel large_model = model::testing::build_residual_model(1, 128, 64);
+  // One bundle takes longer than bundle_timeout_s.
+  constexpr double kBundleDurationS = 6.5;
+  const auto bundle_bytes =
+      static_cast<double>((*protocol::create_plan(large_model.manifest.program))->cost.dealer_bytes);
+  for (const config::DealerEntry& dealer : harness_->get_cluster().dealers) {
+    harness_->get_internet().set_link_conditions(dealer.endpoint.address.host,
+                                                 harness_->get_endpoint(dealer.region).address.host,
+                                                 {.bandwidth_mbit_s = 8e-6 * bundle_bytes / kBundleDurationS});
+  }
+  harness_->publish_model(large_model);
+  run_for(30s);
+  for (size_t index = 0; index < 2; ++index) {
+    const dealer::DealerCounters counters = harness_->get_dealer(index).dealer->get_counters();
+    EXPECT_EQ(counters.abandoned_bundle_count, 0);
+    EXPECT_EQ(counters.pending_bundle_count, 0);
+    EXPECT_GE(counters.correction_byte_count, bundle_bytes);
+  }
+}
+
+TEST_F(VersionPoolTest, DealerThatWasSlowOnceGetsItsShareAgain) {
+  start_pair({.dealer_count = 4});
+  harness_->get_dealer(0).loop.set_paused(true);
+  submit_scans(16, 0s);
+  run_for(4s);
+  harness_->get_dealer(0).loop.set_paused(false);
+  run_for(10s);
+  const auto get_bundle_count = [&] { return harness_->get_dealer(0).dealer->get_counters().completed_bundle_count; };
+  const uint64_t initial_count = get_bundle_count();
+  submit_scans(40, 1s);
+  EXPECT_NEAR(static_cast<double>(get_bundle_count() - initial_count), 10, 2);
+}
+
 }  // namespace
 }  // namespace twinfer::server::testing
