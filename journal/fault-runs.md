@@ -52,7 +52,7 @@ at 4.05 scans/s and above 3 s from 4.5.
 ## Open
 
 - **Memory under overload.** Peaks per 30 s were 1,386, 1,438 and 1,476 MiB during the flood, and 1,771, 1,809 and
-  1,741 MiB once all hospitals overloaded the pair. The independent check below found the cause. It is not fixed.
+  1,741 MiB once all hospitals overloaded the pair. The independent check below found the cause, and [Overload](overload-shedding.md) has the fix.
 - **The first 8-pair runs.** I ran both mask settings at once on 32 cores, expecting 20 to be busy. Idle time was 0.7%, and the
   default run served 12 of 21.6 scans/s. The promises held, but its success rate and latencies measure the machine. With
   2 pairs on 8 cores, 968 of 968 requests succeeded, and 5 of the 24 that failed over took more than 5 s (K = 1: 316 of

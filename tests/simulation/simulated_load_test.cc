@@ -212,6 +212,8 @@ TEST_P(SimulatedLoadTest, LimitAdaptsToALongerRoundTrip) {
 TEST_P(SimulatedLoadTest, FastLinkIsUsedFromAColdStart) {
   scenario_.peer_link.bandwidth_mbit_s *= 10;
   scenario_.worker_thread_count = 32;
+  // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
+  scenario_.server.node.memory_limit_bytes /= GetParam() == 1 ? 1 : 64;
   start_simulation();
   schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
   run_until_time(20s);
