@@ -88,3 +88,29 @@ the next `WANT_READ` on that thread as a fatal error. The test failed before the
 - The ONNX importer follows symbolic links in external data paths, and has no upper limit on the opset. It runs on the
   vendor's own files. The semantics of single operators were not compared with the ONNX specification.
 - The dealer's code and the engine's scheduling were read for secrecy only, and nothing was checked for timing channels.
+
+## Second review, for protocol version 5
+
+A second model, which had not written the protocol, read it again after the changes to the convolution, the gates, the
+buffer allocator and TLS. It read `protocol`, the dealer, the engine, the server's session code, `identity`, the TLS code
+and the gateway's interfaces, every log statement, and then the additions to `src` and `proto` since version 4. It found
+no leak. This too is a reading, not a proof, and timing channels were not examined. The check of the libraries is in
+[library-assumptions.md](library-assumptions.md).
+
+| Change | Why it reveals nothing new |
+|---|---|
+| One product per convolution | The messages are still `y_i - A_i` and `W_i - B_i`, packed to the ring's width. The product's extra bit is local. The new `C` reaches a server only inside a gate's mask or under `share_offset`'s pad |
+| Output offsets of gates | They remove corrections. Each remaining one has its own stream from `allocate_stream`, and each opening still adds a stream of both parties. An output's offset is shared before the share leaves |
+| Buffer cache | A block is wiped before it enters the cache, so an uninitialized array holds no earlier array's contents. Messages and chunks are written as whole planes |
+| Fixed-width packing | Each value is still masked to its width |
+| Several open attempts for one request | Each has its own split and its own sum, so shares of two pairs are never related or combined |
+| Paced refills, request age, backlog count | They depend on load and time only. A dealer learns how urgently a pool needs a refill, and a server how long a request has waited |
+| Own TLS record writer | The nonce, the key schedule and the key update interoperate with OpenSSL's reader. The key log callback stores one secret in a wiped buffer and writes no file. Only ciphertext enters the output buffer |
+
+The record writer and OpenSSL hold the same sending key, so one record from OpenSSL would repeat a GCM nonce. Two ways to
+that were closed, although neither was shown to occur, and so neither has a test:
+
+- The connecting side kept OpenSSL on the socket while it waited for the acceptance byte. OpenSSL now loses the socket as
+  soon as the handshake ends.
+- `openssl.cnf` can enable kernel TLS for every context, which would give the key to the kernel too. The option is now
+  cleared.
