@@ -9,6 +9,10 @@ root, as a user with `sudo`, from a fresh clone, on 12 cores that other work ove
 | `scripts/test` | No package was missing. CTest passed. Of the Python tests 922 passed, 8 skipped with a message, and 2 failed (see the last section) |
 | The Debian package, in a second root | The runbook's commands gave a pair, a dealer and a gateway that ran as the user `twinfer`, and scores equal to the reference. systemd was not running, so the unit was [run later](systemd-unit.md) |
 
+A second check, in a new root on 3 shared cores, needed no change to the scripts. `scripts/demo` took 16 minutes (29
+core-minutes). `scripts/test` took 22 minutes: all 38 CTest tests and 944 Python tests passed, and 8 skipped with a
+message. The archive ran a cluster and read DICOM from a path with a space, in a minimal root.
+
 ## Orthanc and Prometheus
 
 Installing their Debian packages enables services that listen on the network, on the machine of anyone who runs the
