@@ -40,8 +40,8 @@ the core's cache when it is sent. The cipher runs at 14 GB/s from the cache, and
 | Prefetch 8 KiB ahead, every 2,304 bytes | 5.9 | 11% | Yes |
 | Chunks of 256 KiB | | 10% | No: 2.5 times the wake-ups, and no less CPU time |
 
-These ran on a busy machine. A later run on an idle one shows no gain from the prefetch (0.140 s, on a VM that was up to 8%
-slower). Replacing glibc's `rep movsb` by vector copies changed nothing.
+These ran on a busy machine. A later run on an idle one shows no gain from the prefetch (0.140 s, but on another
+VM). Replacing glibc's `rep movsb` by vector copies changed nothing.
 
 A dealer still needs 0.135 to 0.14 s per bundle, against a target of 0.12 s. Half is arithmetic, 27 to 31% is the kernel's TCP
 and wake-ups, 11% encryption and 5% wiping. On loopback the sender also pays for the receiver's half of TCP, about 7%.
