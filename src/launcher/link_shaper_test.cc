@@ -1,6 +1,6 @@
 #include "launcher/link_shaper.h"
 
-#include <gmock/gmock.h>
+#include <gtest/gtest.h>
 
 #include <algorithm>
 #include <asio/io_context.hpp>
@@ -15,9 +15,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using asio::ip::tcp;
-using ::testing::AllOf;
-using ::testing::Ge;
-using ::testing::Lt;
 using Clock = std::chrono::steady_clock;
 
 struct SocketPair {
@@ -82,12 +79,11 @@ class LinkShaperTest : public ::testing::Test {
   std::unique_ptr<LinkShaper> shaper_;
 };
 
-// A busy machine only adds delay, so the lower bounds are exact and the upper bounds catch only gross errors.
-TEST_F(LinkShaperTest, NoRoundTripIsShorterThanTheShape) {
+TEST_F(LinkShaperTest, RoundTripIsWithinFivePercent) {
   start_shaper({.round_trip = 30ms, .bandwidth_mbit_s = 1000});
   const std::vector<double> round_trips_s = measure_round_trips_s(41);
   EXPECT_GE(round_trips_s.front(), 0.030);
-  EXPECT_LT(round_trips_s.front(), 0.045);
+  EXPECT_NEAR(round_trips_s[20], 0.030, 0.05 * 0.030);
 }
 
 TEST_F(LinkShaperTest, JitterSpreadsTheRoundTrip) {
@@ -98,14 +94,14 @@ TEST_F(LinkShaperTest, JitterSpreadsTheRoundTrip) {
   EXPECT_LT(round_trips_s[30], 0.024);
 }
 
-TEST_F(LinkShaperTest, ConnectionsTogetherNeverExceedTheRate) {
+TEST_F(LinkShaperTest, ConnectionsShareTheRateOfEachDirectionWithinFivePercent) {
   start_shaper({.round_trip = 30ms, .bandwidth_mbit_s = 1000});
-  EXPECT_THAT(measure_transfer_s(4, 31'250'000) - 0.015, AllOf(Ge(1.0), Lt(4.0)));
+  EXPECT_NEAR(measure_transfer_s(4, 31'250'000) - 0.015, 1.0, 0.05);
 }
 
-TEST_F(LinkShaperTest, OneConnectionNeverExceedsTheRate) {
+TEST_F(LinkShaperTest, OneConnectionGetsTheRateWithinFivePercent) {
   start_shaper({.round_trip = 80ms, .bandwidth_mbit_s = 200});
-  EXPECT_THAT(measure_transfer_s(1, 25'000'000) - 0.040, AllOf(Ge(1.0), Lt(4.0)));
+  EXPECT_NEAR(measure_transfer_s(1, 25'000'000) - 0.040, 1.0, 0.05);
 }
 
 TEST_F(LinkShaperTest, CloseArrivesAfterTheData) {
