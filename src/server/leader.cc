@@ -121,10 +121,12 @@ void Leader::update_loads() {
   for (auto& [name, load] : loads_) {
     load.queued_count = 0;
     load.backlog_count = 0;
+    load.has_expiring_backlog = false;
   }
   queue_.visit_matched_attempts([this](const AttemptRequest& request) {
     if (ModelLoad* load = find_load(request.version_id)) {
       ++(request.is_backlog ? load->backlog_count : load->queued_count);
+      load->has_expiring_backlog |= request.is_backlog && is_expiring(request);
     }
   });
   const TimePoint now = session_.server.loop.get_time();
@@ -141,7 +143,7 @@ bool Leader::has_resources(const AttemptRequest& request) {
   }
   const ModelLoad& load = *find_load(request.version_id);
   const bool may_use_reserve = !load.is_contended() || load.fair_share.is_within_share(request.hospital_name);
-  if (load.limiter.get_running_count() == 0) {
+  if (load.limiter.get_running_count() == 0 || (request.is_backlog && is_expiring(request))) {
     return pool->has_ready_bundle();
   }
   // On a busy pair a scan waits for its weight mask in the queue, where it can still be refused or moved.
@@ -162,7 +164,7 @@ bool Leader::is_admissible(const AttemptRequest& request, const Batch& batch, do
 
 bool Leader::can_expedite(const AttemptRequest& request) {
   const ModelLoad* load = find_load(request.version_id);
-  return load != nullptr && load->is_contended() && !request.is_backlog &&
+  return load != nullptr && load->is_contended() && !load->has_expiring_backlog && !request.is_backlog &&
          load->fair_share.is_within_share(request.hospital_name) &&
          static_cast<double>(load->expedited_count + 1) <=
              kMaxExpeditedShare * static_cast<double>(load->limiter.get_limit()) &&
@@ -184,7 +186,7 @@ bool Leader::is_expiring(const AttemptRequest& request) {
   // Behind a standing queue, no spare capacity will serve the request.
   const Duration margin = find_load(request.version_id)->overload_detector.has_standing_queue()
                               ? (latest_start_time - request.get_submission_time()) / 2
-                              : std::max((latest_start_time - request.arrival_time) / 4, latency_target / 2);
+                              : std::max((latest_start_time - request.arrival_time) / 4, latency_target);
   return now - request.get_submission_time() > kMinExpiringAge * latency_target && latest_start_time - now < margin &&
          !is_sheddable(request);
 }
@@ -374,8 +376,10 @@ TimePoint Leader::get_latest_start_time(const AttemptRequest& request, TimePoint
 Status Leader::check_deadline(Attempt& attempt) {
   const AttemptRequest& request = attempt.get_request();
   TWINFER_RETURN_IF_ERROR(pool_.check_version(request.version_id));
-  if (session_.server.loop.get_time() <=
-      std::max(get_latest_start_time(request, request.deadline), request.arrival_time + kMinQueueTime)) {
+  // The first scans after an outage inflate the expected latency, so backlog may start until its deadline.
+  const TimePoint latest_start_time =
+      request.is_backlog ? request.deadline : get_latest_start_time(request, request.deadline);
+  if (session_.server.loop.get_time() <= std::max(latest_start_time, request.arrival_time + kMinQueueTime)) {
     return {};
   }
   return explain_refusal(attempt, "its deadline");

@@ -34,6 +34,7 @@ class Leader final : public SessionRole {
     size_t queued_count = 0;  // Without the backlog.
     size_t backlog_count = 0;
     size_t expedited_count = 0;
+    bool has_expiring_backlog = false;  // Expedited scans would take the slots that it needs.
 
     // Whether hospitals compete for admission, beyond the queueing of a normal load.
     bool is_contended() const;

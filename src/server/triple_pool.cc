@@ -272,7 +272,9 @@ void TriplePool::report_load(wire::LoadReport& report) const {
     if (version.pool != nullptr) {
       wire::VersionLoad& load = *report.add_versions();
       load.set_version_id(version_id.to_bytes());
-      load.set_bundle_count(static_cast<uint32_t>(version.pool->get_opened_count()));
+      // An idle pair starts one scan before its weight mask is open.
+      const bool can_start = session_.batch_runner.get_scan_count() == 0 && version.pool->has_ready_bundle();
+      load.set_bundle_count(std::max(static_cast<uint32_t>(version.pool->get_opened_count()), can_start ? 1U : 0U));
     }
   }
 }

@@ -232,6 +232,14 @@ TEST_P(SimulatedLoadTest, CutBetweenRegionsOnlyDelaysRequestsWithALongerDeadline
   EXPECT_LE(get_quantile(summarize_requests(40s, 50s).succeeded_s, 0.99), 3);
 }
 
+TEST_P(SimulatedLoadTest, BacklogAboveTheSpareCapacityDelaysNewRequestsInsteadOfExpiring) {
+  start_simulation();
+  schedule_load(0.9 * get_capacity_scans_per_s(), 0s, 60s, {}, 30s);
+  cut_regions(5s, 20s);
+  run_until_time(90s);
+  EXPECT_EQ(summarize_requests(0s, 60s).get_miss_count(), 0);
+}
+
 TEST_P(SimulatedLoadTest, CutBetweenRegionsEndsShorterDeadlinesWithACauseAndARetryDelay) {
   start_simulation();
   schedule_load(0.8 * get_capacity_scans_per_s(), 0s, 15s, kFirstHospital);
