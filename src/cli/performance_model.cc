@@ -9,17 +9,19 @@ namespace twinfer::cli {
 namespace {
 
 // Core-seconds, fitted to the measurements in journal/capacity-model.md.
-constexpr double kServerSecondsPerMultiplication = 35e-12;
-constexpr double kServerSecondsPerByte = 2.0e-9;
+constexpr double kServerSecondsPerMultiplication = 22e-12;
+constexpr double kServerSecondsPerByte = 1.65e-9;
 constexpr double kServerSecondsPerFlight = 0.3e-3;
-constexpr double kDealerSecondsPerMultiplication = 15e-12;
-constexpr double kDealerSecondsPerByte = 1.6e-9;
+constexpr double kDealerSecondsPerMultiplication = 25e-12;
+constexpr double kDealerSecondsPerByte = 1.2e-9;
 // The share of a saturated link's time in which it carries payload.
 constexpr double kLinkEfficiency = 0.9;
 // One scan's work spreads over no more cores.
 constexpr size_t kMaxCoresPerScan = 4;
 // The mean use of max_running_scan_count at which bursts rarely wait for it.
 constexpr double kSlotUtilisation = 0.8;
+// The queueing model alone would run a fast model at 99% of a capacity that is itself an estimate.
+constexpr double kMaxPairUtilisation = 0.85;
 // Near the capacity, the rest of the pool's slots are being refilled.
 constexpr double kUsablePoolShare = 0.5;
 
@@ -113,7 +115,7 @@ double predict_pair_rate(const protocol::Cost& cost, const Hardware& hardware, d
   online_cost.dealer_bytes = 0;
   const double capacity = predict_pair_capacity(cost, hardware);
   return std::min(
-      {get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+      {kMaxPairUtilisation * capacity, get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
        get_max_arrival_rate(capacity, max_wait_s + kUsablePoolShare * defaults.pool_bundle_count / capacity),
        // Each running scan holds a slot for at least the idle latency.
        kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});
