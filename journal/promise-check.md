@@ -57,6 +57,13 @@ the load. A power loss kills a machine's processes, closes no connection, and dr
 | Commit | Scans | Correct results | Violations | Bundles; reused | p50, p99, s | First result after faults 3 and 4, s |
 |---|---|---|---|---|---|---|
 | `3f711b0` | 5,126 | 5,098 | **28 valid scans got 404** | 5,278; 0 | 1.77, 55.6 | 5.0, 3.2 |
+| `d1e2d71`, half size | 1,050 | 1,050 | None | 1,108; 0 | 2.06, 56.1 | 4.6, 3.5 |
+
+The half-size run had 8 pairs, 8 dealers and 10 scans/s for 110 s, with faults 3 and 4, an empty disk and a part of the rest.
+
+**Control.** To show that the power loss and the checker can expose a loss, one pair served 45 scans through gateways whose
+`fsync` a preloaded library had disabled. After one power loss, the checker reported 11 scans without a result, 23 violations
+of idempotency, 19 wrong statuses and 10 changed outcomes, and one wrong result where a lost key accepted other contents.
 
 ## Findings
 
@@ -77,7 +84,8 @@ for its own timeout, 55 s here. That sets the p99 above; the result was ready mu
 15 s timeout recover sooner.
 
 **After an outage the oldest scans finish last.** In the first run, scans from a 12 s partition took up to 29 s, while new
-ones were back at 1.8 s within 10 s of its end. That follows from the servers' newest-first rule, and breaks no promise.
+ones were back at 1.8 s within 10 s of its end. That followed from the servers' newest-first rule, and broke no promise. The
+rule has since been replaced.
 
 **A starting gateway trusts the first server that names a version** (from reading `ModelResolver`; no run showed it). If
 that server missed an activation and has not yet reached its partner or its operator's other servers, scans get the
