@@ -19,5 +19,5 @@ With an even number of dealers in a region, the pairs also used disjoint groups 
 by one dealer, so that the groups overlap.
 
 **Result.** 13 pairs on 8 machines and 4 dealers, which is the ratio of 64 pairs to 20 dealers: no order failed in the
-first fill or at 4.1 scans/s. The dealers sent 9.7, 10.0, 10.4 and 11.5 GB, and each used at most 871 MiB. All 373 scans
-succeeded, with a p50 of 1.66 s and a p99 of 2.59 s. The changes were measured together; each has its own test.
+first fill or at 4.1 scans/s. The dealers sent 9.7, 10.0, 10.4 and 11.5 GB, and each used at most 871 MiB. None of 373 scans
+was refused or wrong; p50 was 1.66 s and p99 2.59 s. The changes were measured together; each has its own test.
