@@ -62,7 +62,7 @@ endfunction()
 
 # The pool empties.
 add_mutant(no_deadline_refusal EmptyPool "fail closed" server/leader.cc
-           "return check_deadline(attempt)" "return Status()")
+           "queue_.refuse_matched_attempts" "if (false) queue_.refuse_matched_attempts")
 add_mutant(incomplete_bundle BundleThatReaches "fail closed|recovery|isolation" server/version_pool.cc
            ".half = std::nullopt}" ".half = std::nullopt, .has_partner_half = true}")
 add_mutant(no_bundle_timeout BundleThatReaches "recovery" server/version_pool.cc
