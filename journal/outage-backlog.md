@@ -49,3 +49,29 @@ lost, of 859, with up to three runs side by side on a shared machine:
 | Any request that is about to expire goes first | 0, 8, 3 |
 | And earlier behind a standing queue | 1, 1, 92 |
 | No frequent load reports from the follower; one wake-up for all clients of a process | 0, 6, 0; then 33, 17, 95 |
+| **The client flags backlog** (one run, alone on its cores) | 0 |
+
+One version gave both 0 and 95, so the host's speed decides more than these changes. The test has no margin on two cores.
+
+## Real processes
+
+`bench/faults.py cut` on two pairs, on a machine with a load average of 30 to 100. No run violated a promise, and none met both
+targets.
+
+| Code; cores | Scans/s | Refused | p99 from 15 s after the cut, s |
+|---|---|---|---|
+| Before expiring backlog preceded expedited scans; 4 | 4 | 6 of 307 | 11.2 |
+| The same at K = 1; 3 | 1.5 | 1 of 116 | 4.6 |
+| Final; 4, partly shared with another run | 3.2 | 0 of 241 | 21.6 |
+| Final at K = 1; 3, shared with another run | 1.5 | 8 of 116 | Over 21 |
+| Final at K = 1; 7 | 1.5 | 0 of 116 | 3.41 |
+| Final; 7 | 4 | 20 of 307 | 18.1 |
+
+In the last run scans took at least 2.0 s even before the cut. A new session that starts with a backlog never sees an unloaded
+latency, so its limiter aims at 2.4 s at most, and held each pair at about 5 running scans and 2 scans/s. A target of at least
+1.25 times the lowest latency is the likely fix; it was not tried.
+
+`recovery` had no lost request at either setting. The slowest recovery took 4.6 s (K = 1: 10.0 s, before an idle pair reported
+a bundle with an unopened mask), and the slowest failover 4.1 s (4.6 s). Ten random faults on six pairs starved 4 cores: all 341
+requests succeeded, but 8 of 26 failovers took over 5 s. At K = 1 on 3 cores, 62 of 161 requests were lost, and two pairs had no
+new result within 60 s.

@@ -73,3 +73,14 @@ On separate machines the network slowed for 40 s, scans took 3 s even two at a t
 unloaded latency was a minimum over all time. It is now measured again at the lowest limit. When the simulated round trip
 rises from 30 to 70 ms, a pair still refuses half of its load for up to 40 s before it has adapted. Scans of 2.1 to 2.4 s
 on a half-empty pair also lowered the limit, so such a batch now counts only above 3 s.
+
+## Real processes
+
+`bench/faults.py overload`, one run each, before the limiter's suspension, the 5% rule, the previous section's changes and the rule that a
+hospital which sends most of the attempts is overtaken even without a queue:
+
+| | Within 3 s, flood; all | Others' p99, s | Refusals' p90, s | Resident peak, first; second half, MiB |
+|---|---|---|---|---|
+| 15 scans/s on 7 cores | 5.55; 5.27 | 2.67 | 0.32 | 1,260; 1,220 |
+| The same on 4 cores, which carry only 4.8 scans/s | 4.21; 4.43 | 3.56 | 0.32 | 1,149; 1,168 |
+| K = 1, 4.5 scans/s on 3 cores | 1.64; 1.73 | 2.81 | 0.99 | 1,618; 1,285 |
