@@ -12,6 +12,8 @@ constexpr double kEvaluationShare = 0.8;
 // A model that is too slow for the target even alone may take this multiple of its unloaded latency.
 constexpr double kSlowdownFactor = 1.5;
 constexpr double kUnloadedSlowdownFactor = 1.05;
+// The mean of fewer batches is near their minimum however slow they were.
+constexpr size_t kMinUnloadedBatchCount = 8;
 // The share of the limit that must be in use for the limit to grow.
 constexpr double kSaturationShare = 0.8;
 constexpr double kGain = 0.2;
@@ -42,7 +44,8 @@ Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) con
 
 bool ConcurrencyLimiter::is_latency_unloaded(ModelVersionId version_id) const {
   const auto latency = latencies_.find(version_id);
-  return latency != latencies_.end() && latency->second.mean < kUnloadedSlowdownFactor * latency->second.minimum;
+  return latency != latencies_.end() && latency->second.batch_count >= kMinUnloadedBatchCount &&
+         latency->second.mean < kUnloadedSlowdownFactor * latency->second.minimum;
 }
 
 ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
@@ -62,6 +65,7 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   const Duration elapsed = std::max(update_time_ - ticket.start_time, Duration(1));
   Latency& latency = latencies_.try_emplace(ticket.version_id, Latency{elapsed, elapsed, {}}).first->second;
   latency.minimum = std::min(latency.minimum, elapsed);
+  ++latency.batch_count;
   // The deviation decays slowly, so that it outlasts the interval between two convoys of slow scans.
   const Duration deviation_error = std::chrono::abs(elapsed - latency.mean) - latency.deviation;
   latency.deviation += deviation_error / (deviation_error > Duration::zero() ? 8 : 32);

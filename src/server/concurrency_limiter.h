@@ -47,6 +47,7 @@ class ConcurrencyLimiter {
     Duration mean;
     Duration deviation;                        // The mean absolute one.
     std::optional<Duration> unloaded_minimum;  // Of the batches that ran nearly alone.
+    size_t batch_count = 0;
 
     Duration get_margin() const { return 3 * deviation; }
     double get_target_s(Duration latency_target) const;
