@@ -29,9 +29,10 @@ COLUMNS = (
     "Dealer MB",
     "Probability error",
     "Logit error / range",
+    "Predicted s",
     "Measured s (range)",
 )
-# Lets the dealer refill the pool, so that the next scan finds the pair idle.
+# Between scans. A paced refill of the pool may still be running when the next scan starts.
 PAUSE_S = 2
 
 
@@ -101,6 +102,7 @@ def measure_model(onnx_path: Path, arguments: argparse.Namespace) -> list[str]:
         f"{cost['dealer_bytes_per_scan'] / 1e6:.0f}",
         f"{probability_error:.4f}",
         f"{logit_error:.2%}",
+        f"{cost['predicted_latency_s']:.2f}",
         f"{statistics.median(latencies):.2f} ({min(latencies):.2f} to {max(latencies):.2f})",
     ]
 

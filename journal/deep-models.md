@@ -47,3 +47,27 @@ Reshape and Transpose change only a view: the ONNX dimensions and the order of t
 the view that it needs. That replaced pattern matching, and covers channels-last models, computed Reshape chains and
 `flatten(2).mean(-1)` with one mechanism. Computed constants may be at most six times the stored ones, plus 2^24
 elements, so a small file cannot make the compiler allocate gigabytes.
+
+## Second measurement, with one product per convolution and paced refills
+
+All eight models stayed bit-identical to the reference, and within 0.005 of float32. The first timings looked like a
+regression, and paced refills were the first suspect. That guess was wrong: DenseNet's pool held 6 bundles before and
+after each scan. The cause was CPU steal. Nothing else was pinned to the 6 cores, but with a load average of 70 to 100
+on the other 26, the host withheld up to 30% of their time. The ImageNet ResNet-18 took 2.32, 2.55, 2.94 and 3.29 s at
+0.75, 2.4, 5.5 and 7.6 s of steal. Pinning does not isolate a benchmark here; read the steal column of `/proc/stat`.
+
+| Median, s | Load average 30 to 100 | Steal below 1% |
+|---|---|---|
+| ResNet-18, chest | 1.53 | 1.43 |
+| ResNet-18, ImageNet | 2.83 | 2.27 |
+| ResNet-34 | 3.18 | 2.56 |
+| ResNet-50 | 6.53 | 6.18 |
+| DenseNet-121 | 10.33 | 8.65 |
+| MobileNetV2 | 4.18 | 3.70 |
+| VGG-11 | 1.32 | 1.31 |
+| SqueezeNet 1.1 | 2.01 | 1.81 |
+
+Training for a fixed time failed for the two networks without batch normalisation. VGG-11 got 54 steps and stayed at
+chance. SqueezeNet's first run (191 steps) collapsed: 98% of its float32 logits were 0 and the largest was 0.0004, and it
+compiled to 5.8 MB each way. The second run (50 steps), which the table in `docs/models.md` uses, is also at chance and
+needs 14.7 MB. The weights of the first measurement needed 21.9 MB. A fixed step count would be reproducible.
