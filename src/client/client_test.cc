@@ -22,6 +22,20 @@ wire::AttemptRefused make_refusal(ErrorCode code, uint32_t retry_delay_ms) {
   return refusal;
 }
 
+// Like a real clock, and unlike the simulated one, it advances between two readings.
+class AdvancingClockLoop final : public EventLoop {
+ public:
+  explicit AdvancingClockLoop(EventLoop& loop) : loop_(loop) {}
+
+  TimePoint get_time() const override { return loop_.get_time() + (offset_ += 1ns * (1 + reading_count_++ % 997)); }
+  void post_after(Duration delay, Task task) override { loop_.post_after(delay, std::move(task)); }
+
+ private:
+  EventLoop& loop_;
+  mutable Duration offset_{};
+  mutable int64_t reading_count_ = 0;
+};
+
 class ClientTest : public ::testing::Test {
  protected:
   void start_fleet(uint32_t pair_count, const ClientOptions& options = {}) {
@@ -237,6 +251,22 @@ TEST_F(ClientTest, FailsOverWhenAServerIsSilentAndIgnoresItsLateOutput) {
   internet_.set_isolated(host, false);
   loop_.run_for(5s);
   EXPECT_EQ(responses_.size(), 1);
+}
+
+TEST_F(ClientTest, WaitsThroughAnOutageOfManyPairsWhileTheClockAdvances) {
+  start_fleet(64);
+  AdvancingClockLoop client_loop(loop_);
+  client_ = *Client::create(client_loop, *network_, random_, entries_, {});
+  internet_.set_isolated("client", true);
+  loop_.run_for(2s);
+  for (size_t index = 0; index < 60; ++index) {
+    submit_scan(60s);
+  }
+  loop_.run_for(20s);
+  internet_.set_isolated("client", false);
+  wait_for_responses(40s);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 60);
+  client_.reset();
 }
 
 TEST_F(ClientTest, WaitsThroughAPauseOfTheOnlyPair) {

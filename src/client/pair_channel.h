@@ -61,7 +61,7 @@ class PairChannel {
   bool has_failed() const;
   // Neither server has failed, and a first connection attempt is still running.
   bool is_handshaking() const;
-  Duration get_unready_duration() const { return loop_.get_time() - last_ready_time_; }
+  TimePoint get_last_ready_time() const { return last_ready_time_; }
   // Requires !is_ready().
   Error describe_unavailability() const;
 

@@ -141,11 +141,11 @@ void PairPool::retire_channel(PairId pair_id) {
 
 size_t PairPool::replace_unready_channels() {
   std::vector<PairChannel*> unready_channels = get_channels();
-  std::erase_if(unready_channels, [](const PairChannel* channel) {
+  std::erase_if(unready_channels, [now = loop_.get_time()](const PairChannel* channel) {
     const Duration delay = channel->has_failed() ? kFailedReplacementDelay : kUnreadyReplacementDelay;
-    return channel->get_unready_duration() < delay || channel->is_handshaking();
+    return now - channel->get_last_ready_time() < delay || channel->is_handshaking();
   });
-  std::ranges::stable_sort(unready_channels, std::greater(), &PairChannel::get_unready_duration);
+  std::ranges::stable_sort(unready_channels, {}, &PairChannel::get_last_ready_time);
   for (; unready_channels.size() > kMinPairCount; unready_channels.pop_back()) {
     if (channels_.size() < pairs_.size()) {
       open_random_channel();
