@@ -44,3 +44,14 @@ After the changes to the send queues and the shaper (commit `36fc281`), the defa
 5.99 / 5.40 and CPU 0.234 / 0.193 on a server and 0.144 / 0.112 on the dealers. Two more loads at that rate gave 5.13 s
 with the planned memory limit and 5.04 s with the default, so memory is not the cause. The load average was above 100,
 as in the earlier runs. Contention and a regression were not separated, and the constants were not fitted again.
+
+## A shared network, and two queues
+
+On separate machines the plan gave 2.23 scans/s per pair against a measured 1.6 to 2.4, because it treated the partner's and the
+dealers' bytes as separate links. Putting both into the one M/D/1 queue gives about 1.06, which is too low: a scan does not wait
+for its own bundle. A second queue, whose allowed wait is longer by half of the pool, gives 1.93. That half, and the refitted
+CPU constants, were fixed before the second fleet round, which measured 1.85 to 2.0.
+
+The same step raised the plan for one mask per scan on a shaped pair from 0.80 to 1.54 scans/s, where 1.51 gave a p99 of 1.77 s
+and 1.89 gave 3.78 s. On separate machines it still fails, since the slowest pairs set the p99 and the model has only one kind
+of pair. The bound alone would run the small model at 99% of its capacity, so the rate is capped at 85%.

@@ -125,3 +125,20 @@ starts more load at the same rate until its faults end, and checks those histori
 12 s. Later traces have new clients; see [the review](promise-check.md#review-of-the-fault-tests).
 Beside `random`, at a lower priority, one
 such run failed: the servers found each other silent, and the slow clients never got the expected refusal.
+
+## After the buffer cache and overload shedding
+
+`cut` and `random` ran at `18d0401`, and the other scenarios at `f269751`, on 32 virtual cores. The figures are in
+[Reliability](../docs/reliability.md). Memory under overload is now flat, and goodput counts only results within 3 s.
+
+- **`random` again measured the machine.** We gave the K = 1 run 15 cores, and it reached a load average of 75; each shaper
+  alone took half a core. The default run had all 32 and 24 scans/s, and the host withheld 20% of each. 620 requests were
+  retried, against 181 before, because a queued attempt now moves to another pair and counts as a failover. On separate
+  machines none of 79 took over 5 s.
+- **`cut` passes on quiet cores,** at both settings. It had missed on a loaded machine ([outages](outage-backlog.md)).
+- **`pause` exceeded 1.25 once,** at 1.28, after an 8 s pause had ended the session. During that pause the ratio was 1.16.
+  The fault-free peak is now only 1.1 GiB. We suspect the cache's freed blocks beside the new session's backlog.
+- **`recovery` at K = 1 took 13.2 s** to a result after both servers were killed, although every pair was ready within
+  1.5 s. At one scan a second, clients probably preferred the other pair, whose masks were open. We did not confirm it.
+- **`recovery` at the default had 5 of 27 failovers above 5 s,** the longest 5.6 s. The one remaining pair then carries 70%
+  of its capacity through the taps, and the interrupted scans besides.

@@ -58,6 +58,13 @@ the load. A power loss kills a machine's processes, closes no connection, and dr
 |---|---|---|---|---|---|---|
 | `3f711b0` | 5,126 | 5,098 | **28 valid scans got 404** | 5,278; 0 | 1.77, 55.6 | 5.0, 3.2 |
 | `d1e2d71`, half size | 1,050 | 1,050 | None | 1,108; 0 | 2.06, 56.1 | 4.6, 3.5 |
+| `18d0401` | 5,126 | 5,126 | One missing export, see below | 5,394; 0 | 2.04, 56.0 | Not checked |
+
+In the run at `18d0401` the machine of fault 6 was destroyed, but its replacement never started. The checker therefore
+reports that pair's exports as missing; the other 15 pairs' ledgers end equal. The times of the faults were not kept, so
+`fail_closed` and `recovery` were not checked, and we cannot confirm that every other fault ran. The product's author
+ran the unchanged checker on this record. The run precedes the fix of a client crash ([fleet runs](fleet-runs.md)), so it
+must be repeated.
 
 The half-size run had 8 pairs, 8 dealers and 10 scans/s for 110 s, with faults 3 and 4, an empty disk and a part of the rest.
 

@@ -22,17 +22,16 @@ wire::AttemptRefused make_refusal(ErrorCode code, uint32_t retry_delay_ms) {
   return refusal;
 }
 
-// Like a real clock, and unlike the simulated one, it advances between two readings.
+// Like a real clock, and unlike the simulated one, it advances between some readings of one task.
 class AdvancingClockLoop final : public EventLoop {
  public:
   explicit AdvancingClockLoop(EventLoop& loop) : loop_(loop) {}
 
-  TimePoint get_time() const override { return loop_.get_time() + (offset_ += 1ns * (1 + reading_count_++ % 997)); }
+  TimePoint get_time() const override { return loop_.get_time() + ++reading_count_ / 13 * 1us; }
   void post_after(Duration delay, Task task) override { loop_.post_after(delay, std::move(task)); }
 
  private:
   EventLoop& loop_;
-  mutable Duration offset_{};
   mutable int64_t reading_count_ = 0;
 };
 
