@@ -256,11 +256,11 @@ TEST_F(ClientTest, WaitsThroughAnOutageOfManyPairsWhileTheClockAdvances) {
   start_fleet(64);
   AdvancingClockLoop client_loop(loop_);
   client_ = *Client::create(client_loop, *network_, random_, entries_, {});
-  internet_.set_isolated("client", true);
-  loop_.run_for(2s);
   for (size_t index = 0; index < 60; ++index) {
     submit_scan(60s);
   }
+  loop_.run_for(300ms);
+  internet_.set_isolated("client", true);
   loop_.run_for(20s);
   internet_.set_isolated("client", false);
   wait_for_responses(40s);
