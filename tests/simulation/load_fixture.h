@@ -1,0 +1,162 @@
+// Load in simulated time, for ResNet-18 on the reference link with both scaled down by 64.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "simulation/simulation.h"
+
+namespace twinfer::simulation {
+
+using namespace std::chrono_literals;
+using client::RequestStatus;
+
+inline constexpr size_t kHospitalCount = 39;
+inline constexpr Duration kLatencyTarget = 3s;
+
+struct HospitalRange {
+  size_t begin_index = 0;
+  size_t end_index = kHospitalCount;
+};
+inline constexpr HospitalRange kFirstHospital = {0, 1};
+inline constexpr HospitalRange kOtherHospitals = {1, kHospitalCount};
+
+// The sorted latencies of the requests of one period, by status.
+struct Summary {
+  std::vector<double> succeeded_s;
+  std::vector<double> refused_s;
+  std::vector<double> failed_s;
+  double timely_scans_per_s = 0;
+
+  size_t get_miss_count() const { return refused_s.size() + failed_s.size(); }
+};
+
+inline double get_quantile(const std::vector<double>& sorted_values, double fraction) {
+  const auto rank = static_cast<size_t>(std::ceil(fraction * static_cast<double>(sorted_values.size())));
+  return rank == 0 ? 0 : sorted_values[rank - 1];
+}
+
+// The parameter is scans_per_weight_mask.
+class SimulatedLoadTest : public ::testing::TestWithParam<size_t> {
+ protected:
+  SimulatedLoadTest() {
+    spdlog::set_level(spdlog::level::critical);
+    scenario_.seed = GTEST_FLAG_GET(random_seed);  // 0 without --gtest_random_seed.
+    scenario_.request_count = 0;
+    scenario_.hospital_count = kHospitalCount;
+    scenario_.model_kind = ModelKind::kScaledResNet;
+    scenario_.server.scans_per_weight_mask = GetParam();
+    scenario_.server.tile_element_count = 1024;
+    // Send queues are not scaled down, so one connection has the real queueing delay. F needs the real ratio of
+    // foreground to background connections.
+    scenario_.server.peer_connection_count = GetParam() == 1 ? 4 : 1;
+    scenario_.peer_link = {.delay = 15ms, .bandwidth_mbit_s = 16};
+    scenario_.worker_thread_count = 4;
+    scenario_.max_task_duration = 1ms;
+  }
+
+  // The rate of one pair with a p99 within the latency target.
+  static double get_capacity_scans_per_s() { return GetParam() == 1 ? 1.5 : 5; }
+  TimePoint get_time() { return simulation_->get_environment().loop.get_time(); }
+
+  void start_simulation() {
+    simulation_.emplace(scenario_);
+    simulation_->run_for(10s);
+    start_time_ = get_time();
+  }
+
+  // Poisson arrivals with Zipf weights. Times are relative to the end of start_simulation().
+  void schedule_load(double rate_scans_per_s, Duration begin_time, Duration end_time, HospitalRange hospitals = {},
+                     Duration deadline = 10s) {
+    Environment& environment = simulation_->get_environment();
+    double weight_sum = 0;
+    for (size_t rank = 1; rank <= hospitals.end_index - hospitals.begin_index; ++rank) {
+      weight_sum += 1 / static_cast<double>(rank);
+    }
+    for (size_t index = hospitals.begin_index; index < hospitals.end_index; ++index) {
+      const double mean_interval_s =
+          weight_sum * static_cast<double>(index - hospitals.begin_index + 1) / rate_scans_per_s;
+      const auto draw_interval = [&] {
+        return from_seconds(-mean_interval_s * std::log(to_seconds(1ns + environment.generator.draw_duration(1s))));
+      };
+      for (Duration time = begin_time + draw_interval(); time < end_time; time += draw_interval()) {
+        environment.loop.post_after(start_time_ + time - get_time(), [this, index, deadline] {
+          simulation_->get_hospital(index).submit_scan(deadline);
+        });
+      }
+    }
+  }
+
+  // Returns the first pair's largest counts.
+  wire::LoadReport run_until_time(Duration time) {
+    wire::LoadReport peak;
+    wire::VersionLoad& peak_pool = *peak.add_versions();
+    while (get_time() < start_time_ + time && !simulation_->get_environment().checker.get_violation()) {
+      simulation_->run_for(100ms);
+      const auto& process = simulation_->get_cluster().get_servers()[0].process;
+      const wire::LoadReport load = process == nullptr ? wire::LoadReport() : process->server->report_load();
+      peak.set_running_scan_count(std::max(peak.running_scan_count(), load.running_scan_count()));
+      peak.set_running_scan_limit(std::max(peak.running_scan_limit(), load.running_scan_limit()));
+      for (const wire::VersionLoad& pool : load.versions()) {
+        peak_pool.set_bundle_count(std::max(peak_pool.bundle_count(), pool.bundle_count()));
+      }
+    }
+    fmt::print("until {} s: at most {} running scans, limit {}, {} bundles\n", time / 1s, peak.running_scan_count(),
+               peak.running_scan_limit(), peak_pool.bundle_count());
+    return peak;
+  }
+
+  Summary summarize_requests(Duration begin_time, Duration end_time, HospitalRange hospitals = {},
+                             uint32_t min_attempt_count = 0) {
+    Summary summary;
+    for (size_t index = hospitals.begin_index; index < hospitals.end_index; ++index) {
+      for (const RequestRecord& record : simulation_->get_hospital(index).get_history()) {
+        if (record.submission_time < start_time_ + begin_time || record.submission_time >= start_time_ + end_time ||
+            record.attempt_count < min_attempt_count) {
+          continue;
+        }
+        const Duration latency = record.response_time.value_or(get_time()) - record.submission_time;
+        if (record.status == RequestStatus::kSucceeded) {
+          summary.succeeded_s.push_back(to_seconds(latency));
+          summary.timely_scans_per_s += latency <= kLatencyTarget ? 1 / to_seconds(end_time - begin_time) : 0;
+        } else {
+          (record.status == RequestStatus::kRefused ? summary.refused_s : summary.failed_s)
+              .push_back(to_seconds(latency));
+        }
+      }
+    }
+    fmt::print("{} to {} s, hospitals {} to {}: {:.2f} timely/s", begin_time / 1s, end_time / 1s, hospitals.begin_index,
+               hospitals.end_index - 1, summary.timely_scans_per_s);
+    for (const auto& [name, latencies_s] : {std::pair("succeeded", &summary.succeeded_s),
+                                            {"refused", &summary.refused_s},
+                                            {"failed", &summary.failed_s}}) {
+      std::ranges::sort(*latencies_s);
+      if (!latencies_s->empty()) {
+        fmt::print("; {} {} (p50 {:.2f}, p99 {:.2f} s)", latencies_s->size(), name, get_quantile(*latencies_s, 0.5),
+                   get_quantile(*latencies_s, 0.99));
+      }
+    }
+    fmt::print("\n");
+    return summary;
+  }
+
+  void cut_regions(Duration begin_time, Duration duration) {
+    run_until_time(begin_time);
+    for (size_t index = 0; index < 2 * scenario_.pair_count; ++index) {
+      simulation_->start_fault({.kind = FaultKind::kOneWayPartition, .duration = duration, .server_index = index});
+      if (index % 2 == 1) {  // The hospitals are in the leaders' region.
+        simulation_->start_fault({.kind = FaultKind::kServerIsolation, .duration = duration, .server_index = index});
+      }
+    }
+  }
+
+  void TearDown() override { EXPECT_EQ(simulation_->get_environment().checker.get_violation().value_or(""), ""); }
+
+  Scenario scenario_;
+  std::optional<Simulation> simulation_;
+  TimePoint start_time_;
+};
+
+}  // namespace twinfer::simulation
