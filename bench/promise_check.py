@@ -7,6 +7,7 @@ Example: bench/promise_check.py --record record --scans scans --model-directory 
 import argparse
 import dataclasses
 import json
+import re
 import sys
 from collections import Counter
 from collections.abc import Iterator
@@ -24,15 +25,36 @@ from promise_evidence import (  # noqa: E402
     ACKNOWLEDGEMENT_STATUSES,
     RETRY_STATUSES,
     Ledgers,
+    NodeOutputs,
     Record,
+    Scan,
     compute_references,
+    find_request_id,
     read_ledgers,
+    read_node_outputs,
     read_record,
 )
-from promise_scans import TEXT_PREFIX, UID_PREFIX, ScanSource, get_interface, get_study_attributes  # noqa: E402
+from promise_identifiers import count_identifiers, get_study_attributes  # noqa: E402
+from promise_scans import DICOM_INTERFACES, PINNED_INTERFACES, UPLOAD_INTERFACES, ScanSource, get_interface  # noqa: E402
+from promise_timeline import Interval, Timeline  # noqa: E402
 
 RECOVERY_TIMEOUT_S = 10
-FINAL_STATUSES = {"submit": ACKNOWLEDGEMENT_STATUSES, "poll": (200,), "conflict": (409,)}
+TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
+RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
+FINAL_STATUSES = {
+    "submit": ACKNOWLEDGEMENT_STATUSES,
+    "poll": (200,),
+    "conflict": (409,),
+    "truncated": (400,),
+    "wrong_token": (401,),
+    "filtered": ("B006",),
+}
+
+
+def is_tensor_timeout(scan: Scan, exchange: Json) -> bool:
+    """The Open Inference Protocol has no polling, so a request that waits for `TENSOR_TIMEOUT_S` fails explicitly."""
+    is_late = exchange["end_time_s"] >= scan.arrival_time_s + TENSOR_TIMEOUT_S
+    return bool(get_interface(scan.index) == "tensor" and exchange["status"] == 504 and is_late)
 
 
 @dataclasses.dataclass
@@ -42,48 +64,67 @@ class PromiseChecker:
     record: Record
     references: dict[tuple[str, int], Json]
     ledgers: Ledgers
-    pair_count: int
-    logs: dict[str, str]  # By path.
-    outages: list[tuple[float, float]]  # Unix times between which no pair could serve.
+    nodes: NodeOutputs
+    pairs: list[list[str]]  # The names of each pair's servers.
+    outages: list[Interval]  # Unix times between which no pair could serve.
 
     def check_exact(self) -> Iterator[str]:
         for scan in self.record.scans:
-            keys = ["scores"] if get_interface(scan.index) == "dicom" else ["logits_fixed_point", "logits", "scores"]
+            tensors = [tensor for exchange in scan.exchanges for tensor in exchange["body"].get("outputs", [])]
             for body in (result["body"] for result in scan.list_results()):
+                keys = ["scores"] if "report_uid" in body else ["logits_fixed_point", "logits", "scores"]
                 expected = self.references.get((body["model_version"], scan.index))
                 if expected is None or any(body.get(key) != expected[key] for key in keys):
                     yield f"scan {scan.index} has the result {body}, expected {expected}"
+                    continue
+                values = {"logits": expected["logits"], "scores": list(expected["scores"].values())}
+                for tensor in tensors:
+                    if not np.array_equal(np.float32(tensor["data"]), np.float32(values[tensor["name"]])):
+                        yield f"scan {scan.index} has the output tensor {tensor}, expected {values}"
 
     def check_answered(self) -> Iterator[str]:
         """Each scan succeeds without being sent again: no version is retired, and no outage lasts `live_timeout_s`."""
         for scan in self.record.scans:
-            if not any(result["end_time_s"] < self.record.repetition_time_s for result in scan.list_results()):
+            results = [each for each in scan.list_results() if each["end_time_s"] < self.record.repetition_time_s]
+            if not results and not any(is_tensor_timeout(scan, exchange) for exchange in scan.exchanges):
                 count = len(scan.list_acknowledgements())
-                yield f"scan {scan.index} has {count} acknowledgements and no result: {scan.list_outcomes()[:1]}"
+                yield f"scan {scan.index} has {count} acknowledgements and no result: {scan.list_responses()[-1:]}"
+            elif get_interface(scan.index) in DICOM_INTERFACES and not any(each in results for each in scan.reports):
+                yield f"scan {scan.index} has a result and no report"
 
     def check_statuses(self) -> Iterator[str]:
-        """A valid scan gets no permanent refusal, an accepted request stays known, and other contents get 409."""
+        """A valid scan gets no permanent refusal, an accepted request stays known, and an invalid one is refused."""
         for scan in self.record.scans:
             for exchange in scan.exchanges:
-                if exchange["status"] not in (*FINAL_STATUSES[exchange["operation"]], *RETRY_STATUSES):
+                expected_statuses = (*FINAL_STATUSES[exchange["operation"]], *RETRY_STATUSES)
+                if exchange["status"] not in expected_statuses and not is_tensor_timeout(scan, exchange):
                     yield f"unexpected status: {exchange}"
 
     def check_stable_outcome(self) -> Iterator[str]:
         for scan in self.record.scans:
-            for first in scan.list_outcomes()[:1]:
-                for response in scan.list_responses():
-                    if response["end_time_s"] >= first["end_time_s"] and response["body"] != first["body"]:
-                        yield f"the outcome of scan {scan.index} changed from {first['body']} to {response['body']}"
+            for responses in (scan.exchanges, scan.reports):
+                outcome = None
+                for body in (response["body"] for response in responses if "request_id" in response["body"]):
+                    if outcome and body != outcome:
+                        yield f"the outcome of scan {scan.index} changed from {outcome} to {body}"
+                    elif body["status"] != "pending":
+                        outcome = body
+            has_failure = len(scan.list_outcomes()) > len(scan.list_results())
+            if has_failure and scan.list_results():
+                yield f"scan {scan.index} has both a result and a failure"
 
     def check_idempotency(self) -> Iterator[str]:
         all_request_ids: list[str] = []
         for scan in self.record.scans:
-            request_ids = {response["body"]["request_id"] for response in scan.list_responses()}
+            request_ids = set(filter(None, map(find_request_id, scan.exchanges + scan.reports)))
             all_request_ids += request_ids
             if len(request_ids) > 1:
                 yield f"scan {scan.index} has the requests {sorted(request_ids)}"
-            if any(exchange.get("is_replayed") is False for exchange in scan.list_acknowledgements()[1:]):
+            is_upload = get_interface(scan.index) in UPLOAD_INTERFACES
+            if is_upload and not all(exchange["is_replayed"] for exchange in scan.list_acknowledgements()[1:]):
                 yield f"a repeated submission of scan {scan.index} lacks Idempotent-Replayed"
+            if any(report["end_time_s"] > self.record.repetition_time_s for report in scan.reports[1:]):
+                yield f"the repeated submission of scan {scan.index} caused a second report"
         for request_id in find_duplicates(all_request_ids):
             yield f"request {request_id} belongs to two scans"
 
@@ -100,6 +141,17 @@ class PromiseChecker:
             if len(versions := {response["body"]["model_version"] for response in scan.list_responses()}) > 1:
                 yield f"scan {scan.index} has the versions {sorted(versions)}"
 
+    def check_request_options(self) -> Iterator[str]:
+        pinned_version = self.record.activations[0]["version"]
+        for scan in self.record.scans:
+            interface = get_interface(scan.index)
+            priority = "backfill" if interface == "backfill" else "live"
+            for body in (response["body"] for response in scan.list_responses()):
+                if interface in PINNED_INTERFACES and body["model_version"] != pinned_version:
+                    yield f"scan {scan.index} has the version {body['model_version']}, expected {pinned_version}"
+                if body.get("priority", priority) != priority:
+                    yield f"scan {scan.index} has the priority {body['priority']}, expected {priority}"
+
     def check_active_version(self) -> Iterator[str]:
         """A request has a version that was active before its acknowledgement, so no confirmed publish was lost."""
         history = [
@@ -107,6 +159,7 @@ class PromiseChecker:
             | {"scan_index": scan.index, "submission_unix_time_s": scan.arrival_time_s}
             | {"completion_unix_time_s": acknowledgement["end_time_s"]}
             for scan in self.record.scans
+            if get_interface(scan.index) not in PINNED_INTERFACES
             for result, acknowledgement in zip(scan.list_results()[:1], scan.list_acknowledgements(), strict=False)
         ]
         evidence = Evidence([], history, {}, {}, [], self.record.activations, {}, [], [], np.empty(0, FINGERPRINT_TYPE))
@@ -123,7 +176,7 @@ class PromiseChecker:
     def check_durable_ledgers(self) -> Iterator[str]:
         """Both ledgers of a pair end equal, and hold every record that either held earlier."""
         final_rows = self.ledgers.final_rows
-        for leader, follower in map(get_server_names, range(self.pair_count)):
+        for leader, follower in self.pairs:
             if leader not in final_rows or final_rows[leader] != final_rows.get(follower):
                 yield f"the exports of {leader} and {follower} are missing or differ"
         for name, rows in self.ledgers.earlier_rows.items():
@@ -140,19 +193,68 @@ class PromiseChecker:
             if duration_s > RECOVERY_TIMEOUT_S:
                 yield f"the first result after the outage {outage} took {duration_s} s, limit {RECOVERY_TIMEOUT_S} s"
 
+    def check_node_recovery(self) -> Iterator[str]:
+        for duration_s, name, start_s in self.list_unready_periods():
+            if duration_s > RECOVERY_TIMEOUT_S:
+                yield f"{name} was unready for {duration_s} s from {start_s} without a fault"
+
+    def check_no_crash(self) -> Iterator[str]:
+        for name, exits in self.nodes.exits.items():
+            yield from (f"{name} exited: {line}" for line in exits if line["exit_code"] != 0)
+
+    def check_bounded_memory(self) -> Iterator[str]:
+        for path, text in self.nodes.logs.items():
+            if match := re.search(r"^twinfer_memory_limit_bytes (\S+)", text, re.MULTILINE):
+                peak_bytes = self.get_peak_resident_bytes(name := Path(path).stem)
+                if peak_bytes > RESIDENT_MEMORY_FACTOR * float(match[1]):
+                    yield f"{name} had {peak_bytes} resident bytes, with memory_limit_bytes = {match[1]}"
+
     def check_private_logs(self) -> Iterator[str]:
-        for path, text in self.logs.items():
-            if TEXT_PREFIX in text or UID_PREFIX in text:
+        for path, text in self.nodes.logs.items():
+            if count_identifiers(text.encode()):
                 yield f"{path} contains a patient identifier, a UID or an idempotency key"
 
+    def check_private_storage(self) -> Iterator[str]:
+        """After the last report, no file holds an identifier or an input. Only its owner can read a secret file."""
+        for name in self.nodes.storage.keys() & self.nodes.samples.keys():
+            if input_count := self.nodes.storage[name].get("input_count"):
+                yield f"the spool of {name} holds {input_count} inputs"
+            for path, file in self.nodes.storage[name]["files"].items():
+                if file["identifier_count"]:
+                    yield f"{path} of {name} contains {file['identifier_count']} identifiers"
+                if file["mode"] & 0o077 and (path.startswith("spool.") or path.endswith(".share")):
+                    yield f"{path} of {name} has the mode {file['mode']:o}"
+
     def check_coverage(self) -> Iterator[str]:
-        """The run could expose a swapped result, a lost version and a leak."""
+        """The run could expose a swapped result, a lost version, a lost idempotency key and a leak."""
         for logits in find_duplicates(tuple(each["logits_fixed_point"]) for each in self.references.values()):
             yield f"two scans have the expected logits {logits}"
         for version in {each["version"] for each in self.record.activations} - {key[0] for key in self.references}:
             yield f"version {version} has no result"
-        if not self.logs:
-            yield "no log was collected"
+        if not self.outages:
+            yield "the run has no outage, so fail_closed and recovery are unchecked"
+        file_names = {Path(path).name for path in self.nodes.logs}
+        file_names |= {f"{name}.storage" for name in self.nodes.storage}
+        file_names |= {f"{name}.samples" for name in self.nodes.samples}
+        for name in sorted({f"gateway{scan.gateway_index}" for scan in self.record.scans}.union(*self.pairs)):
+            if missing_names := {f"{name}.{each}" for each in ("log", "metrics", "storage", "samples")} - file_names:
+                yield f"{sorted(missing_names)} were not collected"
+        for scan in self.record.scans:
+            if not any(each["start_time_s"] > self.record.repetition_time_s for each in scan.list_acknowledgements()):
+                yield f"scan {scan.index} was not submitted again after the load"
+
+    def create_timeline(self) -> Timeline:
+        end_time_s = max(exchange["end_time_s"] for scan in self.record.scans for exchange in scan.exchanges)
+        return Timeline(self.nodes.samples, self.pairs, (self.record.scans[0].arrival_time_s, end_time_s))
+
+    def list_unready_periods(self) -> list[tuple[float, str, float]]:
+        """Returns the duration, the node's name and the start time of each, with the longest first."""
+        timeline = self.create_timeline()
+        periods = [(name, *each) for name in self.nodes.samples for each in timeline.list_unready_intervals(name)]
+        return sorted(((round(end_s - start_s, 2), name, start_s) for name, start_s, end_s in periods), reverse=True)
+
+    def get_peak_resident_bytes(self, name: str) -> int:
+        return max((sample["peak_resident_bytes"] for sample in self.nodes.samples.get(name, [])), default=0)
 
     def list_result_times(self) -> list[tuple[float, float]]:
         """Returns the times of the arrival and of the first result, for each scan that has a result."""
@@ -174,15 +276,29 @@ class PromiseChecker:
     def summarize_run(self) -> Json:
         scans = self.record.scans
         latencies_s = [result_s - arrival_s for arrival_s, result_s in self.list_result_times()]
+        timeline = self.create_timeline()
+        fault_counts = {name: len(timeline.list_intervals(mask)) for name, mask in sorted(timeline.is_faulty.items())}
         return {
+            "load_duration_s": round(scans[-1].arrival_time_s - scans[0].arrival_time_s, 1),
             "scan_counts": Counter(get_interface(scan.index) for scan in scans),
             "result_counts": Counter(version for version, _ in self.references),
             "exchange_counts": Counter(
                 f"{exchange['operation']} {exchange['status']}" for scan in scans for exchange in scan.exchanges
             ),
+            "tensor_timeout_count": sum(
+                any(is_tensor_timeout(scan, each) for each in scan.exchanges) for scan in scans
+            ),
             "repeated_report_count": sum(len(scan.reports[1:]) for scan in scans),
             "latency_p50_p99_max_s": np.percentile(latencies_s or [np.nan], [50, 99, 100]).round(2).tolist(),
+            "fault_counts": {name: count for name, count in fault_counts.items() if count},
+            "outages": self.outages,
             "recovery_durations_s": self.compute_recovery_durations_s(),
+            "longest_unready_periods": self.list_unready_periods()[:3],
+            "peak_resident_mib": max(map(self.get_peak_resident_bytes, self.nodes.samples), default=0) >> 20,
+            # Positive if a spool was searched while reports were undelivered, which shows that the search works.
+            "stored_identifier_count": sum(
+                file["identifier_count"] for each in self.nodes.storage.values() for file in each["files"].values()
+            ),
             "audit": self.ledgers.audit,
         }
 
@@ -193,13 +309,7 @@ def create_checker(arguments: list[str]) -> PromiseChecker:
     parser.add_argument("--scans", type=Path, required=True, help="the directory that the recorder used")
     parser.add_argument("--model-directory", type=Path, required=True, help="holds the published model files")
     parser.add_argument("--pairs", type=int, default=16, help="the size of the fleet")
-    parser.add_argument(
-        "--node-outputs",
-        type=Path,
-        required=True,
-        help="a directory tree with the nodes' *.log and *.metrics, each server's ledger as NAME.export, and "
-        "any exports from just before faults as NAME.LABEL.export",
-    )
+    parser.add_argument("--node-outputs", type=Path, required=True, help="a tree with the outputs of promise_node.py")
     parser.add_argument(
         "--outage",
         type=float,
@@ -207,16 +317,17 @@ def create_checker(arguments: list[str]) -> PromiseChecker:
         action="append",
         default=[],
         metavar=("START", "END"),
-        help="Unix times between which no pair could serve; repeatable",
+        help="Unix times between which no pair could serve; repeatable (default: derived from the nodes' samples)",
     )
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "build/release/bin/twinfer")
     options = parser.parse_args(arguments)
     record = read_record(options.record)
     references = compute_references(options.binary, record, ScanSource(options.scans), options.model_directory)
     ledgers = read_ledgers(options.binary, options.node_outputs)
-    log_paths = [path for pattern in ("*.log", "*.metrics") for path in options.node_outputs.rglob(pattern)]
-    logs = {str(path): path.read_text(errors="replace") for path in log_paths}
-    return PromiseChecker(record, references, ledgers, options.pairs, logs, options.outage)
+    pairs = list(map(get_server_names, range(options.pairs)))
+    checker = PromiseChecker(record, references, ledgers, read_node_outputs(options.node_outputs), pairs, [])
+    checker.outages = options.outage or checker.create_timeline().list_outages()
+    return checker
 
 
 def main() -> None:

@@ -1,8 +1,9 @@
-"""Reads the output of bench/promise_record.py and the servers' ledger exports, and computes the expected results."""
+"""Reads the outputs of bench/promise_record.py and bench/promise_node.py, and computes the expected results."""
 
 import contextlib
 import dataclasses
 import json
+import math
 import sqlite3
 import subprocess
 import sys
@@ -15,7 +16,8 @@ sys.path.insert(0, str(REPOSITORY / "tests/faults"))
 
 from evidence import read_json_lines  # noqa: E402
 from fault_cluster import Json, run_program  # noqa: E402
-from promise_scans import ScanSource, get_instance_uid  # noqa: E402
+from promise_identifiers import get_instance_uid  # noqa: E402
+from promise_scans import ScanSource  # noqa: E402
 
 # An exchange has an HTTP status, a DIMSE status in hexadecimal, or None if there was no response.
 ACKNOWLEDGEMENT_STATUSES = (200, 202, 502, "0000")
@@ -26,16 +28,28 @@ def is_acknowledgement(exchange: Json) -> bool:
     return exchange["operation"] == "submit" and exchange["status"] in ACKNOWLEDGEMENT_STATUSES
 
 
+def find_request_id(response: Json) -> str | None:
+    """Returns the id in a report, or in the response to an upload, a poll, a tensor or a STOW-RS request."""
+    body = response["body"]
+    for instance in body.get("00081199", {}).get("Value", []):  # Referenced SOP Sequence
+        for url in instance.get("00081190", {}).get("Value", []):  # Retrieve URL
+            return str(url.rpartition("/")[2])
+    request_id: str | None = body.get("parameters", body).get("request_id")
+    return request_id
+
+
 @dataclasses.dataclass
 class Scan:
     index: int
+    gateway_index: int
     arrival_time_s: float
     exchanges: list[Json]  # In the order of their times.
     reports: list[Json]
 
     def list_responses(self) -> list[Json]:
-        """Returns the exchanges and reports whose `body` describes a request."""
-        return [response for response in self.exchanges + self.reports if "request_id" in response["body"]]
+        """Returns the exchanges and reports whose `body` describes a request, in the order of their times."""
+        responses = [response for response in self.exchanges + self.reports if "request_id" in response["body"]]
+        return sorted(responses, key=lambda response: response["end_time_s"])
 
     def list_outcomes(self) -> list[Json]:
         return [response for response in self.list_responses() if response["body"]["status"] != "pending"]
@@ -52,7 +66,7 @@ class Record:
     scans: list[Scan]
     unmatched_reports: list[Json]
     activations: list[Json]
-    repetition_time_s: float
+    repetition_time_s: float  # Infinite if the recorder ended before the repetition.
 
 
 @dataclasses.dataclass
@@ -62,22 +76,52 @@ class Ledgers:
     earlier_rows: dict[str, set[tuple[object, ...]]]
 
 
+@dataclasses.dataclass
+class NodeOutputs:
+    logs: dict[str, str]  # Logs and metrics, by path.
+    samples: dict[str, list[Json]]  # By node name.
+    exits: dict[str, list[Json]]
+    storage: dict[str, Json]  # By NAME after the run, and by NAME.LABEL during it.
+
+
+def read_lines(path: Path) -> list[Json]:
+    return read_json_lines(path.read_text()) if path.exists() else []
+
+
 def read_record(directory: Path) -> Record:
     exchanges, reports = defaultdict(list), defaultdict(list)
-    for exchange in read_json_lines((directory / "exchanges.jsonl").read_text()):
+    for exchange in read_lines(directory / "exchanges.jsonl"):
         exchanges[exchange["scan_index"]].append(exchange)
-    for report in read_json_lines((directory / "reports.jsonl").read_text()):
+    for report in sorted(read_lines(directory / "reports.jsonl"), key=lambda report: report["end_time_s"]):
         reports[report["source_uid"]].append(report)
     scans = []
-    for arrival in read_json_lines((directory / "arrivals.jsonl").read_text()):
+    for arrival in read_lines(directory / "arrivals.jsonl"):
         index = arrival["scan_index"]
-        scans.append(Scan(index, arrival["time_s"], exchanges[index], reports.pop(get_instance_uid(index), [])))
+        copies = reports.pop(get_instance_uid(index), [])
+        scans.append(Scan(index, arrival["gateway_index"], arrival["time_s"], exchanges[index], copies))
+    if not exchanges:
+        raise SystemExit(f"{directory} contains no exchange")
     return Record(
         scans,
         [report for copies in reports.values() for report in copies],
-        read_json_lines((directory / "activations.jsonl").read_text()),
-        json.loads((directory / "repetition.json").read_text())["start_time_s"],
+        read_lines(directory / "activations.jsonl"),
+        min((line["start_time_s"] for line in read_lines(directory / "repetition.jsonl")), default=math.inf),
     )
+
+
+def read_node_outputs(directory: Path) -> NodeOutputs:
+    """Joins files of equal names in or below `directory`, such as those of a machine and of its replacement."""
+    outputs = NodeOutputs({}, {}, {}, {})
+    for path in sorted(directory.rglob("*")):
+        if path.suffix in (".log", ".metrics"):
+            outputs.logs[str(path)] = path.read_text(errors="replace")
+        elif path.suffix == ".samples":
+            outputs.samples.setdefault(path.stem, []).extend(read_lines(path))
+        elif path.suffix == ".exits":
+            outputs.exits.setdefault(path.stem, []).extend(read_lines(path))
+        elif path.suffix == ".storage":
+            outputs.storage[path.stem] = json.loads(path.read_text())
+    return outputs
 
 
 def compute_references(

@@ -5,34 +5,25 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import numpy.typing as npt
 from PIL import Image
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 sys.path.insert(0, str(REPOSITORY / "tests"))
 
 from dicom_files import create_image_dataset, write_dataset  # type: ignore[import-not-found]  # noqa: E402
+from promise_identifiers import get_instance_uid, get_series_uid, get_study_attributes  # noqa: E402
 
-INTERFACES = ("synchronous", "asynchronous", "dicom")
-# Every patient identifier, UID and idempotency key starts with one of these, so that the checker can search for them.
-TEXT_PREFIX = "PROMISECHECK"
-UID_PREFIX = "2.25.918273645"
+# Consecutive scans use these in turn. `backfill` is an asynchronous upload, and `tensor` the Open Inference Protocol.
+INTERFACES = ("synchronous", "asynchronous", "c_store") * 3 + ("backfill", "stow", "tensor")
+DICOM_INTERFACES = ("c_store", "stow")
+UPLOAD_INTERFACES = ("synchronous", "asynchronous", "backfill")
+# These request the version of the first activation by its id.
+PINNED_INTERFACES = ("backfill", "tensor")
 
 
 def get_interface(scan_index: int) -> str:
     return INTERFACES[scan_index % len(INTERFACES)]
-
-
-def get_instance_uid(scan_index: int) -> str:
-    return f"{UID_PREFIX}1{scan_index:08}"
-
-
-def get_study_attributes(scan_index: int) -> dict[str, str]:
-    """Returns the attributes that the scan's report must copy."""
-    return {
-        "StudyInstanceUID": f"{UID_PREFIX}2{scan_index:08}",
-        "PatientID": f"{TEXT_PREFIX}{scan_index}",
-        "PatientName": f"{TEXT_PREFIX}^{scan_index}",
-    }
 
 
 class ScanSource:
@@ -41,15 +32,18 @@ class ScanSource:
         if not self.images:
             raise SystemExit(f"{image_directory} contains no PNG file")
 
-    def encode_scan(self, scan_index: int) -> bytes:
-        """Returns a DICOM or PNG file. Noise that is seeded by `scan_index` gives each scan a distinct result."""
+    def generate_pixels(self, scan_index: int) -> npt.NDArray[np.uint8]:
+        """Noise that is seeded by `scan_index` gives each scan a distinct result."""
         image = self.images[scan_index % len(self.images)]
         noise = np.random.default_rng(scan_index).integers(-3, 4, image.shape)
-        pixels = np.clip(image + noise, 0, 255).astype(np.uint8)
-        file = io.BytesIO()
-        if get_interface(scan_index) == "dicom":
+        return np.asarray(np.clip(image + noise, 0, 255), np.uint8)
+
+    def encode_scan(self, scan_index: int, **dicom_attributes: str) -> bytes:
+        """Returns a DICOM or PNG file."""
+        pixels, file = self.generate_pixels(scan_index), io.BytesIO()
+        if get_interface(scan_index) in DICOM_INTERFACES:
             attributes = get_study_attributes(scan_index) | {"SOPInstanceUID": get_instance_uid(scan_index)}
-            attributes["SeriesInstanceUID"] = f"{UID_PREFIX}3{scan_index:08}"
+            attributes |= {"SeriesInstanceUID": get_series_uid(scan_index)} | dicom_attributes
             write_dataset(create_image_dataset(pixels, 8, **attributes), file)
         else:
             Image.fromarray(pixels).save(file, "PNG", compress_level=1)

@@ -1,0 +1,168 @@
+"""The client of one scan in a promise check, which records each exchange with its gateway."""
+
+import argparse
+import contextlib
+import http.client
+import json
+import random
+import re
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from pathlib import Path
+from urllib.parse import urlsplit
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+sys.path[:0] = [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/faults")]
+
+from dicom_peers import run_dcmtk  # type: ignore[import-not-found]  # noqa: E402
+from evidence import MODEL_NAME  # noqa: E402
+from fault_cluster import Json  # noqa: E402
+from promise_evidence import RETRY_STATUSES, find_request_id, is_acknowledgement  # noqa: E402
+from promise_identifiers import get_idempotency_key, get_instance_uid  # noqa: E402
+from promise_scans import DICOM_INTERFACES, INTERFACES, ScanSource, get_interface  # noqa: E402
+
+MODEL_PATH = f"/v1/models/{MODEL_NAME}"
+MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 1, 4
+POLL_WAIT_S = 10
+# A gateway that loses power closes no connection. A synchronous request waits up to 52 s.
+SYNCHRONOUS_TIMEOUT_S = 55
+EXCHANGE_TIMEOUT_S = 15
+# One scan in this many is also submitted twice in a row, followed by an invalid request, and later submitted with other
+# contents under its idempotency key. The interval is coprime to len(INTERFACES).
+DUPLICATE_INTERVAL = 7
+
+APPEND_LOCK = threading.Lock()
+
+
+def append_line(path: Path, line: Json) -> None:
+    with APPEND_LOCK, path.open("a") as file:
+        file.write(json.dumps(line) + "\n")
+
+
+class ScanClient:
+    """No exchange is retried after `options.deadline_time_s`."""
+
+    def __init__(self, options: argparse.Namespace, source: ScanSource, scan_index: int, gateway_index: int) -> None:
+        self.options, self.source, self.scan_index = options, source, scan_index
+        self.interface = get_interface(scan_index)
+        url, self.dicom_port = options.gateway[gateway_index]
+        self.url = urlsplit(url)
+        self.acknowledgement: Json | None = None
+
+    def limit_timeout_s(self, timeout_s: int) -> int:
+        return max(1, min(timeout_s, int(self.options.deadline_time_s - time.time())))
+
+    def send_http(self, path: str, body: bytes | None = None, headers: dict[str, str] | None = None) -> Json:
+        authorization = {"Authorization": f"Bearer {self.options.token}"} if self.options.token else {}
+        timeout_s = self.limit_timeout_s(SYNCHRONOUS_TIMEOUT_S if path.endswith("/infer") else EXCHANGE_TIMEOUT_S)
+        connection = (
+            http.client.HTTPSConnection(self.url.netloc, timeout=timeout_s, context=self.options.tls_context)
+            if self.url.scheme == "https"
+            else http.client.HTTPConnection(self.url.netloc, timeout=timeout_s)
+        )
+        try:
+            with contextlib.closing(connection):
+                connection.request("POST" if body else "GET", path, body, authorization | (headers or {}))
+                response = connection.getresponse()
+                is_replayed = response.getheader("Idempotent-Replayed") == "true"
+                contents = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return {"status": None, "error": repr(error)}
+        try:
+            return {"status": response.status, "body": json.loads(contents), "is_replayed": is_replayed}
+        except ValueError:
+            return {"status": f"{response.status} without JSON", "error": repr(contents[:200])}
+
+    def send_c_store(self, contents: bytes) -> Json:
+        with tempfile.NamedTemporaryFile() as file:
+            Path(file.name).write_bytes(contents)
+            command: list[object] = ["storescu", "--debug", "--required", "--call", "TWINFER"]
+            for flag in ("--timeout", "--acse-timeout", "--dimse-timeout", "--socket-timeout"):
+                command += [flag, self.limit_timeout_s(EXCHANGE_TIMEOUT_S)]
+            _, output = run_dcmtk(*command, self.url.hostname, self.dicom_port, file.name)
+        if match := re.search(r"DIMSE Status *: 0x(\w{4})", output):
+            return {"status": match[1].upper()}
+        return {"status": None, "error": " ".join(re.findall(r"^[EF]: (.*)", output, re.MULTILINE))}
+
+    def send_tensor(self, scan_index: int, headers: dict[str, str]) -> Json:
+        tensor = (self.source.generate_pixels(scan_index) / 255).astype("<f4")
+        path = f"/v2/models/{MODEL_NAME}/versions/{self.options.pinned_version}"
+        if (metadata := self.send_http(path))["status"] != 200:
+            return metadata
+        description = {"name": metadata["body"]["inputs"][0]["name"], "datatype": "FP32"}
+        description |= {"shape": [1, 1, *tensor.shape], "parameters": {"binary_data_size": tensor.nbytes}}
+        header = json.dumps({"inputs": [description]}).encode()
+        headers = headers | {"Inference-Header-Content-Length": str(len(header))}
+        return self.send_http(path + "/infer", header + tensor.tobytes(), headers)
+
+    def send_scan(self, scan_index: int) -> Json:
+        headers = {"Idempotency-Key": get_idempotency_key(self.scan_index)}
+        if self.interface == "tensor":
+            return self.send_tensor(scan_index, headers)
+        contents = self.source.encode_scan(scan_index)
+        if self.interface == "c_store":
+            return self.send_c_store(contents)
+        if self.interface == "stow":
+            return self.send_http("/dicomweb/studies", contents, {"Content-Type": "application/dicom"})
+        endpoints = {"synchronous": "infer", "asynchronous": "requests"}
+        endpoints["backfill"] = f"requests?priority=backfill&version={self.options.pinned_version}"
+        return self.send_http(f"{MODEL_PATH}/{endpoints[self.interface]}", contents, headers)
+
+    def record_exchange(self, operation: str, send_request: Callable[[], Json]) -> Json:
+        exchange = {"scan_index": self.scan_index, "operation": operation, "start_time_s": time.time(), "body": {}}
+        response: Json = exchange | send_request() | {"end_time_s": time.time()}
+        append_line(self.options.record / "exchanges.jsonl", response)
+        return response
+
+    def repeat_exchange(self, operation: str, send_request: Callable[[], Json]) -> Json:
+        """Records each attempt, and returns the last. A poll is also repeated while its request is pending."""
+        retry_delay_s = MIN_RETRY_DELAY_S
+        while True:
+            response = self.record_exchange(operation, send_request)
+            must_retry = response["status"] in RETRY_STATUSES
+            must_poll = operation == "poll" and response["body"].get("status") == "pending"
+            if not (must_retry or must_poll) or time.time() + retry_delay_s > self.options.deadline_time_s:
+                return response
+            if must_retry:
+                time.sleep(retry_delay_s * random.uniform(0.5, 1))
+                retry_delay_s = min(2 * retry_delay_s, MAX_RETRY_DELAY_S)
+
+    def submit_scan(self) -> Json:
+        return self.repeat_exchange("submit", lambda: self.send_scan(self.scan_index))
+
+    def poll_request(self, request_id: str) -> None:
+        self.repeat_exchange("poll", lambda: self.send_http(f"/v1/requests/{request_id}?wait_s={POLL_WAIT_S}"))
+
+    def send_invalid_requests(self, request_id: str | None) -> None:
+        if self.interface == "c_store":
+            instance_uid = get_instance_uid(self.scan_index) + ".1"
+            contents = self.source.encode_scan(self.scan_index, BodyPartExamined="KNEE", SOPInstanceUID=instance_uid)
+            self.record_exchange("filtered", lambda: self.send_c_store(contents))
+            return
+        contents = self.source.encode_scan(self.scan_index)[:100]
+        self.record_exchange("truncated", lambda: self.send_http(f"{MODEL_PATH}/requests", contents))
+        if self.options.token:
+            headers = {"Authorization": f"Bearer {self.options.token[:-1]}"}
+            self.record_exchange("wrong_token", lambda: self.send_http(f"/v1/requests/{request_id}", None, headers))
+
+    def run_request(self) -> None:
+        if not is_acknowledgement(response := self.submit_scan()):
+            return
+        self.acknowledgement, request_id = response, find_request_id(response)
+        if self.scan_index % DUPLICATE_INTERVAL == 0:
+            self.submit_scan()
+            self.send_invalid_requests(request_id)
+        if request_id and response["body"].get("status", "pending") == "pending":
+            self.poll_request(request_id)
+
+    def repeat_request(self) -> None:
+        if self.acknowledgement is None or time.time() > self.options.deadline_time_s:
+            return
+        if request_id := find_request_id(self.acknowledgement):
+            self.poll_request(request_id)
+        if self.interface not in DICOM_INTERFACES and self.scan_index % DUPLICATE_INTERVAL == 0:
+            self.repeat_exchange("conflict", lambda: self.send_scan(self.scan_index + len(INTERFACES)))
+        self.submit_scan()

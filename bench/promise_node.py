@@ -1,0 +1,144 @@
+#!/usr/bin/env python3
+"""Records one node's part of a promise check, for bench/promise_check.py. It needs only Python's standard library.
+
+`run` starts the node, restarts it after each exit as systemd does, and appends to NAME.log, NAME.samples and
+NAME.exits. Kill or pause it together with the node: the checker takes each gap in the samples as a fault.
+`collect` writes NAME.metrics, NAME.storage and a server's NAME.export.
+
+Example: bench/promise_node.py run server --config fleet/nodes/pair0-party0/node.toml --output-directory outputs
+"""
+
+import argparse
+import contextlib
+import http.client
+import json
+import re
+import shutil
+import socket
+import sqlite3
+import stat
+import subprocess
+import tempfile
+import time
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from local_cluster import DEFAULT_BINARY
+from promise_identifiers import count_identifiers
+
+SAMPLE_INTERVAL_S = 0.5
+READINESS_TIMEOUT_S = 1
+RESTART_DELAY_S = 1
+
+
+def is_host_reachable(address: str) -> bool:
+    host, _, port = address.rpartition(":")
+    try:
+        socket.create_connection((host, int(port)), timeout=SAMPLE_INTERVAL_S).close()
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    return True
+
+
+def read_peak_resident_bytes(pid: int) -> int:
+    """Returns 0 for a process that has exited."""
+    match = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())
+    return 1024 * int(match[1]) if match else 0
+
+
+def count_spooled_inputs(data_directory: Path) -> int:
+    """Reads a copy, because the gateway locks its spool. The copy is consistent only if the gateway is idle."""
+    with tempfile.TemporaryDirectory() as directory:
+        for path in data_directory.glob("spool.sqlite*"):
+            shutil.copy(path, directory)
+        with contextlib.closing(sqlite3.connect(Path(directory, "spool.sqlite"))) as database:
+            return int(database.execute("SELECT count(*) FROM inputs").fetchone()[0])
+
+
+def describe_files(directory: Path) -> dict[str, dict[str, int]]:
+    files = {}
+    for path in filter(Path.is_file, directory.rglob("*")):
+        with contextlib.suppress(FileNotFoundError):
+            mode, identifier_count = stat.S_IMODE(path.stat().st_mode), count_identifiers(path.read_bytes())
+            files[str(path.relative_to(directory))] = {"mode": mode, "identifier_count": identifier_count}
+    return files
+
+
+class NodeRecorder:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options = options
+        self.config = tomllib.loads(options.config.read_text())
+
+    def get_output_path(self, extension: str) -> Path:
+        parts = filter(None, [self.config["name"], self.options.label, extension])
+        return Path(self.options.output_directory, ".".join(parts))
+
+    def append_line(self, extension: str, line: dict[str, Any]) -> None:
+        with self.get_output_path(extension).open("a") as file:
+            file.write(json.dumps(line | {"time_s": round(time.time(), 3)}) + "\n")
+
+    def find_partner_address(self) -> str | None:
+        cluster = tomllib.loads((self.options.config.parent / self.config["cluster_file"]).read_text())
+        for pair in cluster["pairs"]:
+            for party in (0, 1):
+                if pair[f"party{party}"]["name"] == self.config["name"]:
+                    return str(pair[f"party{1 - party}"]["address"])
+        return None
+
+    def fetch_page(self, path: str, timeout_s: float) -> bytes | None:
+        """Returns None unless `metrics_address` answers with status 200."""
+        connection = http.client.HTTPConnection(self.config["metrics_address"], timeout=timeout_s)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            connection.request("GET", path)
+            if (response := connection.getresponse()).status == 200:
+                return response.read()
+        return None
+
+    def run_node(self) -> None:
+        partner_address = self.find_partner_address()
+        command = [self.options.binary, self.options.role, "--config", self.options.config]
+        while True:
+            with self.get_output_path("log").open("a") as log:
+                process = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+            while process.poll() is None:
+                next_time_s = time.monotonic() + SAMPLE_INTERVAL_S
+                sample = {"pid": process.pid, "peak_resident_bytes": read_peak_resident_bytes(process.pid)}
+                sample["is_ready"] = self.fetch_page("/readyz", READINESS_TIMEOUT_S) is not None
+                sample["is_partitioned"] = partner_address is not None and not is_host_reachable(partner_address)
+                self.append_line("samples", sample)
+                time.sleep(max(0, next_time_s - time.monotonic()))
+            # An injected kill ends this process during the delay, so it is not recorded as an exit.
+            time.sleep(RESTART_DELAY_S)
+            self.append_line("exits", {"exit_code": process.returncode})
+
+    def collect_outputs(self) -> None:
+        if metrics := self.fetch_page("/metrics", timeout_s=3):
+            self.get_output_path("metrics").write_bytes(metrics)
+        if self.options.role == "dealer":
+            return
+        data_directory = self.options.config.parent / self.config["data_directory"]
+        storage: dict[str, Any] = {"files": describe_files(data_directory)}
+        if self.options.role == "gateway" and not self.options.label:
+            storage["input_count"] = count_spooled_inputs(data_directory)
+        self.get_output_path("storage").write_text(json.dumps(storage))
+        if self.options.role == "server":
+            (path := self.get_output_path("export")).unlink(missing_ok=True)
+            subprocess.run([self.options.binary, "ledger", "export", data_directory, "--output", path], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("action", choices=["run", "collect"])
+    parser.add_argument("role", choices=["server", "dealer", "gateway"])
+    parser.add_argument("--config", type=Path, required=True, help="the node file")
+    parser.add_argument("--output-directory", type=Path, required=True, help="must survive the injected faults")
+    parser.add_argument("--label", help="for `collect` before a fault: writes NAME.LABEL.export and so on")
+    parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    options = parser.parse_args()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    {"run": NodeRecorder.run_node, "collect": NodeRecorder.collect_outputs}[options.action](NodeRecorder(options))
+
+
+if __name__ == "__main__":
+    main()
