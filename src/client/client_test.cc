@@ -347,6 +347,30 @@ TEST_F(ClientTest, PrefersTheLessLoadedPair) {
   EXPECT_EQ(pairs_[1]->attempts.size(), 20);
 }
 
+TEST_F(ClientTest, UsesASlowPairOnlyForTheExcessLoad) {
+  start_fleet(2);
+  pairs_[0]->reported_latency_ms = 2050;
+  pairs_[1]->reported_latency_ms = 1000;
+  loop_.run_for(200ms);
+  for (int index = 0; index < 14; ++index) {
+    submit_scan();
+  }
+  wait_for_responses(2s);
+  EXPECT_EQ(pairs_[0]->attempts.size(), 2);
+}
+
+TEST_F(ClientTest, ShrinkingPoolClosesTheSlowPairs) {
+  start_fleet(8);
+  for (uint32_t id = 0; id < 8; ++id) {
+    pairs_[id]->reported_latency_ms = id % 2 == 0 ? 1000 : 2000;
+    submit_scan();
+  }
+  loop_.run_for(15s);
+  for (const PairChannel* channel : client_->get_pair_pool().get_channels()) {
+    EXPECT_EQ(channel->get_pair().id % 2, 0);
+  }
+}
+
 TEST_F(ClientTest, ConnectionCountFollowsDemand) {
   start_fleet(256);
   const auto count_channels = [&] { return client_->get_pair_pool().get_channels().size(); };

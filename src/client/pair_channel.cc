@@ -92,9 +92,14 @@ LoadEstimate PairChannel::estimate_load(ModelVersionId version_id, bool is_backl
       attempt_start_times_, [&](const auto& attempt) { return attempt.second + kReportLag > leader.load_time; });
   const std::string encoded_id = version_id.to_bytes();
   LoadEstimate estimate = {.scan_count = queued_count + load.running_scan_count()};
-  estimate.has_spare_bundle = std::ranges::any_of(load.versions(), [&](const wire::VersionLoad& version) {
-    return version.version_id() == encoded_id && version.bundle_count() > queued_count;
-  });
+  for (const wire::VersionLoad& version : load.versions()) {
+    if (version.version_id() == encoded_id) {
+      estimate.has_spare_bundle = version.bundle_count() > queued_count;
+      if (version.latency_ms() > 0) {
+        estimate.latency = std::chrono::milliseconds(version.latency_ms());
+      }
+    }
+  }
   estimate.has_spare_capacity =
       estimate.has_spare_bundle && (load.running_scan_limit() == 0 || estimate.scan_count < load.running_scan_limit());
   return estimate;

@@ -21,6 +21,7 @@ struct LoadEstimate {
   size_t scan_count = 0;            // Running, or queued before the request.
   bool has_spare_bundle = false;    // The pair has more bundles of the version than queued scans.
   bool has_spare_capacity = false;  // The pair would admit the request at once.
+  std::optional<Duration> latency;  // Of the version's recent scans.
 };
 
 class PairChannel {

@@ -13,6 +13,37 @@ constexpr Duration kFailedReplacementDelay = 250ms;
 constexpr Duration kExchangeInterval = 1s;
 constexpr Duration kShrinkDelay = 10s;
 constexpr Duration kShrinkInterval = 500ms;
+// See journal/client-routing.md for the next three values.
+constexpr size_t kSampledPairCount = 3;
+// Latencies up to this multiple of the lowest one count as equal, because past load explains such differences.
+constexpr double kMaxNormalLatencyRatio = 1.1;
+// Above that multiple, each tenth of the lowest latency costs as much as one more scan on the pair.
+constexpr double kScansPerLatencyRatio = 10;
+
+struct Candidate {
+  PairChannel* channel = nullptr;
+  LoadEstimate load;
+  double cost = 0;  // In scans.
+};
+
+// The ready ones of `channels`.
+std::vector<Candidate> list_candidates(const std::vector<PairChannel*>& channels, ModelVersionId version_id,
+                                       bool is_backlog) {
+  std::vector<Candidate> candidates;
+  Duration min_latency = Duration::max();
+  for (PairChannel* channel : channels) {
+    if (channel->is_ready()) {
+      candidates.push_back({channel, channel->estimate_load(version_id, is_backlog)});
+      min_latency = std::min(min_latency, candidates.back().load.latency.value_or(min_latency));
+    }
+  }
+  for (auto& [channel, load, cost] : candidates) {
+    const double latency_ratio = to_seconds(load.latency.value_or(min_latency)) / to_seconds(min_latency);
+    cost = static_cast<double>(load.scan_count) +
+           kScansPerLatencyRatio * std::max(latency_ratio - kMaxNormalLatencyRatio, 0.0);
+  }
+  return candidates;
+}
 
 }  // namespace
 
@@ -67,7 +98,7 @@ void PairPool::update_channels(size_t request_count) {
   if (!should_exchange && now < next_shrink_time_) {
     return;
   }
-  if (const PairChannel* channel = find_most_loaded_idle_channel()) {
+  if (const PairChannel* channel = find_costliest_idle_channel()) {
     if (should_exchange) {
       open_random_channel();
       next_exchange_time_ = now + kExchangeInterval;
@@ -80,25 +111,22 @@ void PairPool::update_channels(size_t request_count) {
 
 PairChannel* PairPool::select_pair(ModelVersionId version_id, bool is_backlog,
                                    const std::function<bool(const PairChannel&)>& is_eligible) {
-  std::vector<PairChannel*> candidates = get_channels();
-  std::erase_if(candidates, [&](const PairChannel* channel) { return !channel->is_ready() || !is_eligible(*channel); });
-  const auto is_full = [&](const PairChannel* channel) {
-    return !channel->estimate_load(version_id, is_backlog).has_spare_capacity;
-  };
+  last_version_id_ = version_id;
+  std::vector<Candidate> candidates = list_candidates(get_channels(), version_id, is_backlog);
+  std::erase_if(candidates, [&](const Candidate& candidate) { return !is_eligible(*candidate.channel); });
+  const auto is_full = [](const Candidate& candidate) { return !candidate.load.has_spare_capacity; };
   if (!std::ranges::all_of(candidates, is_full)) {
     std::erase_if(candidates, is_full);
   }
-  if (candidates.size() < 2) {
-    return candidates.empty() ? nullptr : candidates.front();
+  const size_t sample_count = std::min(candidates.size(), kSampledPairCount);
+  for (size_t index = 0; index < sample_count; ++index) {
+    std::swap(candidates[index], candidates[index + random_.generate_uint64() % (candidates.size() - index)]);
   }
-  std::swap(candidates.back(), candidates[random_.generate_uint64() % candidates.size()]);
-  PairChannel* first = candidates.back();
-  PairChannel* second = candidates[random_.generate_uint64() % (candidates.size() - 1)];
-  const auto get_cost = [&](const PairChannel* channel) {
-    const LoadEstimate load = channel->estimate_load(version_id, is_backlog);
-    return std::pair(!load.has_spare_bundle, load.scan_count);
-  };
-  return get_cost(second) < get_cost(first) ? second : first;
+  candidates.resize(sample_count);
+  const auto selected = std::ranges::min_element(candidates, {}, [&](const Candidate& candidate) {
+    return std::pair(!candidate.load.has_spare_bundle, candidate.cost);
+  });
+  return selected == candidates.end() ? nullptr : selected->channel;
 }
 
 std::vector<PairChannel*> PairPool::get_channels() const {
@@ -155,15 +183,11 @@ size_t PairPool::replace_unready_channels() {
   return unready_channels.size();
 }
 
-PairChannel* PairPool::find_most_loaded_idle_channel() const {
-  PairChannel* selected = nullptr;
-  for (PairChannel* channel : get_channels()) {
-    if (channel->is_ready() && channel->get_attempt_count() == 0 &&
-        (selected == nullptr || channel->estimate_scan_count() > selected->estimate_scan_count())) {
-      selected = channel;
-    }
-  }
-  return selected;
+PairChannel* PairPool::find_costliest_idle_channel() const {
+  std::vector<Candidate> candidates = list_candidates(get_channels(), last_version_id_, /*is_backlog=*/true);
+  std::erase_if(candidates, [](const Candidate& candidate) { return candidate.channel->get_attempt_count() > 0; });
+  const auto selected = std::ranges::max_element(candidates, {}, &Candidate::cost);
+  return selected == candidates.end() ? nullptr : selected->channel;
 }
 
 }  // namespace twinfer::client

@@ -28,11 +28,11 @@ class PairPool {
 
   // Checks the channels' timeouts, and opens and closes channels. Called periodically, never from an Observer.
   void update_channels(size_t request_count);
-  // Makes update_channels() exchange the most loaded pair on which this client has no attempt.
+  // Makes update_channels() exchange the costliest pair on which this client has no attempt.
   void report_overload() { is_overloaded_ = true; }
 
-  // The less loaded of two random ready pairs for which `is_eligible` holds, or null. Pairs with spare capacity go
-  // first.
+  // The cheapest of three random ready pairs for which `is_eligible` holds, or null. A pair's cost grows with its scans
+  // and its reported latency. Pairs with spare capacity go first.
   PairChannel* select_pair(ModelVersionId version_id, bool is_backlog,
                            const std::function<bool(const PairChannel&)>& is_eligible);
   // The channels that may take new work, ready or not.
@@ -46,7 +46,7 @@ class PairPool {
   void retire_channel(PairId pair_id);
   // Returns the number of unready channels that stay open, which is at most kMinPairCount.
   size_t replace_unready_channels();
-  PairChannel* find_most_loaded_idle_channel() const;
+  PairChannel* find_costliest_idle_channel() const;
 
   EventLoop& loop_;
   transport::Network& network_;
@@ -55,6 +55,7 @@ class PairPool {
   std::map<PairId, config::PairEntry> pairs_;
   std::map<PairId, std::unique_ptr<PairChannel>> channels_;
   std::vector<std::unique_ptr<PairChannel>> retired_channels_;  // Closed once their attempts have ended.
+  ModelVersionId last_version_id_;  // Its latencies decide which pair is exchanged or closed.
   bool is_overloaded_ = false;
   TimePoint next_exchange_time_;
   TimePoint next_shrink_time_;

@@ -27,7 +27,7 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       catch_up_(server.ledger_writer, link_, [this](const Error& error) { end_session(error); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
-      batch_runner_(engine_, server.config.location.party, output_mask_key_) {
+      batch_runner_(server.loop, engine_, server.config.location.party, output_mask_key_) {
   SessionContext context{server, id_, link_, engine_, record_log_, batch_runner_, [this] { request_update(); }};
   if (server.is_leader()) {
     role_ = std::make_unique<Leader>(std::move(context), partner_memory_bytes_);
@@ -118,6 +118,7 @@ wire::LoadReport Session::report_load() const {
   report.set_is_partner_silent(is_partner_silent());
   report.set_running_scan_count(static_cast<uint32_t>(batch_runner_.get_scan_count()));
   role_->report_load(report);
+  batch_runner_.report_latencies(report);
   return report;
 }
 
@@ -169,7 +170,11 @@ void Session::update_session() {
   }
   // The heartbeat goes first, so that the follower is ready when the leader's first decisions arrive.
   send_heartbeat();
-  if (const Status status = role_->update_state(check_readiness()); !status.is_ok()) {
+  const Status readiness = check_readiness();
+  if (!readiness.is_ok()) {
+    batch_runner_.record_interruption();
+  }
+  if (const Status status = role_->update_state(readiness); !status.is_ok()) {
     end_session(status.get_error());
   } else if (is_draining_ && is_drained() && partner_heartbeat_ && partner_heartbeat_->is_drained()) {
     end_session(make_error(ErrorCode::kUnavailable, "the server has shut down"));

@@ -23,6 +23,9 @@ add_test(NAME memory_bound_test COMMAND memory_bound_test)
 add_executable(simulated_load_test simulated_load_test.cc)
 target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmock_main)
 
+add_executable(simulated_routing_test simulated_routing_test.cc)
+target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
+
 if(TWINFER_SANITIZERS)
   add_test(NAME simulation_test COMMAND simulation_test --gtest_filter=-*CrashAtEveryStep*:*ShortPause*)
   add_test(NAME simulation_seeds COMMAND simulate --seed-count 500 --threads 4)
@@ -30,6 +33,7 @@ if(TWINFER_SANITIZERS)
 endif()
 add_test(NAME simulation_test COMMAND simulation_test)
 add_test(NAME simulated_load_test COMMAND simulated_load_test)
+add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects

@@ -65,6 +65,7 @@ void Hospital::submit_request(RequestRecord& record, const client::VersionResult
 
   auto on_done = [this, &record, expected_logits = std::move(expected_logits)](const client::Response& response) {
     record.status = response.status;
+    record.pair_id = response.pair_id;
     record.retry_delay = response.retry_delay;
     record.attempt_count = response.attempt_count;
     if (response.version_id != record.version_id) {

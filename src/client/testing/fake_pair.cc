@@ -53,6 +53,7 @@ void FakePair::send_load_report(transport::Connection& connection) const {
   wire::VersionLoad& version = *response.mutable_load()->add_versions();
   version.set_version_id(models_[activation_sequence - 1].version->id.to_bytes());
   version.set_bundle_count(bundle_count);
+  version.set_latency_ms(reported_latency_ms);
   connection.send_message(response);
 }
 

@@ -43,6 +43,7 @@ class FakePair {
   uint32_t background_scan_count = 0;
   uint32_t queued_scan_count = 0;
   uint32_t bundle_count = 1000;
+  uint32_t reported_latency_ms = 0;
   bool is_ready = true;
   bool is_partner_silent = false;  // Also delays the outputs.
   bool drops_attempts = false;
