@@ -78,6 +78,26 @@ TEST_F(AesGcmProviderTest, IsNotSelectedWithoutItsQuery) {
   EXPECT_STREQ(OSSL_PROVIDER_get0_name(EVP_CIPHER_get0_provider(cipher.get())), "default");
 }
 
+TEST_F(AesGcmProviderTest, EncryptsNoSecondMessageUntilANonceIsSet) {
+  const auto cipher = identity::adopt_pointer(EVP_CIPHER_fetch(nullptr, "id-aes128-GCM", query_), EVP_CIPHER_free);
+  const auto context = identity::adopt_pointer(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free);
+  ByteVector text = generate_bytes(32);
+  int size = 0;
+  const auto add_header = [&] {
+    return EVP_EncryptUpdate(context.get(), nullptr, &size, header_.data(), static_cast<int>(header_.size())) == 1;
+  };
+  const auto add_text = [&] {
+    return EVP_EncryptUpdate(context.get(), text.data(), &size, text.data(), static_cast<int>(text.size())) == 1;
+  };
+  ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), cipher.get(), key_.data(), nonce_.data(), nullptr), 1);
+  ASSERT_TRUE(add_header() && add_text() && EVP_EncryptFinal_ex(context.get(), text.data(), &size) == 1);
+  EXPECT_FALSE(add_header() || add_text());
+  ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), nullptr, key_.data(), nullptr, nullptr), 1);
+  EXPECT_FALSE(add_header() || add_text());
+  ASSERT_EQ(EVP_EncryptInit_ex2(context.get(), nullptr, nullptr, generate_bytes(12).data(), nullptr), 1);
+  EXPECT_TRUE(add_header() && add_text());
+}
+
 TEST_F(AesGcmProviderTest, RejectsAnyChangedByte) {
   ByteVector ciphertext = apply_cipher(kDefaultQuery, true, generate_bytes(300)).value_or(ByteVector(kTagBytes));
   for (ByteVector* bytes : {&ciphertext, &header_, &nonce_, &key_}) {

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/conf.h>
 #include <openssl/err.h>
 #include <openssl/rand.h>
 #include <openssl/ssl.h>
@@ -193,17 +194,67 @@ TEST(TlsNetworkTest, ClosesTheConnectionAtAChangedOrRepeatedRecord) {
   }
 }
 
+// Sends a record that OpenSSL would answer with an alert.
+void expect_close_without_alert(tcp::socket& socket) {
+  const std::array<uint8_t, 5 + 32> invalid_record = {SSL3_RT_APPLICATION_DATA, 3, 3, 0, 32};
+  socket.send(asio::buffer(invalid_record));
+  std::array<uint8_t, 64> response{};
+  std::error_code error;
+  EXPECT_EQ(socket.read_some(asio::buffer(response), error), 0);
+  EXPECT_EQ(error, asio::error::eof);
+}
+
 TEST(TlsNetworkTest, SendsNoAlertUnderANonceThatAMessageHasUsed) {
   TlsFixture fixture;
   DirectClient client(fixture);
   const auto reason = watch_connection(*fixture.accepted[0]);
-  const std::array<uint8_t, 5 + 32> invalid_record = {SSL3_RT_APPLICATION_DATA, 3, 3, 0, 32};
-  client.socket.send(asio::buffer(invalid_record));
-  ASSERT_TRUE(fixture.run_until([&] { return reason->has_value(); }));
-  std::array<uint8_t, 64> response{};
-  std::error_code error;
-  EXPECT_EQ(client.socket.read_some(asio::buffer(response), error), 0);
-  EXPECT_EQ(error, asio::error::eof);
+  expect_close_without_alert(client.socket);
+  EXPECT_TRUE(fixture.run_until([&] { return reason->has_value(); }));
+}
+
+// The client's record writer starts at sequence number 0 after the acceptance byte.
+TEST(TlsNetworkTest, OpenSslSendsNoRecordWhileTheClientWaitsForTheAcceptanceByte) {
+  TlsFixture fixture;
+  asio::io_context context;
+  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
+  const auto client = fixture.create_client(fixture.hospital_authority);
+  std::optional<Error> reason;
+  client->connect_to({{"127.0.0.1", acceptor.local_endpoint().port()}, fixture.server_identity},
+                     [&](auto connection) { reason = connection.get_error(); });
+  tcp::socket socket = acceptor.accept();
+  const auto tls = *TlsContext::create_context(
+      fixture.operator_authority.issue_credentials(identity::Role::kServer, "server"), fixture.trust_store, {});
+  HandshakeState handshake;
+  const TlsSession session = tls->create_session(socket.native_handle(), handshake);
+  ASSERT_EQ(SSL_do_handshake(session.get()), 1);
+
+  expect_close_without_alert(socket);
+  ASSERT_TRUE(fixture.run_until([&] { return reason.has_value(); }));
+  EXPECT_THAT(reason.value_or(Error()).message, ::testing::HasSubstr("bad record mac"));
+}
+
+// Has the effect of `Options = <options>` in the system_default section of openssl.cnf.
+void configure_default_options(const std::string& options) {
+  const std::string text =
+      "openssl_conf = modules\n[modules]\nssl_conf = ssl\n[ssl]\nsystem_default = defaults\n"
+      "[defaults]\nOptions = " +
+      options;
+  const auto input = identity::adopt_pointer(BIO_new_mem_buf(text.c_str(), -1), BIO_free_all);
+  const auto configuration = identity::adopt_pointer(NCONF_new(nullptr), NCONF_free);
+  TWINFER_CHECK(NCONF_load_bio(configuration.get(), input.get(), nullptr) == 1);
+  TWINFER_CHECK(CONF_modules_load(configuration.get(), nullptr, 0) == 1);
+}
+
+TEST(TlsNetworkTest, DisablesKernelTlsThatTheSystemConfigurationEnables) {
+  const TlsFixture fixture;
+  configure_default_options("KTLS");
+  const auto default_context = identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  const auto tls = *TlsContext::create_context(
+      fixture.operator_authority.issue_credentials(identity::Role::kServer, "server"), fixture.trust_store, {});
+  configure_default_options("-KTLS");
+  ASSERT_NE(SSL_CTX_get_options(default_context.get()) & SSL_OP_ENABLE_KTLS, 0);
+  HandshakeState handshake;
+  EXPECT_EQ(SSL_get_options(tls->create_session(-1, handshake).get()) & SSL_OP_ENABLE_KTLS, 0);
 }
 
 TEST(TlsNetworkTest, DeliversMessagesThatEndAroundARecordBoundary) {
