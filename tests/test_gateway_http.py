@@ -172,6 +172,12 @@ def test_idempotency_key_gives_one_request(gateway, references):
     assert (conflict.status, "other contents" in conflict.json["error"]) == (409, True)
 
 
+def test_idempotency_keys_are_not_percent_decoded(gateway, references):
+    scan = next(iter(references))
+    keys = ["order-A", "order-%41", "order-%2541", "order-%001", "order-%002"]
+    assert len({gateway.submit_scan(scan, key=key).json["request_id"] for key in keys * 2}) == len(keys)
+
+
 @pytest.mark.parametrize(
     ("body", "message"),
     [

@@ -1,6 +1,5 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
 find_package(simdjson REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 twinfer_add_module(gateway
                    LIBRARIES twinfer_client twinfer_server nlohmann_json::nlohmann_json PkgConfig::httplib
                              prometheus-cpp::core absl::strings dcmnet dcmsr dcmtls

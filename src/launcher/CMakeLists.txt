@@ -1,5 +1,4 @@
 find_package(prometheus-cpp CONFIG REQUIRED)
-pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 twinfer_add_module(launcher LIBRARIES twinfer_pipeline twinfer_transport nlohmann_json::nlohmann_json PkgConfig::httplib
                    prometheus-cpp::core TEST_LIBRARIES twinfer_base_testing)
 target_compile_definitions(twinfer_launcher PUBLIC TWINFER_VERSION="${PROJECT_VERSION}")

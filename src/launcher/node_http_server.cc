@@ -1,10 +1,12 @@
 #include "launcher/node_http_server.h"
 
 #include <google/protobuf/util/json_util.h>
-#include <httplib.h>
 #include <prometheus/text_serializer.h>
 
 #include <charconv>
+#include <future>
+
+#include "transport/http_listener.h"
 
 namespace twinfer::launcher {
 namespace {
@@ -60,7 +62,8 @@ Result<std::string> record_trace(EventLoop& loop, const NodeHttpServer::TraceSta
 
 NodeHttpServer::NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics,
                                std::function<wire::NodeStatus()> update_status, TraceStarter start_trace)
-    : server_(std::make_unique<httplib::Server>()) {
+    : server_(std::make_unique<transport::HttpListener>(transport::HttpListenerOptions{
+          .address_key = "metrics_address", .thread_count = 4, .header_timeout = 1s, .linger_timeout = 0s})) {
   using GetBody = std::function<Result<std::string>(const wire::NodeStatus&)>;
   const auto add_route = [&](const char* path, const char* content_type, GetBody get_body) {
     server_->Get(path, [=, &loop](const httplib::Request&, httplib::Response& response) {
@@ -79,30 +82,10 @@ NodeHttpServer::NodeHttpServer(EventLoop& loop, prometheus::Registry& metrics,
                                                                        httplib::Response& response) {
     send_body(record_trace(loop, start_trace, request.get_param_value("duration_s")), "application/json", response);
   });
-  server_->new_task_queue = [] { return new httplib::ThreadPool(4); };
-  server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_read_timeout(1).set_payload_max_length(0);
-  server_->set_socket_options([](int descriptor) {  // The default, SO_REUSEPORT, would let two nodes share the port.
-    const int enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled));
-  });
 }
 
-NodeHttpServer::~NodeHttpServer() {
-  if (thread_.valid()) {
-    // stop() has no effect before the server runs.
-    while (!server_->is_running() && thread_.wait_for(1ms) != std::future_status::ready) {
-    }
-    server_->stop();
-    thread_.wait();
-  }
-}
+NodeHttpServer::~NodeHttpServer() = default;
 
-Status NodeHttpServer::start_listening(const config::Address& address) {
-  if (!server_->bind_to_port(address.host, address.port)) {
-    return make_error(ErrorCode::kUnavailable, "cannot listen at metrics_address {}", address.to_string());
-  }
-  thread_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
-  return {};
-}
+Status NodeHttpServer::start_listening(const config::Address& address) { return server_->start_listening(address); }
 
 }  // namespace twinfer::launcher

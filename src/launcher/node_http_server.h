@@ -4,15 +4,14 @@
 #include <prometheus/registry.h>
 
 #include <functional>
-#include <future>
 
 #include "base/event_loop.h"
 #include "config/endpoint.h"
 #include "node_status.pb.h"
 #include "pipeline/trace.h"
 
-namespace httplib {
-class Server;
+namespace twinfer::transport {
+class HttpListener;
 }
 
 namespace twinfer::launcher {
@@ -29,8 +28,7 @@ class NodeHttpServer {
   Status start_listening(const config::Address& address);
 
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<void> thread_;
+  std::unique_ptr<transport::HttpListener> server_;
 };
 
 }  // namespace twinfer::launcher

@@ -5,7 +5,7 @@
 #include <list>
 
 #include "gateway/dicom/association.h"
-#include "gateway/socket_acceptor.h"
+#include "transport/socket_acceptor.h"
 
 namespace twinfer::gateway {
 
@@ -30,7 +30,7 @@ class DicomListener {
   AssociationContext context_;
   std::shared_ptr<DcmTLSTransportLayer> tls_layer_;
   std::list<Connection> connections_;
-  SocketAcceptor acceptor_;
+  transport::SocketAcceptor acceptor_;
 };
 
 }  // namespace twinfer::gateway

@@ -3,9 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/http/listener.h"
 #include "gateway/http/multipart.h"
 #include "gateway/request.h"
+#include "transport/http_listener.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -65,7 +65,12 @@ void HttpServer::add_route(Method method, const std::string& pattern, Handler ha
 Status HttpServer::start_listening() {
   using httplib::Request;
   using httplib::Response;
-  listener_ = std::make_unique<HttpListener>(options_);
+  listener_ = std::make_unique<transport::HttpListener>(
+      transport::HttpListenerOptions{.address_key = "listen_address",
+                                     .tls_credentials = options_.tls_credentials,
+                                     .client_ca_certificate = options_.client_ca_certificate,
+                                     .thread_count = options_.thread_count,
+                                     .max_body_bytes = options_.max_body_bytes});
   listener_->set_default_headers(
       {{"Cache-Control", "no-store"},
        {"X-Content-Type-Options", "nosniff"},
@@ -99,7 +104,7 @@ Status HttpServer::start_listening() {
     write_response(make_error_response(500, "internal error"), response);
   });
   listener_->set_logger([this](const Request&, const Response& response) { on_response_(response.status); });
-  return listener_->start_listening();
+  return listener_->start_listening(options_.address);
 }
 
 std::optional<HttpResponse> HttpServer::check_headers(const httplib::Request& message) const {
@@ -173,7 +178,7 @@ std::optional<HttpResponse> HttpServer::read_body(HttpRequest& request, const ht
   if (!refusal && !is_complete) {
     refusal = make_error_response(400, "the body is incomplete, or does not match its Content-Encoding");
   }
-  if (const std::string form_type = request.get_header(kFormTypeHeader); !refusal && !form_type.empty()) {
+  if (const std::string form_type = request.get_header(transport::kFormTypeHeader); !refusal && !form_type.empty()) {
     if (const Status status = select_form_file(request.body, form_type); !status.is_ok()) {
       refusal = make_error_response(status.get_error());
     }

@@ -18,9 +18,11 @@ struct Request;
 class ContentReader;
 }  // namespace httplib
 
-namespace twinfer::gateway {
-
+namespace twinfer::transport {
 class HttpListener;
+}
+
+namespace twinfer::gateway {
 
 struct HttpOptions {
   config::Address address = {"127.0.0.1", 8000};
@@ -76,7 +78,7 @@ class HttpServer {
   std::vector<Route> routes_;
   std::atomic<size_t> buffered_bytes_ = 0;
   std::atomic<size_t> blocking_request_count_ = 0;
-  std::unique_ptr<HttpListener> listener_;
+  std::unique_ptr<transport::HttpListener> listener_;
 };
 
 }  // namespace twinfer::gateway

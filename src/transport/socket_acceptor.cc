@@ -1,6 +1,6 @@
-#include "gateway/socket_acceptor.h"
+#include "transport/socket_acceptor.h"
 
-namespace twinfer::gateway {
+namespace twinfer::transport {
 namespace {
 
 constexpr auto kAcceptRetryDelay = std::chrono::milliseconds(20);
@@ -45,4 +45,4 @@ void SocketAcceptor::stop_accepting() {
   }
 }
 
-}  // namespace twinfer::gateway
+}  // namespace twinfer::transport

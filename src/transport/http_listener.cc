@@ -1,16 +1,31 @@
-#include "gateway/http/listener.h"
+#include "transport/http_listener.h"
 
-#include "gateway/http/connection.h"
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
 #include "identity/openssl.h"
+#include "transport/http_connection.h"
 
-namespace twinfer::gateway {
+namespace twinfer::transport {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr size_t kMaxHeaderBytes = size_t{32} << 10;
-constexpr Duration kHeaderTimeout = 10s;
 constexpr Duration kBodyTimeout = 600s;
+
+// The library percent-decodes header values, which would make different idempotency keys or tokens equal.
+httplib::Headers parse_headers(const std::string& request_head) {
+  httplib::Headers headers;
+  for (const auto line : absl::StrSplit(request_head.substr(request_head.find('\n') + 1), '\n')) {
+    std::pair<std::string, std::string> header = absl::StrSplit(line, absl::MaxSplits(':', 1));
+    absl::StripAsciiWhitespace(&header.second);
+    if (!header.second.empty()) {
+      headers.insert(std::move(header));
+    }
+  }
+  return headers;
+}
 
 }  // namespace
 
@@ -20,18 +35,18 @@ HttpListener::~HttpListener() {
   threads_.shutdown();
 }
 
-Status HttpListener::start_listening() {
+Status HttpListener::start_listening(const config::Address& address) {
   if (options_.tls_credentials) {
     TWINFER_RETURN_IF_ERROR(create_tls_context(*options_.tls_credentials));
   }
-  const Status status = acceptor_.start_accepting(options_.address, [this](int socket) {
+  const Status status = acceptor_.start_accepting(address, [this](int socket) {
     idle_threads_.acquire();  // While every thread is busy, further connections wait in the kernel's backlog.
     threads_.enqueue([this, socket] {
       serve_connection(socket);
       idle_threads_.release();
     });
   });
-  return status.is_ok() ? status : add_context(status.get_error(), "listen_address");
+  return status.is_ok() ? status : add_context(status.get_error(), options_.address_key);
 }
 
 Status HttpListener::create_tls_context(const identity::CredentialFiles& credentials) {
@@ -61,12 +76,14 @@ Status HttpListener::create_tls_context(const identity::CredentialFiles& credent
 }
 
 void HttpListener::serve_connection(int socket) {
-  HttpConnection connection(socket, tls_context_.get(), [this] { return is_stopping_.load(); });
-  connection.limit_reading(kMaxHeaderBytes, kHeaderTimeout);
+  HttpConnection connection(socket, tls_context_.get(), options_.linger_timeout,
+                            [this] { return is_stopping_.load(); });
+  connection.limit_reading(kMaxHeaderBytes, options_.header_timeout);
   bool is_closed_by_client = false;
   process_request(connection, true, is_closed_by_client, [&](httplib::Request& request) {
     // The handler limits the decoded body. This limit also covers the framing of chunks.
     connection.limit_reading(2 * options_.max_body_bytes, kBodyTimeout);
+    request.headers = parse_headers(connection.take_request_head());
     request.ranges.clear();
     if (request.is_multipart_form_data()) {
       request.set_header(kFormTypeHeader, request.get_header_value("Content-Type"));
@@ -75,4 +92,4 @@ void HttpListener::serve_connection(int socket) {
   });
 }
 
-}  // namespace twinfer::gateway
+}  // namespace twinfer::transport

@@ -9,7 +9,7 @@
 #include "base/result.h"
 #include "config/endpoint.h"
 
-namespace twinfer::gateway {
+namespace twinfer::transport {
 
 class SocketAcceptor {
  public:
@@ -28,4 +28,4 @@ class SocketAcceptor {
   std::jthread thread_;
 };
 
-}  // namespace twinfer::gateway
+}  // namespace twinfer::transport

@@ -8,29 +8,40 @@
 
 #include <semaphore>
 
-#include "gateway/http/server.h"
-#include "gateway/socket_acceptor.h"
+#include "base/event_loop.h"
+#include "identity/credentials.h"
+#include "transport/socket_acceptor.h"
 
-namespace twinfer::gateway {
+namespace twinfer::transport {
 
 // Holds the Content-Type of a multipart/form-data request. The library's form parser is slow and buffers without a
 // limit, so the listener hides the type from it.
 inline constexpr const char* kFormTypeHeader = "Form-Content-Type";
 
+struct HttpListenerOptions {
+  std::string address_key;  // The configuration key that an error names for the address.
+  std::optional<identity::CredentialFiles> tls_credentials;
+  std::filesystem::path client_ca_certificate;  // If set, clients must present a certificate from this CA.
+  size_t thread_count = 1;
+  size_t max_body_bytes = 0;
+  Duration header_timeout = std::chrono::seconds(10);
+  Duration linger_timeout = std::chrono::seconds(5);  // For the client's close, after the response.
+};
+
 class HttpListener final : public httplib::Server {
  public:
-  explicit HttpListener(HttpOptions options) : options_(std::move(options)) {}
+  explicit HttpListener(HttpListenerOptions options) : options_(std::move(options)) {}
   // Waits for the running handlers.
   ~HttpListener() override;
 
   // Called once, after the handlers are set.
-  Status start_listening();
+  Status start_listening(const config::Address& address);
 
  private:
   Status create_tls_context(const identity::CredentialFiles& credentials);
   void serve_connection(int socket);
 
-  const HttpOptions options_;
+  const HttpListenerOptions options_;
   std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> tls_context_{nullptr, SSL_CTX_free};
   std::atomic<bool> is_stopping_ = false;
   std::counting_semaphore<> idle_threads_{ptrdiff_t(options_.thread_count)};
@@ -38,4 +49,4 @@ class HttpListener final : public httplib::Server {
   SocketAcceptor acceptor_;  // The library's own loop closes the port after most errors of accept().
 };
 
-}  // namespace twinfer::gateway
+}  // namespace twinfer::transport

@@ -1,25 +1,26 @@
-#include "gateway/http/connection.h"
+#include "transport/http_connection.h"
 
 #include <poll.h>
 
 #include "base/check.h"
 
-namespace twinfer::gateway {
+namespace twinfer::transport {
 namespace {
 
 using namespace std::chrono_literals;
 
 constexpr Duration kIdleTimeout = 30s;
-constexpr Duration kLingerTimeout = 5s;
 constexpr int kStopCheckIntervalMs = 100;
 
 TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
 }  // namespace
 
-HttpConnection::HttpConnection(int descriptor, SSL_CTX* tls_context, std::function<bool()> is_stopping)
+HttpConnection::HttpConnection(int descriptor, SSL_CTX* tls_context, Duration linger_timeout,
+                               std::function<bool()> is_stopping)
     : descriptor_(descriptor),
       tls_(tls_context == nullptr ? nullptr : SSL_new(tls_context), SSL_free),
+      linger_timeout_(linger_timeout),
       is_stopping_(std::move(is_stopping)) {
   TWINFER_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);
   if (tls_context != nullptr) {
@@ -31,11 +32,11 @@ HttpConnection::HttpConnection(int descriptor, SSL_CTX* tls_context, std::functi
 // Closing a socket with unread data resets the connection, and a client that is still sending the body of a refused
 // request would not see the response. So the rest is discarded until the client closes.
 HttpConnection::~HttpConnection() {
-  if (tls_ != nullptr && SSL_is_init_finished(tls_.get()) == 1) {
+  if (tls_ != nullptr && !has_fatal_tls_error_ && SSL_is_init_finished(tls_.get()) == 1) {
     SSL_shutdown(tls_.get());
   }
   shutdown(descriptor_, SHUT_WR);
-  const TimePoint deadline = get_time() + kLingerTimeout;
+  const TimePoint deadline = get_time() + linger_timeout_;
   while (wait_for_events(POLLIN, deadline) && recv(descriptor_, nullptr, INT_MAX, MSG_TRUNC) > 0) {
   }
   close(descriptor_);
@@ -47,8 +48,10 @@ void HttpConnection::limit_reading(size_t byte_count, Duration timeout) {
   read_deadline_ = get_time() + timeout;
 }
 
+std::string HttpConnection::take_request_head() { return std::exchange(request_head_, std::nullopt).value_or(""); }
+
 ssize_t HttpConnection::read(char* data, size_t size) {
-  if (remaining_byte_count_ == 0) {
+  if (remaining_byte_count_ == 0 || has_fatal_tls_error_) {
     return -1;
   }
   if (unread_data_.empty()) {
@@ -61,6 +64,9 @@ ssize_t HttpConnection::read(char* data, size_t size) {
   size = unread_data_.copy(data, std::min(size, remaining_byte_count_));
   unread_data_.remove_prefix(size);
   remaining_byte_count_ -= size;
+  if (request_head_) {
+    request_head_->append(data, size);
+  }
   return ssize_t(size);
 }
 
@@ -78,6 +84,9 @@ ssize_t HttpConnection::receive_block() {
 }
 
 ssize_t HttpConnection::write(const char* data, size_t size) {
+  if (has_fatal_tls_error_) {
+    return -1;
+  }
   const TimePoint deadline = get_time() + kIdleTimeout;
   for (std::string_view rest(data, size); !rest.empty();) {
     ERR_clear_error();
@@ -92,11 +101,12 @@ ssize_t HttpConnection::write(const char* data, size_t size) {
   return ssize_t(size);
 }
 
-short HttpConnection::get_retry_events(ssize_t result, short plain_events) const {
+short HttpConnection::get_retry_events(ssize_t result, short plain_events) {
   if (tls_ == nullptr) {
     return result < 0 && errno == EAGAIN ? plain_events : short{0};
   }
   const int error = SSL_get_error(tls_.get(), int(result));
+  has_fatal_tls_error_ |= error == SSL_ERROR_SSL || error == SSL_ERROR_SYSCALL;
   return error == SSL_ERROR_WANT_READ ? POLLIN : error == SSL_ERROR_WANT_WRITE ? POLLOUT : 0;
 }
 
@@ -112,4 +122,4 @@ bool HttpConnection::wait_for_events(short events, TimePoint deadline) const {
   return false;
 }
 
-}  // namespace twinfer::gateway
+}  // namespace twinfer::transport
