@@ -5,6 +5,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/buffer_cache.h"
 #include "base/worker_pool.h"
 
 namespace twinfer::launcher {
@@ -36,6 +37,8 @@ NodeMetrics::NodeMetrics(prometheus::Registry& registry)
       ready_(add_gauges(registry, "twinfer_ready", "1 while the node can serve").Add({})),
       last_reload_refused_(add_gauges(registry, "twinfer_last_reload_refused", "1 if the last reload failed").Add({})),
       resident_memory_bytes_(add_gauges(registry, "process_resident_memory_bytes", "Resident memory").Add({})),
+      allocated_buffer_bytes_(add_gauges(registry, "twinfer_allocated_buffer_bytes", "Large buffers in use").Add({})),
+      cached_buffer_bytes_(add_gauges(registry, "twinfer_cached_buffer_bytes", "Freed buffers kept for reuse").Add({})),
       cpu_seconds_(add_counters(registry, "process_cpu_seconds_total", "User and system CPU time").Add({})),
       applied_reloads_(add_reload_counter(registry, "applied")),
       refused_reloads_(add_reload_counter(registry, "refused")) {
@@ -85,6 +88,9 @@ void NodeMetrics::count_reload(bool is_applied) {
 void NodeMetrics::update_metrics(const wire::NodeStatus& status) {
   ready_.Set(status.is_ready() ? 1 : 0);
   resident_memory_bytes_.Set(read_resident_bytes());
+  const BufferCache::Usage buffer_usage = get_buffer_cache().get_usage();
+  allocated_buffer_bytes_.Set(static_cast<double>(buffer_usage.allocated_bytes));
+  cached_buffer_bytes_.Set(static_cast<double>(buffer_usage.cached_bytes));
   cpu_seconds_.Increment(static_cast<double>(std::clock()) / CLOCKS_PER_SEC - cpu_seconds_.Value());
 }
 

@@ -31,6 +31,8 @@ class NodeMetrics {
   prometheus::Gauge& ready_;
   prometheus::Gauge& last_reload_refused_;
   prometheus::Gauge& resident_memory_bytes_;
+  prometheus::Gauge& allocated_buffer_bytes_;
+  prometheus::Gauge& cached_buffer_bytes_;
   prometheus::Counter& cpu_seconds_;
   prometheus::Counter& applied_reloads_;
   prometheus::Counter& refused_reloads_;
