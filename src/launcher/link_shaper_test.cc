@@ -116,5 +116,18 @@ TEST_F(LinkShaperTest, CloseArrivesAfterTheData) {
   EXPECT_EQ(error, asio::error::eof);
 }
 
+TEST_F(LinkShaperTest, AReceiverThatStopsReadingBlocksNoOtherConnectionAndLosesNoData) {
+  start_shaper({.round_trip = 10ms, .bandwidth_mbit_s = 1000});
+  SocketPair sockets = connect_sockets();
+  std::vector<uint32_t> sent(8 << 20);  // More than the sockets' buffers hold.
+  std::iota(sent.begin(), sent.end(), 0);
+  asio::write(sockets.client, asio::buffer(sent));
+  EXPECT_GE(measure_round_trips_s(3).front(), 0.010);
+
+  std::vector<uint32_t> received(sent.size());
+  asio::read(sockets.server, asio::buffer(received));
+  EXPECT_TRUE(received == sent);
+}
+
 }  // namespace
 }  // namespace twinfer::launcher
