@@ -167,3 +167,26 @@ def test_plan_follows_the_link_the_rate_and_the_declared_cost(run_twinfer, write
     assert shared_network_plan["pair_capacity_scans_per_s"] == pytest.approx(0.9e6 / 8 / received_bytes, rel=0.01)
     assert shared_network_plan["pair_rate_scans_per_s"] < shared_network_plan["pair_capacity_scans_per_s"]
     assert "no fleet meets" in run_twinfer("plan", model, "--peak-rate", 1, "--round-trip-ms", 2000, check=False).stderr
+
+
+def test_plan_charges_the_idle_cpu_time_of_every_pair_to_the_scans(run_twinfer, write_model):
+    command = ["plan", write_model("residual", 1), "--json"]
+
+    def predict_cpu_s(pair_count, rate):
+        plan = json.loads(run_twinfer(*command, "--pairs", pair_count, "--peak-rate", rate).stdout)
+        assert plan["pair_count"] == pair_count
+        return plan["server_cpu_s_per_scan"]
+
+    assert predict_cpu_s(10, 1) > predict_cpu_s(1, 1) == pytest.approx(predict_cpu_s(10, 10))
+    assert "needs at least" in run_twinfer(*command, "--pairs", 1, "--peak-rate", 1e5, check=False).stderr
+
+
+def test_plan_overlaps_a_scans_transfers_with_its_delays(run_twinfer, write_model):
+    command = ["plan", write_model("residual", 1), "--json", "--peak-rate", 1, "--latency-target-s", 1e4]
+
+    def predict_latency_s(round_trip_ms, bandwidth_mbit_s):
+        flags = ["--round-trip-ms", round_trip_ms, "--bandwidth-mbit-s", bandwidth_mbit_s, "--core-speed", 100]
+        return json.loads(run_twinfer(*command, *flags).stdout)["idle_latency_s"]
+
+    delay_s, transfer_s = predict_latency_s(100, 1e6), predict_latency_s(0, 1)
+    assert max(delay_s, transfer_s) < predict_latency_s(100, 1) < delay_s + 0.9 * transfer_s

@@ -14,6 +14,11 @@ constexpr double kServerSecondsPerByte = 1.65e-9;
 constexpr double kServerSecondsPerFlight = 0.3e-3;
 constexpr double kDealerSecondsPerMultiplication = 25e-12;
 constexpr double kDealerSecondsPerByte = 1.2e-9;
+// A server's timers and heartbeats use this share of one core at any load.
+constexpr double kServerIdleCoreShare = 0.016;
+// A layer is a gate and the next product's opening. Two of its flights open a whole ring element per value.
+constexpr double kFlightsPerLayer = 4;
+constexpr double kLargestFlightByteShare = 0.5;
 // The share of a saturated link's time in which it carries payload.
 constexpr double kLinkEfficiency = 0.9;
 // One scan's work spreads over no more cores.
@@ -72,6 +77,8 @@ double predict_server_cpu_s(const protocol::Cost& cost, const Hardware& hardware
          hardware.core_speed;
 }
 
+double predict_server_idle_core_share(const Hardware& hardware) { return kServerIdleCoreShare / hardware.core_speed; }
+
 double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware) {
   const double byte_count =
       cost.dealer_bytes + static_cast<double>(cost.weight_mask_bytes) / hardware.scans_per_weight_mask;
@@ -79,8 +86,12 @@ double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware
          hardware.core_speed;
 }
 
+// Tiles pipeline a layer's flights. The layer takes all of its delays and its largest flight's transfer, or on a slow
+// link all of its transfers and one delay.
 double predict_evaluation_s(const protocol::Cost& cost, const Hardware& hardware) {
-  return cost.flight_count * hardware.round_trip_ms / 2e3 + get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s) +
+  const double delay_s = cost.flight_count * hardware.round_trip_ms / 2e3;
+  const double transfer_s = get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s);
+  return std::max(delay_s + kLargestFlightByteShare * transfer_s, transfer_s + delay_s / kFlightsPerLayer) +
          predict_server_cpu_s(remove_weight_mask_cost(cost), hardware) /
              std::min(hardware.server_core_count, kMaxCoresPerScan);
 }

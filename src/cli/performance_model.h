@@ -24,6 +24,8 @@ void add_hardware_options(CLI::App& command, Hardware& hardware);
 // Each way, with the scan's part of a weight mask.
 double get_peer_bytes_per_scan(const protocol::Cost& cost, const Hardware& hardware);
 double predict_server_cpu_s(const protocol::Cost& cost, const Hardware& hardware);
+// The share of one core that a server uses in addition to its scans' CPU time.
+double predict_server_idle_core_share(const Hardware& hardware);
 double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware);
 
 // The part of an idle pair's latency that `cost`, of one node or of all, causes.

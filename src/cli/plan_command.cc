@@ -1,5 +1,6 @@
 // twinfer plan: the machines, memory and traffic that a model and a peak rate need.
 #include <cmath>
+#include <optional>
 
 #include "cli/command.h"
 #include "cli/performance_model.h"
@@ -20,6 +21,7 @@ struct PlanOptions {
   std::filesystem::path model_path;
   Hardware hardware;
   double peak_scans_per_s = 0;
+  std::optional<size_t> pair_count;
   double scans_per_day = 200'000;
   double latency_target_s = 3;
   double transfer_price_per_gb = 0.02;
@@ -69,7 +71,12 @@ Status run_plan(const PlanOptions& options) {
   const double dealer_capacity = predict_dealer_capacity(cost, hardware);
   const auto min_dealers_per_region =
       static_cast<size_t>(std::ceil(options.peak_scans_per_s / 2 / (kDealerUtilisation * dealer_capacity)));
-  const size_t pair_count = add_spares(min_pair_count);
+  const size_t pair_count = options.pair_count.value_or(add_spares(min_pair_count));
+  if (pair_count < min_pair_count) {
+    return make_error(ErrorCode::kFailedPrecondition, "--pairs is {}, but --peak-rate {} needs at least {}", pair_count,
+                      options.peak_scans_per_s, min_pair_count);
+  }
+  const double idle_cpu_s_per_scan = predict_server_idle_core_share(hardware) * pair_count / options.peak_scans_per_s;
   const size_t dealer_count = 2 * add_spares(min_dealers_per_region);
   const auto tiled =
       pipeline::create_tiled_model(std::make_shared<protocol::PartyModel>(plan, std::move(model.parameters)), {});
@@ -84,7 +91,7 @@ Status run_plan(const PlanOptions& options) {
        {"pair_rate_scans_per_s", pair_rate},
        {"pair_capacity_scans_per_s", predict_pair_capacity(cost, hardware)},
        {"dealer_capacity_scans_per_s", dealer_capacity},
-       {"server_cpu_s_per_scan", predict_server_cpu_s(cost, hardware)},
+       {"server_cpu_s_per_scan", predict_server_cpu_s(cost, hardware) + idle_cpu_s_per_scan},
        {"dealer_cpu_s_per_scan", predict_dealer_cpu_s(cost, hardware)},
        {"server_memory_limit_mib", round_up_to_mib(predict_server_memory_bytes(*tiled, options))},
        {"dealer_memory_limit_mib", round_up_to_mib(predict_dealer_memory_bytes(*plan, pair_count, dealer_count))},
@@ -106,6 +113,8 @@ void add_plan_command(CLI::App& parent) {
     return command.add_option(name, value, help)->check(CLI::Range(minimum, 1e9).description(""));
   };
   add_number("--peak-rate", options->peak_scans_per_s, 0.001, "Scans per second at the peak")->required();
+  command.add_option("--pairs", options->pair_count, "Plan for this many pairs, instead of the minimum and its spares")
+      ->check(CLI::Range(1.0, kMaxPairCount).description(""));
   add_number("--scans-per-day", options->scans_per_day, 0, "For the daily traffic")->capture_default_str();
   add_number("--latency-target-s", options->latency_target_s, 0.001, "For the p99 at the peak")->capture_default_str();
   add_number("--price-per-gb", options->transfer_price_per_gb, 0, "Between the regions, in any currency")
