@@ -6,6 +6,7 @@ Example: bench/promise_check.py --record record --scans scans --model-directory 
 
 import argparse
 import dataclasses
+import itertools
 import json
 import re
 import sys
@@ -57,6 +58,10 @@ def is_tensor_timeout(scan: Scan, exchange: Json) -> bool:
     return bool(get_interface(scan.index) == "tensor" and exchange["status"] == 504 and is_late)
 
 
+def has_tensor_timeout(scan: Scan) -> bool:
+    return any(is_tensor_timeout(scan, exchange) for exchange in scan.exchanges)
+
+
 @dataclasses.dataclass
 class PromiseChecker:
     """Each `check_` method yields one message per violation."""
@@ -86,7 +91,7 @@ class PromiseChecker:
         """Each scan succeeds without being sent again: no version is retired, and no outage lasts `live_timeout_s`."""
         for scan in self.record.scans:
             results = [each for each in scan.list_results() if each["end_time_s"] < self.record.repetition_time_s]
-            if not results and not any(is_tensor_timeout(scan, exchange) for exchange in scan.exchanges):
+            if not results and not has_tensor_timeout(scan):
                 count = len(scan.list_acknowledgements())
                 yield f"scan {scan.index} has {count} acknowledgements and no result: {scan.list_responses()[-1:]}"
             elif get_interface(scan.index) in DICOM_INTERFACES and not any(each in results for each in scan.reports):
@@ -239,7 +244,7 @@ class PromiseChecker:
         for name in sorted({f"gateway{scan.gateway_index}" for scan in self.record.scans}.union(*self.pairs)):
             if missing_names := {f"{name}.{each}" for each in ("log", "metrics", "storage", "samples")} - file_names:
                 yield f"{sorted(missing_names)} were not collected"
-        for scan in self.record.scans:
+        for scan in itertools.filterfalse(has_tensor_timeout, self.record.scans):
             if not any(each["start_time_s"] > self.record.repetition_time_s for each in scan.list_acknowledgements()):
                 yield f"scan {scan.index} was not submitted again after the load"
 
@@ -276,18 +281,18 @@ class PromiseChecker:
     def summarize_run(self) -> Json:
         scans = self.record.scans
         latencies_s = [result_s - arrival_s for arrival_s, result_s in self.list_result_times()]
+        lags_s = [each["start_time_s"] - scan.arrival_time_s for scan in scans for each in scan.exchanges[:1]]
         timeline = self.create_timeline()
         fault_counts = {name: len(timeline.list_intervals(mask)) for name, mask in sorted(timeline.is_faulty.items())}
         return {
             "load_duration_s": round(scans[-1].arrival_time_s - scans[0].arrival_time_s, 1),
+            "max_submission_lag_s": round(max(lags_s), 2),
             "scan_counts": Counter(get_interface(scan.index) for scan in scans),
             "result_counts": Counter(version for version, _ in self.references),
             "exchange_counts": Counter(
                 f"{exchange['operation']} {exchange['status']}" for scan in scans for exchange in scan.exchanges
             ),
-            "tensor_timeout_count": sum(
-                any(is_tensor_timeout(scan, each) for each in scan.exchanges) for scan in scans
-            ),
+            "tensor_timeout_count": sum(map(has_tensor_timeout, scans)),
             "repeated_report_count": sum(len(scan.reports[1:]) for scan in scans),
             "latency_p50_p99_max_s": np.percentile(latencies_s or [np.nan], [50, 99, 100]).round(2).tolist(),
             "fault_counts": {name: count for name, count in fault_counts.items() if count},

@@ -2,13 +2,13 @@
 
 import argparse
 import contextlib
+import functools
 import http.client
 import json
 import random
 import re
 import sys
 import tempfile
-import threading
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -22,6 +22,7 @@ from evidence import MODEL_NAME  # noqa: E402
 from fault_cluster import Json  # noqa: E402
 from promise_evidence import RETRY_STATUSES, find_request_id, is_acknowledgement  # noqa: E402
 from promise_identifiers import get_idempotency_key, get_instance_uid  # noqa: E402
+from promise_node import append_line  # noqa: E402
 from promise_scans import DICOM_INTERFACES, INTERFACES, ScanSource, get_interface  # noqa: E402
 
 MODEL_PATH = f"/v1/models/{MODEL_NAME}"
@@ -34,13 +35,6 @@ EXCHANGE_TIMEOUT_S = 15
 # contents under its idempotency key. The interval is coprime to len(INTERFACES).
 DUPLICATE_INTERVAL = 7
 
-APPEND_LOCK = threading.Lock()
-
-
-def append_line(path: Path, line: Json) -> None:
-    with APPEND_LOCK, path.open("a") as file:
-        file.write(json.dumps(line) + "\n")
-
 
 class ScanClient:
     """No exchange is retried after `options.deadline_time_s`."""
@@ -51,6 +45,7 @@ class ScanClient:
         url, self.dicom_port = options.gateway[gateway_index]
         self.url = urlsplit(url)
         self.acknowledgement: Json | None = None
+        self.encode_scan = functools.cache(source.encode_scan)
 
     def limit_timeout_s(self, timeout_s: int) -> int:
         return max(1, min(timeout_s, int(self.options.deadline_time_s - time.time())))
@@ -102,7 +97,7 @@ class ScanClient:
         headers = {"Idempotency-Key": get_idempotency_key(self.scan_index)}
         if self.interface == "tensor":
             return self.send_tensor(scan_index, headers)
-        contents = self.source.encode_scan(scan_index)
+        contents = self.encode_scan(scan_index)
         if self.interface == "c_store":
             return self.send_c_store(contents)
         if self.interface == "stow":
@@ -139,10 +134,10 @@ class ScanClient:
     def send_invalid_requests(self, request_id: str | None) -> None:
         if self.interface == "c_store":
             instance_uid = get_instance_uid(self.scan_index) + ".1"
-            contents = self.source.encode_scan(self.scan_index, BodyPartExamined="KNEE", SOPInstanceUID=instance_uid)
+            contents = self.encode_scan(self.scan_index, BodyPartExamined="KNEE", SOPInstanceUID=instance_uid)
             self.record_exchange("filtered", lambda: self.send_c_store(contents))
             return
-        contents = self.source.encode_scan(self.scan_index)[:100]
+        contents = self.encode_scan(self.scan_index)[:100]
         self.record_exchange("truncated", lambda: self.send_http(f"{MODEL_PATH}/requests", contents))
         if self.options.token:
             headers = {"Authorization": f"Bearer {self.options.token[:-1]}"}

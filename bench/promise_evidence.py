@@ -119,8 +119,8 @@ def read_node_outputs(directory: Path) -> NodeOutputs:
             outputs.samples.setdefault(path.stem, []).extend(read_lines(path))
         elif path.suffix == ".exits":
             outputs.exits.setdefault(path.stem, []).extend(read_lines(path))
-        elif path.suffix == ".storage":
-            outputs.storage[path.stem] = json.loads(path.read_text())
+        elif path.suffix == ".storage" and (lines := read_lines(path)):
+            outputs.storage[path.stem] = lines[-1]
     return outputs
 
 

@@ -32,6 +32,12 @@ READINESS_TIMEOUT_S = 1
 RESTART_DELAY_S = 1
 
 
+def append_line(path: Path, line: dict[str, Any]) -> None:
+    """One write with O_APPEND is atomic, so threads need no lock."""
+    with path.open("ab", buffering=0) as file:
+        file.write(json.dumps(line).encode() + b"\n")
+
+
 def is_host_reachable(address: str) -> bool:
     host, _, port = address.rpartition(":")
     try:
@@ -74,9 +80,8 @@ class NodeRecorder:
         parts = filter(None, [self.config["name"], self.options.label, extension])
         return Path(self.options.output_directory, ".".join(parts))
 
-    def append_line(self, extension: str, line: dict[str, Any]) -> None:
-        with self.get_output_path(extension).open("a") as file:
-            file.write(json.dumps(line | {"time_s": round(time.time(), 3)}) + "\n")
+    def record_event(self, extension: str, event: dict[str, Any]) -> None:
+        append_line(self.get_output_path(extension), event | {"time_s": round(time.time(), 3)})
 
     def find_partner_address(self) -> str | None:
         cluster = tomllib.loads((self.options.config.parent / self.config["cluster_file"]).read_text())
@@ -106,11 +111,11 @@ class NodeRecorder:
                 sample = {"pid": process.pid, "peak_resident_bytes": read_peak_resident_bytes(process.pid)}
                 sample["is_ready"] = self.fetch_page("/readyz", READINESS_TIMEOUT_S) is not None
                 sample["is_partitioned"] = partner_address is not None and not is_host_reachable(partner_address)
-                self.append_line("samples", sample)
+                self.record_event("samples", sample)
                 time.sleep(max(0, next_time_s - time.monotonic()))
             # An injected kill ends this process during the delay, so it is not recorded as an exit.
             time.sleep(RESTART_DELAY_S)
-            self.append_line("exits", {"exit_code": process.returncode})
+            self.record_event("exits", {"exit_code": process.returncode})
 
     def collect_outputs(self) -> None:
         if metrics := self.fetch_page("/metrics", timeout_s=3):
@@ -121,10 +126,11 @@ class NodeRecorder:
         storage: dict[str, Any] = {"files": describe_files(data_directory)}
         if self.options.role == "gateway" and not self.options.label:
             storage["input_count"] = count_spooled_inputs(data_directory)
-        self.get_output_path("storage").write_text(json.dumps(storage))
+        self.record_event("storage", storage)
         if self.options.role == "server":
-            (path := self.get_output_path("export")).unlink(missing_ok=True)
+            (path := self.get_output_path("partial")).unlink(missing_ok=True)
             subprocess.run([self.options.binary, "ledger", "export", data_directory, "--output", path], check=True)
+            path.replace(self.get_output_path("export"))
 
 
 def main() -> None:

@@ -29,9 +29,10 @@ sys.path[:0] = [str(REPOSITORY / "tests"), str(REPOSITORY / "tests/faults")]
 from dicom_peers import parse_report, run_server  # type: ignore[import-not-found]  # noqa: E402
 from evidence import MODEL_NAME, generate_trace  # noqa: E402
 from fault_cluster import Json, run_program  # noqa: E402
-from promise_client import ScanClient, append_line  # noqa: E402
+from promise_client import ScanClient  # noqa: E402
 from promise_evidence import read_lines  # noqa: E402
 from promise_identifiers import get_instance_uid, get_study_attributes  # noqa: E402
+from promise_node import append_line  # noqa: E402
 from promise_scans import DICOM_INTERFACES, ScanSource  # noqa: E402
 
 PUBLISH_ATTEMPT_COUNT = 3
@@ -85,7 +86,7 @@ def send_arrivals(options: argparse.Namespace, source: ScanSource) -> list[ScanC
         for scan_index, request in enumerate(trace):
             time_s = start_time_s + request["time_s"]
             time.sleep(max(0, time_s - time.time()))
-            if options.stop_file and options.stop_file.exists():
+            if options.stop_file and options.stop_file.exists() and options.stop_file.stat().st_mtime < time_s:
                 break
             arrival = {"scan_index": scan_index, "time_s": time_s, "gateway_index": request["hospital"]}
             append_line(options.record / "arrivals.jsonl", arrival)
@@ -151,7 +152,7 @@ def main() -> None:
     load.add_argument("--token-file", type=Path)
     load.add_argument("--rate", type=float, default=20, help="scans per second; gateway i has the weight 1 / (i + 1)")
     load.add_argument("--duration-s", type=float, default=300)
-    load.add_argument("--stop-file", type=Path, help="the arrivals end before --duration-s once this file exists")
+    load.add_argument("--stop-file", type=Path, help="its creation ends the arrivals before --duration-s")
     load.add_argument("--timeout-s", type=float, default=120, help="for all outcomes and reports, after --duration-s")
     load.add_argument("--repetition-timeout-s", type=float, default=120, help="extends --timeout-s for the repetition")
     load.add_argument("--report-wait-s", type=float, default=5, help="for reports of the repeated submissions")

@@ -20,13 +20,22 @@ promises from the documents, and wrote `bench/promise_record.py` and `bench/prom
 | No bundle or weight mask serves twice | Security | `single_use`: the joined audit, and at least one bundle per result |
 | Ledger records are durable, and an empty disk catches up | Reliability | `durable_ledgers`: a pair's exports end equal, and contain the exports from before the faults |
 | Without a partner, requests wait or are refused | Reliability | `fail_closed` |
-| Service returns within 10 s | Reliability | `recovery`, for the fleet and not for each pair |
+| Service returns within 10 s | Reliability | `recovery`: the fleet's first result. `node_recovery`: each node's readiness |
 | No log or metric holds a patient identifier, a UID or a key | Gateway, DICOM | `private_logs` |
-| The spool drops patient attributes after delivery; servers never get them | DICOM, Security | A search of every data directory after the run, by hand |
+| The spool drops inputs and patient attributes; servers never get them; secret files have one reader | Gateway, DICOM, Security | `private_storage`: a search of every data directory after the run |
+| A tensor's outputs are the reference's, rounded to FP32; it gets 504 only after 50 s | Gateway | `exact`, `statuses` |
+| `version` and `priority` are obeyed | Gateway | `request_options` |
+| A report survives a PACS outage, and a repeated instance gets no second one | DICOM | `answered`, `idempotency` |
+| An unreadable file gets 400, a wrong token 401, and a filtered instance `B006` and no report | Gateway, DICOM | `statuses`, `report_study` |
+| A node needs at most a third more than `memory_limit_mib` | Sessions | `bounded_memory` |
+| No fault or TCP health probe ends another node, and SIGTERM drains | Reliability, Operations | `no_crash` |
+
+The last six rows, STOW-RS, `node_recovery` and `private_storage` come from a second reading of the documents, after the
+run at `18d0401`. Until then a crashed node could go unnoticed, since the next fault's restart replaced it.
 
 A client's record cannot show masks that repeat under different ids, or shares that are not random. `tests/faults` taps
-the wire for those. Nor does it cover retirement, STOW-RS, the V2 protocol, a full spool or a PACS outage, which have
-only their own tests.
+the wire for those. Nor does it cover retirement, a full spool, expiry, revocation or scores in logs, which have only
+their own tests and reviews.
 
 ## Design
 
@@ -35,8 +44,10 @@ only their own tests.
 | Distinct results | 32 marked pixels on one image, as in `tests/faults`; seeded noise of 3 gray levels on 310 real scans | Noise. There is no tap that needs equal inputs, and the checker regenerates each file from its index |
 | DICOM peers | The raw sender of `bench/gateway_dicom.py`; Orthanc; DCMTK's `storescu` and `storescp` | DCMTK. The raw sender cannot report a refusal, and Orthanc merges copies of a report, which hides a changed one |
 | Showing a lost scan | Retry until a result arrives; poll by id | Poll. A retry under the same key recreates a lost request and so hides the loss. Every scan is repeated only after all outcomes are in |
+| The outages' times | Copy them from the fault injector; derive them from the nodes | Derive. They were once omitted, and an injector's step can take seconds. `bench/promise_node.py` samples each node twice a second, and probes its partner. An outage is a time in which every pair has a gap, and a run without one fails `coverage` |
+| The recorder's timeout | One for each exchange; one deadline for the run | One deadline. The timeouts added up, so an overloaded fleet had no bound on the run's length |
 
-`tests/test_promise_check.py` records a local run with a gateway crash and a rollout, and plants 19 violations in it.
+`tests/test_promise_check.py` records a local run with two crashes and a rollout, and plants 32 violations in it.
 
 ## Method
 
