@@ -1,18 +1,34 @@
 #include "gateway/request_body.h"
 
-#include <cstring>
+#include <algorithm>
 
 namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMaxInitialCapacityBytes = size_t{2} << 20;
+constexpr size_t kMaxGrowthFactor = 8;
+
+}  // namespace
+
+std::string_view RequestBody::get_contents() const {
+  return selected_part_.value_or(std::string_view(reinterpret_cast<const char*>(buffer_.data()), byte_count_));
+}
 
 size_t RequestBody::append_data(std::string_view data) {
-  contents_.append(data);
+  if (const size_t required_bytes = byte_count_ + data.size(); required_bytes > buffer_.size()) {
+    const size_t hinted_bytes =
+        std::min(expected_byte_count_, std::max(kMaxInitialCapacityBytes, kMaxGrowthFactor * required_bytes));
+    Buffer larger_buffer(hinted_bytes >= required_bytes ? hinted_bytes : 2 * required_bytes);
+    std::copy_n(buffer_.data(), byte_count_, larger_buffer.data());
+    buffer_ = std::move(larger_buffer);
+  }
+  byte_count_ += data.copy(reinterpret_cast<char*>(buffer_.data()) + byte_count_, data.size());
   return buffered_bytes_ += data.size();
 }
 
 void RequestBody::release_contents() {
-  buffered_bytes_ -= contents_.size();
-  explicit_bzero(contents_.data(), contents_.size());
-  std::string().swap(contents_);
+  buffered_bytes_ -= std::exchange(byte_count_, 0);
+  buffer_ = Buffer();
   selected_part_.reset();
 }
 

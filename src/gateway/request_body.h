@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <optional>
-#include <string>
+#include <string_view>
+
+#include "base/buffer.h"
 
 namespace twinfer::gateway {
 
@@ -15,8 +17,9 @@ class RequestBody {
   RequestBody& operator=(const RequestBody&) = delete;
   ~RequestBody() { release_contents(); }
 
-  std::string_view get_contents() const { return selected_part_.value_or(contents_); }
-  void reserve_capacity(size_t byte_count) { contents_.reserve(byte_count); }
+  std::string_view get_contents() const;
+  // A hint that saves copies. Memory is allocated only in proportion to the data that has arrived.
+  void set_expected_size(size_t byte_count) { expected_byte_count_ = byte_count; }
   // Returns the bytes that all bodies now hold.
   size_t append_data(std::string_view data);
   // Restricts get_contents() to `part`, which lies within it.
@@ -26,7 +29,9 @@ class RequestBody {
 
  private:
   std::atomic<size_t>& buffered_bytes_;
-  std::string contents_;
+  Buffer buffer_;  // The buffer cache saves a page fault per 4 KiB. See journal/gateway-http.md.
+  size_t byte_count_ = 0;
+  size_t expected_byte_count_ = 0;
   std::optional<std::string_view> selected_part_;
 };
 

@@ -5,7 +5,6 @@
 #include <dcmtk/dcmdata/dcostrma.h>
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 
 #include "gateway/request_body.h"
 #include "imaging/dicom/dataset.h"
@@ -16,7 +15,7 @@ namespace {
 constexpr int kIdleTimeoutS = 60;
 constexpr size_t kMaxErrorCommentLength = 64;
 // Address space only. A typical radiograph then needs no reallocation.
-constexpr size_t kInitialBufferByteCount = size_t{32} << 20;
+constexpr size_t kExpectedInstanceByteCount = size_t{16} << 20;
 
 // The start of a DICOM file, with the only element of the meta information that the decoder needs.
 std::string format_file_header(std::string transfer_syntax_uid) {
@@ -32,10 +31,7 @@ class InstanceBuffer final : public DcmConsumer {
  public:
   explicit InstanceBuffer(AssociationContext& context)
       : max_buffered_bytes_(context.config.max_buffered_bytes), body_(context.buffered_bytes) {
-    body_.reserve_capacity(kInitialBufferByteCount);
-    // Without huge pages, the faults on a new buffer cost more than receiving the data.
-    char* start = const_cast<char*>(body_.get_contents().data());
-    madvise(start - reinterpret_cast<uintptr_t>(start) % getpagesize(), kInitialBufferByteCount, MADV_HUGEPAGE);
+    body_.set_expected_size(kExpectedInstanceByteCount);
   }
 
   Result<std::string_view> get_contents() const {

@@ -166,7 +166,7 @@ const HttpServer::Route* HttpServer::find_route(HttpRequest& request, std::optio
 std::optional<HttpResponse> HttpServer::read_body(HttpRequest& request, const httplib::ContentReader& reader) const {
   std::optional<HttpResponse> refusal;
   const size_t max_buffered_bytes = get_limit(request.message, options_.max_buffered_bytes);
-  request.body.reserve_capacity(request.message.get_header_value<uint64_t>("Content-Length"));
+  request.body.set_expected_size(request.message.get_header_value<uint64_t>("Content-Length"));
   const bool is_complete = reader([&](const char* data, size_t size) {
     if (request.body.get_contents().size() + size > options_.max_body_bytes) {
       refusal = make_size_response(options_.max_body_bytes);
