@@ -72,6 +72,18 @@ So the pairs' bound depends on none of the changes. All 6 seeds use the residual
 which fits the backlog as the cause. Either of the first two changes is enough for these seeds, so one could be undone
 after a run of 100,000. Two gaps remain: the 10 s start when a seed's *last* fault ends, and a scan of any version counts.
 
+### Independent review of the empty-pool mutant (`da5c0a8`)
+
+**The change made the test weaker.** The mutant had removed only the refusal at the deadline. Once overload shedding also refused
+the scenario's requests, it survived, and the commit made it remove both refusals. The scenario and its assertions were unchanged,
+but no longer showed that the deadline's refusal works with an empty pool. Shedding does not replace it: it starts after two latency
+targets, and exempts long deadlines and hospitals within their share. The tests of a retired version and of a scan that cannot
+fit in memory still failed on the original mutant, but they cover the version check in the same function, not the deadline.
+
+`DeadlineRefusesWithoutOverloadShedding` runs the same load and assertions with a latency target of 60 s, so shedding never
+starts. It passes on the product, and the original mutant, which is back, violates "fail closed" in it at both mask settings. The
+wider mutant stays as `no_refusal`.
+
 ## The long run
 
 100,000 seeds took 45 core-minutes: 230,494 faults, 2,168,205 requests, 1,608,668 exact results and 46.7 million frames.

@@ -65,7 +65,9 @@ function(add_mutant name test_name promise source original replacement)
 endfunction()
 
 # The pool empties.
-add_mutant(no_deadline_refusal EmptyPool "fail closed" server/leader.cc
+add_mutant(no_deadline_refusal DeadlineRefuses "fail closed" server/leader.cc
+           "return check_deadline(attempt)" "return Status()")
+add_mutant(no_refusal EmptyPool "fail closed" server/leader.cc
            "queue_.refuse_matched_attempts" "if (false) queue_.refuse_matched_attempts")
 add_mutant(incomplete_bundle BundleThatReaches "fail closed|recovery|isolation" server/version_pool.cc
            ".half = std::nullopt}" ".half = std::nullopt, .has_partner_half = true}")

@@ -67,24 +67,35 @@ TEST_F(SimulationTest, ASeedGivesTheSameTranscriptEveryTime) {
   EXPECT_EQ(hashes.size(), kSeedCount);
 }
 
-TEST_F(SimulationTest, EmptyPoolDelaysAndThenRefusesBeforeAnyComputation) {
-  for (const size_t scans_per_weight_mask : {1, 4096}) {
-    scenario_.server.scans_per_weight_mask = scans_per_weight_mask;
-    scenario_.dealer_supply_bundles_per_s = 5;
-    start_simulation();
-    offer_load(20, 20s);
-    simulation_->run_for(4s);
-    for (const RequestRecord& record : get_history()) {
-      const bool is_refused = record.status == RequestStatus::kRefused &&
-                              record.error_message.find("the triple pool is empty") != std::string::npos;
-      const bool is_queue_full = record.error_message.find("queue is full") != std::string::npos;
-      require_promise(promise::kFailClosed, record.status == RequestStatus::kSucceeded || is_refused || is_queue_full,
-                      "a request ended with: " + record.error_message);
+class ShortSupplyTest : public SimulationTest {
+ protected:
+  void expect_refusal_of_excess_load() {
+    for (const size_t scans_per_weight_mask : {1, 4096}) {
+      scenario_.server.scans_per_weight_mask = scans_per_weight_mask;
+      scenario_.dealer_supply_bundles_per_s = 5;
+      start_simulation();
+      offer_load(20, 20s);
+      simulation_->run_for(4s);
+      for (const RequestRecord& record : get_history()) {
+        const bool is_refused = record.status == RequestStatus::kRefused &&
+                                record.error_message.find("the triple pool is empty") != std::string::npos;
+        const bool is_queue_full = record.error_message.find("queue is full") != std::string::npos;
+        require_promise(promise::kFailClosed, record.status == RequestStatus::kSucceeded || is_refused || is_queue_full,
+                        "a request ended with: " + record.error_message);
+      }
+      EXPECT_THAT(count_successes(), ::testing::AllOf(::testing::Ge(195), ::testing::Le(250)));
+      EXPECT_EQ(get_checker().get_counters().consumed_bundle_count, count_successes());
+      finish_simulation();
     }
-    EXPECT_THAT(count_successes(), ::testing::AllOf(::testing::Ge(195), ::testing::Le(250)));
-    EXPECT_EQ(get_checker().get_counters().consumed_bundle_count, count_successes());
-    finish_simulation();
   }
+};
+
+TEST_F(ShortSupplyTest, EmptyPoolDelaysAndThenRefusesBeforeAnyComputation) { expect_refusal_of_excess_load(); }
+
+// Overload is detected after two latency targets, so only the deadline can refuse a queued request here.
+TEST_F(ShortSupplyTest, DeadlineRefusesWithoutOverloadShedding) {
+  scenario_.server.latency_target = 60s;
+  expect_refusal_of_excess_load();
 }
 
 TEST_F(SimulationTest, BundleThatReachesOnlyOneServerIsNeverAdmitted) {
