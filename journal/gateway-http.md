@@ -42,6 +42,26 @@ to between a quarter and two thirds. The bare upload was the first 12.5 MB case,
 It used 26 ms of CPU time, against 20 and 14 ms for the later form and polled cases, which do no less work. That suggests
 an effect of the order, which was not tested: the benchmark warms up with one request, so with one decoder process.
 
+## The tail of large uploads
+
+Two 12.5 MB cases missed 150 ms at p99. In a `perf` profile of the benchmark, page faults in the gateway were 14% of all samples,
+and a third of the gateway's own. The decoder's three passes over the pixels were 22%, and were left alone. The table has three
+alternating runs of each build, with every process on the same 4 cores and a load average of 18 to 33 on 32.
+
+| Build | Bare upload, the first case: slowest of 100, ms | With a key | Gateway CPU per bare upload, ms |
+|---|---|---|---|
+| Before | 216, 223, 179 | 187, 143, 190 | 30, 27, 26 |
+| The body comes from the [buffer cache](buffer-cache.md) | 196, 191, 217 | 128, 118, 95 | 20, 22, 16 |
+| The decoders also start, and load DCMTK's dictionary, with the gateway | 105, 125, 102 | 109, 104, 101 | 19, 17, 15 |
+
+So there were two causes, and the guess about the order was right: the first burst started the other decoders.
+A longer warm-up in the benchmark would have hidden what a restarted gateway really does.
+
+A cached buffer is wiped whole, which makes all of it resident. Allocating by `Content-Length` would thus let a request without
+a body cost 128 MiB, so a buffer is at most 2 MiB or eight times the received data. C-STORE uses the same buffer and no longer
+asks for huge pages. With both changes, its p99 to the report in runs of 8 s fell from 165, 144 and 180 ms to 94, 107 and
+97 ms, and its CPU time from 47, 48 and 46 ms to 40, 44 and 40.
+
 ## Priority
 
 Ordering the queue is not enough, since backfill could still hold every thread, decoder, byte of upload memory or slot on

@@ -3,7 +3,9 @@
 #include <cstdio>
 
 #include "base/file.h"
+#include "imaging/dicom/dataset.h"
 #include "imaging/preprocessing.h"
+#include "imaging/system_call_filter.h"
 
 int main(int argument_count, char** arguments) {
   using namespace twinfer::imaging;
@@ -11,7 +13,10 @@ int main(int argument_count, char** arguments) {
   const Preprocessing preprocessing = {.height = static_cast<uint32_t>(std::stoi(arguments[2])),
                                        .width = static_cast<uint32_t>(std::stoi(arguments[3])),
                                        .windowing = static_cast<Windowing>(std::stoi(arguments[4]))};
-  const auto tensor = preprocess_image(*twinfer::read_file(arguments[1], kMaxFileByteCount), preprocessing);
+  const std::string contents = *twinfer::read_file(arguments[1], kMaxFileByteCount);
+  std::ignore = initialize_dcmtk();
+  TWINFER_CHECK(install_system_call_filter().is_ok());  // As in a decoder process.
+  const auto tensor = preprocess_image(contents, preprocessing);
   if (!tensor.is_ok()) {
     fmt::print(stderr, "{}\n", tensor.get_error().message);
     return 1;

@@ -1,11 +1,13 @@
 """The gateway's HTTP interfaces, with unmodified clients, against a running cluster."""
 
+import contextlib
 import gzip
 import json
 import re
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -172,8 +174,7 @@ def test_idempotency_key_gives_one_request(gateway, references):
     assert (conflict.status, "other contents" in conflict.json["error"]) == (409, True)
 
 
-def test_idempotency_keys_are_not_percent_decoded(gateway, references):
-    scan = next(iter(references))
+def test_idempotency_keys_are_not_percent_decoded(gateway, scan):
     keys = ["order-A", "order-%41", "order-%2541", "order-%001", "order-%002"]
     assert len({gateway.submit_scan(scan, key=key).json["request_id"] for key in keys * 2}) == len(keys)
 
@@ -341,3 +342,17 @@ def test_file_name_and_key_reach_no_log_metric_or_spool(cluster, gateway, scan):
     files = [*cluster.directory.glob("nodes/*/log"), *gateway.data_directory.iterdir()]
     for contents in [metrics, gateway.send_request("/v1/status").body, *(path.read_bytes() for path in files)]:
         assert b"Doe-Jane" not in contents
+
+
+def test_every_decoder_runs_with_a_seccomp_filter_before_the_first_upload(start_cluster):
+    def read_status_integer(process_id, key):
+        return int(re.search(rf"^{key}:\s+(\d+)", Path(f"/proc/{process_id}/status").read_text(), re.MULTILINE)[1])
+
+    with start_cluster(gateways=1, round_trip_ms=0, gateway_set="decoder_process_count=3") as cluster:
+        gateway_id = cluster.get_node("gateway0")["pid"]
+        filter_counts = []
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):  # An unrelated process may have ended.
+                if read_status_integer(path.name, "PPid") == gateway_id:
+                    filter_counts.append(read_status_integer(path.name, "Seccomp_filters"))
+        assert filter_counts == [read_status_integer(gateway_id, "Seccomp_filters") + 1] * 3

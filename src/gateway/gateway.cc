@@ -21,6 +21,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                            client::Client::create(loop, network, get_system_random(), config.node.cluster.pairs));
   std::unique_ptr<Gateway> gateway(
       new Gateway(config, loop, disk_executor, metrics, std::move(spool), std::move(client)));
+  TWINFER_RETURN_IF_ERROR(gateway->decoders_.start_processes());
   TWINFER_RETURN_IF_ERROR(gateway->service_.resume_pending_requests());
   gateway->run_periodic_checks();
   gateway->purge_spool_periodically();

@@ -4,9 +4,12 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <future>
 
 #include "base/file.h"
 #include "imaging/decoder_process.h"
+#include "imaging/dicom/dataset.h"
+#include "imaging/system_call_filter.h"
 
 namespace twinfer::imaging {
 namespace {
@@ -41,6 +44,18 @@ DecoderPool::DecoderPool(DecoderPoolOptions options) : options_(std::move(option
 }
 
 DecoderPool::~DecoderPool() = default;
+
+Status DecoderPool::start_processes() {
+  std::vector<std::future<Status>> statuses;
+  statuses.reserve(idle_processes_.size());
+  for (const auto& process : idle_processes_) {
+    statuses.push_back(std::async(std::launch::async, &DecoderProcess::start_process_if_stopped, process.get()));
+  }
+  for (std::future<Status>& status : statuses) {
+    TWINFER_RETURN_IF_ERROR(status.get());
+  }
+  return {};
+}
 
 Result<PixelTensor> DecoderPool::preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing) {
   TWINFER_ASSIGN_OR_RETURN(const std::string payload, call_decoder(preprocessing, file_contents));
@@ -96,6 +111,8 @@ Result<std::string> DecoderPool::call_decoder(const std::optional<Preprocessing>
 Status serve_decoder_requests() {
   mallopt(M_MMAP_THRESHOLD, kMaxHeapAllocationByteCount);
   mallopt(M_TRIM_THRESHOLD, kRetainedHeapByteCount);
+  std::ignore = initialize_dcmtk();  // Opens the data dictionary. Each DICOM file reports a failure again.
+  TWINFER_RETURN_IF_ERROR(install_system_call_filter());
   if (const char ready = 1; !send_bytes(STDIN_FILENO, &ready, 1)) {
     return make_error(ErrorCode::kFailedPrecondition, "standard input is not the socket of a decoder pool");
   }

@@ -15,7 +15,7 @@
 namespace twinfer::imaging {
 
 struct DecoderPoolOptions {
-  // The most files that are decoded at once. A process starts when it is first needed.
+  // The most files that are decoded at once. A process starts at the latest when it is first needed.
   size_t process_count = 1;
   Duration timeout = std::chrono::seconds(60);
   size_t memory_limit_bytes = size_t{3} << 30;  // Per process.
@@ -33,6 +33,9 @@ class DecoderPool {
   explicit DecoderPool(DecoderPoolOptions options);
   // No call may be in progress.
   ~DecoderPool();
+
+  // Starts every process now, so that the first burst of files does not wait for that. No call may be in progress.
+  Status start_processes();
 
   // The results equal those of the functions with the same names in this namespace.
   Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing);

@@ -67,12 +67,17 @@ bool receive_bytes(int socket, void* data, size_t byte_count, TimePoint deadline
   });
 }
 
-Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, std::string_view file_contents) {
-  // An idle process is readable only if it has died, which is not this file's fault.
-  if (pollfd descriptor = {socket_, POLLIN}; process_id_ == 0 || poll(&descriptor, 1, 0) != 0) {
-    stop_process();
-    TWINFER_RETURN_IF_ERROR(start_process());
+Status DecoderProcess::start_process_if_stopped() {
+  // An idle process is readable only if it has died, which is not the next file's fault.
+  if (pollfd descriptor = {socket_, POLLIN}; process_id_ != 0 && poll(&descriptor, 1, 0) == 0) {
+    return {};
   }
+  stop_process();
+  return start_process();
+}
+
+Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, std::string_view file_contents) {
+  TWINFER_RETURN_IF_ERROR(start_process_if_stopped());
   const TimePoint deadline = std::chrono::steady_clock::now() + options_.timeout;
   DecoderResponse response;
   if (!send_bytes(socket_, &request, sizeof(request), deadline) ||

@@ -29,6 +29,7 @@ class DecoderProcess {
   explicit DecoderProcess(const DecoderPoolOptions& options) : options_(options) {}
   ~DecoderProcess() { stop_process(); }
 
+  Status start_process_if_stopped();
   // Starts the process if it is not running.
   Result<std::string> send_request(const DecoderRequest& request, std::string_view file_contents);
 
