@@ -76,6 +76,11 @@ void trust_intermediate_authorities(SSL_CTX* context) {
   X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_PARTIAL_CHAIN);
 }
 
+void wipe_and_free_session(SSL* session) {
+  SSL_set_options(session, SSL_OP_CLEANSE_PLAINTEXT);  // Set earlier, it would also wipe each record after its read.
+  SSL_free(session);
+}
+
 std::string take_openssl_error() {
   const char* reason = ERR_reason_error_string(ERR_get_error());
   ERR_clear_error();

@@ -46,6 +46,9 @@ int refuse_passphrase(char*, int, int, void*);
 // By default, OpenSSL trusts a listed CA only if it is self-signed or its root is listed too.
 void trust_intermediate_authorities(SSL_CTX* context);
 
+// SSL_free(), which alone would leave the last decrypted record in freed memory.
+void wipe_and_free_session(SSL* session);
+
 // Returns the first reason in this thread's OpenSSL error queue, and clears the queue.
 std::string take_openssl_error();
 

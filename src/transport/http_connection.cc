@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/check.h"
+#include "identity/openssl.h"
 
 namespace twinfer::transport {
 namespace {
@@ -19,7 +20,7 @@ TimePoint get_time() { return std::chrono::steady_clock::now(); }
 HttpConnection::HttpConnection(int descriptor, SSL_CTX* tls_context, Duration linger_timeout,
                                std::function<bool()> is_stopping)
     : descriptor_(descriptor),
-      tls_(tls_context == nullptr ? nullptr : SSL_new(tls_context), SSL_free),
+      tls_(tls_context == nullptr ? nullptr : SSL_new(tls_context), identity::wipe_and_free_session),
       linger_timeout_(linger_timeout),
       is_stopping_(std::move(is_stopping)) {
   TWINFER_CHECK(fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0);

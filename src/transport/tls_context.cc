@@ -103,7 +103,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
 }
 
 TlsSession TlsContext::create_session(int socket_descriptor, HandshakeState& handshake) const {
-  TlsSession session = identity::adopt_pointer(SSL_new(context_.get()), SSL_free);
+  TlsSession session = identity::adopt_pointer(SSL_new(context_.get()), identity::wipe_and_free_session);
   // OpenSSL's own read-ahead would move the rest of its buffer to the front after each record.
   BIO* input_buffer = BIO_new(BIO_f_buffer());
   TWINFER_CHECK(input_buffer != nullptr && BIO_set_read_buffer_size(input_buffer, kInputBufferBytes) == 1);
