@@ -66,6 +66,14 @@ The decoder now follows the SOT markers itself.
 A limit on the bytes that DCMTK reads for a command would not work, because it reads whole PDUs of up to 128 KiB.
 `CommandSizeLimiter` therefore follows the PDU and PDV headers.
 
+## Fixed after the review
+
+| Finding | Fix |
+|---|---|
+| The metrics port used cpp-httplib's own loop. One `ECONNABORTED` closed it, and a client that kept sending headers held one of its four threads without a limit | It shares `transport::HttpListener` with the gateway |
+| cpp-httplib percent-decodes header values, so the idempotency keys `a%41` and `aA` were equal | The listener parses the values again from the received bytes. A key with such an escape that an older gateway stored is no longer found, so its repetition is a new request |
+| An HTTP connection called `SSL_shutdown` after a fatal error, which OpenSSL forbids | No TLS call follows such an error |
+
 ## Wrong guesses
 
 - cpp-httplib answers 500 for descriptors from 1024 on, and DCMTK uses `select`. Both depend on build options, and
@@ -92,7 +100,4 @@ A limit on the bytes that DCMTK reads for a command would not work, because it r
 
 - OpenSSL calls the choice between two matching providers "indeterminate". The gateway's TLS 1.2 needs the default one,
   and gets it; `IsNotSelectedWithoutItsQuery` would show a change.
-- OpenSSL forbids `SSL_shutdown` after a fatal error, and an HTTP connection may still call it before it closes.
-- The nodes' metrics port still uses cpp-httplib's accept loop. A health check detects its loss.
-- cpp-httplib percent-decodes header values, so the idempotency keys `a%41` and `aA` are equal. Other contents under an
-  equal key give 409. It also accepts a truncated gzip body; the decoders refuse a truncated file.
+- cpp-httplib accepts a truncated gzip body; the decoders refuse a truncated file.
