@@ -21,6 +21,17 @@ constexpr double kGrowthFactor = 1.15;
 // Buffers in the network can hide congestion from the engine, so a late batch suspends the fast growth.
 constexpr int kLatencyTargetsPerRaiseDelay = 20;
 
+// The tolerated latency is this multiple of a late batch's, so that the limit grows again.
+constexpr double kToleranceFactor = 1.25;
+// It loses this share per latency while the limit is in use, which tests whether fewer scans have become faster.
+constexpr double kToleranceDecay = 0.04;
+// A leader that is congested for this share of the time is at its capacity, whatever the throughput.
+constexpr double kCapacityCongestedShare = 0.8;
+// Shares of the peak below which a sample counts as below the capacity: without and with `requires_fewer_scans`.
+constexpr double kLowThroughputShare = 0.95;
+constexpr double kReducedThroughputShare = 0.8;
+constexpr double kReducedRunningShare = 0.85;
+
 }  // namespace
 
 ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target, size_t max_scan_count)
@@ -34,7 +45,7 @@ ConcurrencyLimiter::ConcurrencyLimiter(EventLoop& loop, Duration latency_target,
 double ConcurrencyLimiter::Latency::get_target_s(Duration latency_target) const {
   const double share_s = kEvaluationShare * to_seconds(latency_target);
   return std::max({share_s - to_seconds(get_margin()), std::min(kSlowdownFactor * to_seconds(minimum), share_s),
-                   kSlowdownFactor * to_seconds(unloaded_minimum.value_or(Duration::zero()))});
+                   kSlowdownFactor * to_seconds(unloaded_minimum.value_or(Duration::zero())), tolerated_s});
 }
 
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
@@ -48,14 +59,15 @@ bool ConcurrencyLimiter::is_latency_unloaded(ModelVersionId version_id) const {
          latency->second.mean < kUnloadedSlowdownFactor * latency->second.minimum;
 }
 
-ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count) {
+ConcurrencyLimiter::Ticket ConcurrencyLimiter::start_batch(ModelVersionId version_id, size_t scan_count,
+                                                           const Usage& usage) {
   advance_time();
   running_count_ += scan_count;
   start_times_.insert(update_time_);
-  return {version_id, scan_count, update_time_, scan_seconds_};
+  return {version_id, scan_count, update_time_, scan_seconds_, usage};
 }
 
-void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
+void ConcurrencyLimiter::finish_batch(const Ticket& ticket, const Usage& usage, bool is_overloaded) {
   advance_time();
   running_count_ -= ticket.scan_count;
   start_times_.erase(start_times_.find(ticket.start_time));
@@ -72,28 +84,53 @@ void ConcurrencyLimiter::finish_batch(const Ticket& ticket) {
   latency.mean += (elapsed - latency.mean) / 8;
 
   const double elapsed_s = to_seconds(elapsed);
-  const double mean_running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s;
-  if (mean_running_count < kMinLimit + 1 || latency.unloaded_minimum) {
+  const Sample sample = {
+      .running_count = (scan_seconds_ - ticket.start_scan_seconds) / elapsed_s,
+      .bytes_per_s = static_cast<double>(usage.received_bytes - ticket.start_usage.received_bytes) / elapsed_s,
+      .congested_share = to_seconds(usage.congested_time - ticket.start_usage.congested_time) / elapsed_s};
+  if (sample.running_count < kMinLimit + 1 || latency.unloaded_minimum) {
     latency.unloaded_minimum = std::min(latency.unloaded_minimum.value_or(elapsed), elapsed);
   }
-  // Scans that are late at the lowest limit are not late because of their number: the link or a server has slowed.
-  if (std::max(limit_, mean_running_count) < kMinLimit + 1) {
-    latency.unloaded_minimum = elapsed;
+
+  // On a pair that is not full, only a batch that misses the whole latency target says something about the limit.
+  const bool is_saturated = sample.running_count >= kSaturationShare * static_cast<double>(get_limit());
+  const bool may_lower_limit = is_saturated || elapsed > latency_target_;
+  if (is_saturated) {
+    latency.tolerated_s *= 1 - kToleranceDecay * static_cast<double>(ticket.scan_count) / sample.running_count;
+  }
+  latency.tolerated_s = std::min(latency.tolerated_s, kSlowdownFactor * elapsed_s);
+  // The follower's or the network's capacity can fluctuate unseen, so a lower throughput alone raises the target only
+  // up to `max_unproven_s`, and not during an overload.
+  const double max_unproven_s = kToleranceFactor * to_seconds(latency_target_);
+  const bool requires_fewer_scans = is_overloaded || elapsed_s > max_unproven_s;
+  const bool is_below_capacity =
+      compare_with_peak(sample, requires_fewer_scans) || std::max(limit_, sample.running_count) < kMinLimit + 1;
+  if (is_below_capacity && may_lower_limit && elapsed_s > latency.get_target_s(latency_target_)) {
+    latency.tolerated_s =
+        requires_fewer_scans ? kToleranceFactor * elapsed_s : std::min(kToleranceFactor * elapsed_s, max_unproven_s);
+    peak_ = sample;
   }
 
   // By Little's law, `fitting_count` scans take `target_s` at the throughput that this batch saw.
   const double target_s = latency.get_target_s(latency_target_);
-  const double fitting_count = mean_running_count * target_s / elapsed_s;
-  // On a pair that is not full, only a batch that misses the whole latency target says something about the limit.
-  const bool is_saturated = mean_running_count >= kSaturationShare * static_cast<double>(get_limit());
+  const double fitting_count = sample.running_count * target_s / elapsed_s;
   const bool is_late = elapsed_s > target_s;
-  if (is_late ? (is_saturated || elapsed > latency_target_) && fitting_count < limit_
-              : is_saturated && fitting_count > limit_) {
+  if (is_late ? may_lower_limit && fitting_count < limit_ : is_saturated && fitting_count > limit_) {
     limit_ = std::clamp(limit_ + kGain * (fitting_count - limit_), std::min(kMinLimit, max_limit_), max_limit_);
     if (is_late) {
       next_raise_time_ = update_time_ + kLatencyTargetsPerRaiseDelay * latency_target_;
     }
   }
+}
+
+bool ConcurrencyLimiter::compare_with_peak(const Sample& sample, bool requires_fewer_scans) {
+  if (sample.bytes_per_s > peak_.bytes_per_s || sample.congested_share > kCapacityCongestedShare ||
+      (requires_fewer_scans && sample.running_count > peak_.running_count)) {
+    peak_ = sample;
+  }
+  return requires_fewer_scans ? sample.bytes_per_s < kReducedThroughputShare * peak_.bytes_per_s &&
+                                    sample.running_count < kReducedRunningShare * peak_.running_count
+                              : sample.bytes_per_s < kLowThroughputShare * peak_.bytes_per_s;
 }
 
 void ConcurrencyLimiter::raise_limit_if_reached(ModelVersionId version_id, double limit_share) {

@@ -13,9 +13,9 @@ class ConcurrencyLimiterTest : public ::testing::Test {
  protected:
   void run_batches(size_t batch_count, Duration latency) {
     for (size_t index = 0; index < batch_count; ++index) {
-      const ConcurrencyLimiter::Ticket ticket = limiter_.start_batch(version_id_, 1);
+      const ConcurrencyLimiter::Ticket ticket = limiter_.start_batch(version_id_, 1, {});
       loop_.run_for(latency);
-      limiter_.finish_batch(ticket);
+      limiter_.finish_batch(ticket, {}, /*is_overloaded=*/false);
     }
   }
 

@@ -347,12 +347,12 @@ Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservati
 
   ModelLoad& load = *find_load(record.version_id);
   load.expedited_count += is_expedited ? 1 : 0;
-  running_batches_.emplace(batch_id,
-                           RunningBatch{.weight_mask_id = batch.weight_mask_id,
-                                        .load = &load,
-                                        .ticket = load.limiter.start_batch(record.version_id, batch.scans.size()),
-                                        .reservations = std::move(reservations),
-                                        .is_expedited = is_expedited});
+  running_batches_.emplace(
+      batch_id, RunningBatch{.weight_mask_id = batch.weight_mask_id,
+                             .load = &load,
+                             .ticket = load.limiter.start_batch(record.version_id, batch.scans.size(), get_usage()),
+                             .reservations = std::move(reservations),
+                             .is_expedited = is_expedited});
   TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
   session_.record_log.propose_record(std::move(record), std::move(proposal), [this, batch_id] {
     return session_.batch_runner.start_batch(batch_id, [this, batch_id] { finish_batch(batch_id); });
@@ -360,9 +360,13 @@ Status Leader::propose_batch(Batch batch, std::vector<ScanReservation> reservati
   return {};
 }
 
+ConcurrencyLimiter::Usage Leader::get_usage() const {
+  return {session_.engine.get_counters().received.frame_bytes, session_.engine.get_congested_time()};
+}
+
 void Leader::finish_batch(BatchId batch_id) {
   const RunningBatch batch = std::move(running_batches_.extract(batch_id).mapped());
-  batch.load->limiter.finish_batch(batch.ticket);
+  batch.load->limiter.finish_batch(batch.ticket, get_usage(), batch.load->overload_detector.is_overloaded());
   batch.load->expedited_count -= batch.is_expedited ? 1 : 0;
   pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
   session_.request_update();

@@ -73,6 +73,7 @@ class Leader final : public SessionRole {
   // From the session's start. The earliest goes first on the workers and the link.
   Duration compute_batch_deadline(const Batch& batch, bool is_expedited);
   Status propose_batch(Batch batch, std::vector<ScanReservation> reservations, bool is_expedited = false);
+  ConcurrencyLimiter::Usage get_usage() const;
   void finish_batch(BatchId batch_id);
 
   // The last time at which the attempt can start and still finish by `end_time`.

@@ -4,6 +4,17 @@
 namespace twinfer::simulation {
 namespace {
 
+void schedule_link_change(Simulation& simulation, Duration delay, const transport::testing::LinkConditions& link) {
+  Environment& environment = simulation.get_environment();
+  environment.loop.post_after(
+      delay, [&environment, link] { environment.internet.set_link_conditions("pair0-party0", "pair0-party1", link); });
+}
+
+// Keeps one thread of `workers` busy for the rest of the simulation.
+void occupy_worker(Executor& workers) {
+  workers.submit(0, [&workers] { occupy_worker(workers); });
+}
+
 TEST_P(SimulatedLoadTest, CapacityIsServedWithoutRefusals) {
   start_simulation();
   schedule_load(get_capacity_scans_per_s(), 0s, 60s);
@@ -47,12 +58,67 @@ TEST_P(SimulatedLoadTest, BurstIsDelayedAndNotRefused) {
 TEST_P(SimulatedLoadTest, LimitAdaptsToALongerRoundTrip) {
   start_simulation();
   schedule_load(0.7 * get_capacity_scans_per_s(), 0s, 70s);
-  run_until_time(10s);
   scenario_.peer_link.delay = 35ms;
-  simulation_->get_environment().internet.set_link_conditions("pair0-party0", "pair0-party1", scenario_.peer_link);
+  schedule_link_change(*simulation_, 10s, scenario_.peer_link);
   run_until_time(80s);
-  summarize_requests(10s, 50s);
-  EXPECT_EQ(summarize_requests(50s, 70s).get_miss_count(), 0);
+  EXPECT_EQ(summarize_requests(10s, 70s).get_miss_count(), 0);
+}
+
+TEST_P(SimulatedLoadTest, FluctuatingJitterCausesNoRefusals) {
+  start_simulation();
+  schedule_load(0.86 * get_capacity_scans_per_s(), 0s, 60s);
+  Generator generator(scenario_.seed);
+  for (Duration time = 10s; time < 60s; time += 2s + generator.draw_duration(6s)) {
+    scenario_.peer_link.jitter = 4ms + generator.draw_duration(18ms);
+    schedule_link_change(*simulation_, time, scenario_.peer_link);
+  }
+  run_until_time(70s);
+  const Summary summary = summarize_requests(10s, 60s);
+  EXPECT_EQ(summary.get_miss_count(), 0);
+  EXPECT_LE(get_quantile(summary.succeeded_s, 0.99), 5);
+}
+
+TEST_P(SimulatedLoadTest, ShortPausesOfBothServersCauseNoRefusals) {
+  start_simulation();
+  schedule_load(0.7 * get_capacity_scans_per_s(), 0s, 60s);
+  Generator generator(scenario_.seed);
+  for (const size_t server_index : {0, 1}) {
+    for (Duration time = 10s; time < 60s; time += 1ms + generator.draw_duration(200ms)) {
+      const Fault pause = {
+          .kind = FaultKind::kServerPause, .duration = generator.draw_duration(60ms), .server_index = server_index};
+      simulation_->get_environment().loop.post_after(time, [this, pause] { simulation_->start_fault(pause); });
+      time += pause.duration;
+    }
+  }
+  run_until_time(70s);
+  const Summary summary = summarize_requests(10s, 60s);
+  EXPECT_EQ(summary.get_miss_count(), 0);
+  EXPECT_LE(get_quantile(summary.succeeded_s, 0.99), 5);
+}
+
+// The leader sees no congestion in this test and the next.
+TEST_P(SimulatedLoadTest, OverloadOfASlowFollowerKeepsMostResultsTimely) {
+  start_simulation();
+  schedule_load(3 * get_capacity_scans_per_s(), 0s, 50s);
+  run_until_time(10s);
+  for (size_t index = 1; index < scenario_.worker_thread_count; ++index) {
+    occupy_worker(simulation_->get_cluster().get_servers()[1].process->workers);
+  }
+  run_until_time(60s);
+  EXPECT_THAT(get_quantile(summarize_requests(20s, 50s).succeeded_s, 0.5),
+              ::testing::AllOf(::testing::Gt(1), ::testing::Le(3)));
+}
+
+TEST_P(SimulatedLoadTest, FluctuatingBandwidthBehindLongQueuesKeepsTheLimitBounded) {
+  scenario_.server.peer_connection_count = 16;
+  start_simulation();
+  schedule_load(1.2 * get_capacity_scans_per_s(), 0s, 90s);
+  Generator generator(scenario_.seed);
+  for (Duration time = 0s; time < 90s; time += 2s) {
+    scenario_.peer_link.bandwidth_mbit_s = static_cast<double>(10 + generator.draw_index(7));
+    schedule_link_change(*simulation_, time, scenario_.peer_link);
+  }
+  EXPECT_LE(run_until_time(90s).running_scan_limit(), 36);
 }
 
 TEST_P(SimulatedLoadTest, FastLinkIsUsedFromAColdStart) {
