@@ -49,8 +49,14 @@ double ConcurrencyLimiter::Latency::get_target_s(Duration latency_target) const 
 }
 
 Duration ConcurrencyLimiter::get_expected_latency(ModelVersionId version_id) const {
-  const auto latency = latencies_.find(version_id);
-  return latency == latencies_.end() ? Duration::zero() : latency->second.mean + latency->second.get_margin();
+  const auto entry = latencies_.find(version_id);
+  if (entry == latencies_.end()) {
+    return Duration::zero();
+  }
+  // Batches far above the target, such as the first of a session, have lowered the limit, so the next will be faster.
+  const Latency& latency = entry->second;
+  return std::min(latency.mean + latency.get_margin(),
+                  std::max(latency_target_, from_seconds(latency.get_target_s(latency_target_) / kEvaluationShare)));
 }
 
 bool ConcurrencyLimiter::is_latency_unloaded(ModelVersionId version_id) const {

@@ -37,5 +37,18 @@ TEST_F(ConcurrencyLimiterTest, SteadyLatencyCountsAsUnloadedUntilItRises) {
   EXPECT_FALSE(limiter_.is_latency_unloaded(version_id_));
 }
 
+// The leader would otherwise refuse attempts whose deadlines are still 7 s away.
+TEST_F(ConcurrencyLimiterTest, ConvoyOfSlowBatchesDoesNotInflateTheExpectedLatency) {
+  const ConcurrencyLimiter::Ticket ticket = limiter_.start_batch(version_id_, limiter_.get_limit(), {});
+  loop_.run_for(7s);
+  limiter_.finish_batch(ticket, {}, /*is_overloaded=*/false);
+  EXPECT_NEAR(to_seconds(limiter_.get_expected_latency(version_id_)), 3, 0.01);
+}
+
+TEST_F(ConcurrencyLimiterTest, ExpectedLatencyOfADeepModelExceedsTheLatencyTarget) {
+  run_batches(2, 9s);
+  EXPECT_EQ(limiter_.get_expected_latency(version_id_), 9s);
+}
+
 }  // namespace
 }  // namespace twinfer::server

@@ -44,14 +44,24 @@ bool FairShare::is_within_share(const std::string& hospital_name) const {
   return get_arrival_count(hospital_name) - 0.5 <= share_count_;
 }
 
-bool FairShare::is_outnumbered(const std::string& hospital_name) const {
+const std::string* FairShare::find_dominant_hospital() const {
   double total_count = 0;
-  double largest_other_count = 0;
   for (const auto& [name, count] : arrival_counts_) {
     total_count += count;
-    largest_other_count = std::max(largest_other_count, name == hospital_name ? 0 : count);
   }
-  return largest_other_count > total_count / 2;
+  const auto dominant =
+      std::ranges::find_if(arrival_counts_, [&](const auto& entry) { return entry.second > total_count / 2; });
+  return dominant == arrival_counts_.end() ? nullptr : &dominant->first;
+}
+
+bool FairShare::is_dominant(const std::string& hospital_name) const {
+  const std::string* dominant_name = find_dominant_hospital();
+  return dominant_name != nullptr && *dominant_name == hospital_name;
+}
+
+bool FairShare::is_outnumbered(const std::string& hospital_name) const {
+  const std::string* dominant_name = find_dominant_hospital();
+  return dominant_name != nullptr && *dominant_name != hospital_name;
 }
 
 }  // namespace twinfer::server

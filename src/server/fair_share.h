@@ -21,10 +21,15 @@ class FairShare {
   double get_arrival_count(const std::string& hospital_name) const;
   // Whether a fair division would have admitted all recent attempts of the hospital, as of update_share().
   bool is_within_share(const std::string& hospital_name) const;
+  // Whether the hospital sent most of the recent attempts.
+  bool is_dominant(const std::string& hospital_name) const;
   // Whether one other hospital sent most of the recent attempts.
   bool is_outnumbered(const std::string& hospital_name) const;
 
  private:
+  // Null unless one hospital sent most of the recent attempts.
+  const std::string* find_dominant_hospital() const;
+
   Duration time_constant_;
   TimePoint update_time_;
   std::map<std::string, double> arrival_counts_;

@@ -126,7 +126,7 @@ void Leader::update_loads() {
   queue_.visit_matched_attempts([this](const AttemptRequest& request) {
     if (ModelLoad* load = find_load(request.version_id)) {
       ++(request.is_backlog ? load->backlog_count : load->queued_count);
-      load->has_expiring_backlog |= request.is_backlog && is_expiring(request);
+      load->has_expiring_backlog |= is_expiring_backlog(request);
     }
   });
   const TimePoint now = session_.server.loop.get_time();
@@ -136,20 +136,34 @@ void Leader::update_loads() {
   }
 }
 
+size_t Leader::count_reserved_bundles(const AttemptRequest& request) {
+  const ModelLoad& load = *find_load(request.version_id);
+  const size_t slot_count = pool_.find_pool(request.version_id)->get_slot_count();
+  // A flood drains the pool before it forms a queue or exceeds its fair share.
+  const bool is_flooding =
+      load.fair_share.is_dominant(request.hospital_name) &&
+      load.fair_share.get_arrival_count(request.hospital_name) > static_cast<double>(slot_count) / 2;
+  const bool is_excess =
+      is_flooding || (load.is_contended() && !load.fair_share.is_within_share(request.hospital_name));
+  const bool may_use_reserve = !is_excess || load.limiter.get_running_count() == 0 || is_expiring_backlog(request);
+  return may_use_reserve ? 0 : slot_count / kSlotsPerReservedBundle;
+}
+
 bool Leader::has_resources(const AttemptRequest& request) {
   const VersionPool* pool = pool_.find_pool(request.version_id);
   if (pool == nullptr || memory_.get_free_bytes() < pool->get_model().tiled->scan_memory_bytes) {
     return false;
   }
-  const ModelLoad& load = *find_load(request.version_id);
-  const bool may_use_reserve = !load.is_contended() || load.fair_share.is_within_share(request.hospital_name);
-  if (load.limiter.get_running_count() == 0 || (request.is_backlog && is_expiring(request))) {
-    return pool->has_ready_bundle();
-  }
+  const ConcurrencyLimiter& limiter = find_load(request.version_id)->limiter;
   // On a busy pair a scan waits for its weight mask in the queue, where it can still be refused or moved.
-  const size_t usable_count =
-      load.limiter.is_latency_unloaded(request.version_id) ? pool->get_ready_count() : pool->get_opened_count();
-  return usable_count > (may_use_reserve ? 0 : pool->get_slot_count() / kSlotsPerReservedBundle);
+  const bool may_start_early = limiter.get_running_count() == 0 ||
+                               (limiter.is_latency_unloaded(request.version_id) && pool->is_below_early_scan_limit()) ||
+                               (is_expiring_backlog(request) && !pool->has_awaited_mask());
+  return (may_start_early ? pool->get_ready_count() : pool->get_opened_count()) > count_reserved_bundles(request);
+}
+
+TakenBundle Leader::take_bundle(const AttemptRequest& request) {
+  return pool_.find_pool(request.version_id)->take_bundle(count_reserved_bundles(request));
 }
 
 bool Leader::is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share) {
@@ -223,7 +237,7 @@ Status Leader::admit_expedited_scans() {
     if (attempt == nullptr) {
       break;
     }
-    TakenBundle bundle = pool_.find_pool(attempt->get_request().version_id)->take_bundle();
+    TakenBundle bundle = take_bundle(attempt->get_request());
     Batch batch;
     std::vector<ScanReservation> reservations;
     add_scan(std::move(attempt), std::move(bundle), batch, reservations);
@@ -283,7 +297,7 @@ Status Leader::admit_scans() {
     if (attempt == nullptr) {
       break;
     }
-    TakenBundle bundle = pool_.find_pool(attempt->get_request().version_id)->take_bundle();
+    TakenBundle bundle = take_bundle(attempt->get_request());
     if (!batch.scans.empty() &&
         (batch.weight_mask_id != bundle.weight_mask_id || batch.scans.size() == max_scan_count)) {
       TWINFER_RETURN_IF_ERROR(propose_batch(std::exchange(batch, {}), std::exchange(reservations, {})));
@@ -366,9 +380,14 @@ ConcurrencyLimiter::Usage Leader::get_usage() const {
 
 void Leader::finish_batch(BatchId batch_id) {
   const RunningBatch batch = std::move(running_batches_.extract(batch_id).mapped());
-  batch.load->limiter.finish_batch(batch.ticket, get_usage(), batch.load->overload_detector.is_overloaded());
+  // Short deadlines keep the queue too short for the overload detector.
+  const bool is_overloaded =
+      batch.load->overload_detector.is_overloaded() || batch.load->refusal_time > batch.ticket.start_time;
+  batch.load->limiter.finish_batch(batch.ticket, get_usage(), is_overloaded);
   batch.load->expedited_count -= batch.is_expedited ? 1 : 0;
-  pool_.find_pool(batch.ticket.version_id)->finish_scans(batch.weight_mask_id, batch.ticket.scan_count);
+  pool_.find_pool(batch.ticket.version_id)
+      ->finish_scans(batch.weight_mask_id, batch.ticket.scan_count,
+                     batch.load->limiter.is_latency_unloaded(batch.ticket.version_id));
   session_.request_update();
 }
 
@@ -380,11 +399,14 @@ TimePoint Leader::get_latest_start_time(const AttemptRequest& request, TimePoint
 Status Leader::check_deadline(Attempt& attempt) {
   const AttemptRequest& request = attempt.get_request();
   TWINFER_RETURN_IF_ERROR(pool_.check_version(request.version_id));
-  // The first scans after an outage inflate the expected latency, so backlog may start until its deadline.
+  // The expected latency is unreliable after an outage, so backlog may start until its deadline.
   const TimePoint latest_start_time =
       request.is_backlog ? request.deadline : get_latest_start_time(request, request.deadline);
   if (session_.server.loop.get_time() <= std::max(latest_start_time, request.arrival_time + kMinQueueTime)) {
     return {};
+  }
+  if (ModelLoad* load = find_load(request.version_id)) {
+    load->refusal_time = session_.server.loop.get_time();
   }
   return explain_refusal(attempt, "its deadline");
 }

@@ -35,6 +35,7 @@ class Leader final : public SessionRole {
     size_t backlog_count = 0;
     size_t expedited_count = 0;
     bool has_expiring_backlog = false;  // Expedited scans would take the slots that it needs.
+    TimePoint refusal_time = TimePoint::min();
 
     // Whether hospitals compete for admission, beyond the queueing of a normal load.
     bool is_contended() const;
@@ -54,8 +55,11 @@ class Leader final : public SessionRole {
   void release_unused_memory();
   void use_spare_capacity();
 
+  // The bundles that the attempt must leave to the hospitals within their fair share. Requires a loaded version.
+  size_t count_reserved_bundles(const AttemptRequest& request);
   // Whether there is a ready bundle that the attempt may take, and memory for its scan.
   bool has_resources(const AttemptRequest& request);
+  TakenBundle take_bundle(const AttemptRequest& request);
   // Whether there are resources and a slot for one more scan beside those of the unproposed `batch`.
   bool is_admissible(const AttemptRequest& request, const Batch& batch, double limit_share = 1);
   // Under contention, the attempts of a hospital within its fair share need no slot, and overtake running scans.
@@ -64,6 +68,7 @@ class Leader final : public SessionRole {
   bool is_sheddable(const AttemptRequest& request);
   // Whether a request that has waited long must start soon to meet its deadline.
   bool is_expiring(const AttemptRequest& request);
+  bool is_expiring_backlog(const AttemptRequest& request) { return request.is_backlog && is_expiring(request); }
   // Expiring requests, then new ones with the hospitals in turn, then the remaining backlog.
   std::unique_ptr<Attempt> pop_admissible_attempt(const Batch& batch);
   Status admit_expedited_scans();

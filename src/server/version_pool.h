@@ -33,6 +33,10 @@ class VersionPool {
   size_t get_ready_count() const;
   // Ready bundles whose weight mask is open, so that their scans wait for nothing.
   size_t get_opened_count() const;
+  // An early scan is one that starts before its weight mask is open, which makes its F foreground traffic.
+  bool is_below_early_scan_limit() const { return early_scan_count_ < early_scan_limit_; }
+  // Whether a weight mask is not open although all its scans have started.
+  bool has_awaited_mask() const;
   // The memory that one server needs to run one scan from an empty pool.
   size_t get_minimum_memory_bytes() const;
 
@@ -49,10 +53,12 @@ class VersionPool {
   void drop_newest_slot();
 
   bool has_ready_bundle() const { return std::ranges::any_of(slots_, &Slot::is_ready); }
-  // Takes the oldest ready bundle, preferring those whose weight mask is open. Requires has_ready_bundle().
-  TakenBundle take_bundle();
-  // Closes the mask once `scans_per_weight_mask` scans have finished under it.
-  void finish_scans(WeightMaskId mask_id, size_t scan_count);
+  // Takes the oldest ready bundle, preferring those whose weight mask is open while they exceed `reserved_count`, and
+  // the others otherwise. Requires has_ready_bundle().
+  TakenBundle take_bundle(size_t reserved_count);
+  // Closes the mask once `scans_per_weight_mask` scans have finished under it. Early scans raise their limit if
+  // `is_latency_unloaded`, and lower it otherwise.
+  void finish_scans(WeightMaskId mask_id, size_t scan_count, bool is_latency_unloaded);
 
   // True without a running scan or an uncommitted mask.
   bool is_idle() const;
@@ -66,6 +72,7 @@ class VersionPool {
     bool is_committed = false;
     bool is_opened = false;
     size_t assigned_count = 0;  // Slots, running scans and finished scans.
+    size_t early_count = 0;     // Running early scans.
     size_t finished_count = 0;
   };
   struct Slot {
@@ -100,6 +107,8 @@ class VersionPool {
   std::list<MaskState> masks_;  // Oldest first.
   std::list<Slot> slots_;       // Oldest first.
   size_t running_scan_count_ = 0;
+  size_t early_scan_count_ = 0;
+  size_t early_scan_limit_ = 2;
   Duration pacing_duration_{};
   Lifetime lifetime_;
 };

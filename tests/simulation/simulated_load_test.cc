@@ -45,6 +45,20 @@ TEST_P(SimulatedLoadTest, ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat) {
   EXPECT_GE(quietest.succeeded_s.size(), 2 * quietest.get_miss_count());
 }
 
+// The flood's arrivals are evenly spaced, so it drains the pool without a burst and while the latency is still low.
+TEST_P(SimulatedLoadTest, StartOfAFloodLeavesOpenWeightMasksToOtherHospitals) {
+  start_simulation();
+  const Duration interval = from_seconds(1 / (1.7 * get_capacity_scans_per_s()));
+  for (size_t index = 1; get_time() < start_time_ + 60s; ++index) {
+    simulation_->get_hospital(index % 5 == 0 ? 1 + index % (kHospitalCount - 1) : 0).submit_scan(10s);
+    simulation_->run_for(interval);
+  }
+  run_until_time(70s);
+  const Summary others = summarize_requests(0s, 60s, kOtherHospitals);
+  EXPECT_EQ(others.get_miss_count(), 0);
+  EXPECT_LE(get_quantile(others.succeeded_s, 1), 3);
+}
+
 TEST_P(SimulatedLoadTest, BurstIsDelayedAndNotRefused) {
   start_simulation();
   schedule_load(0.4 * get_capacity_scans_per_s(), 0s, 20s, kOtherHospitals);
@@ -105,8 +119,7 @@ TEST_P(SimulatedLoadTest, OverloadOfASlowFollowerKeepsMostResultsTimely) {
     occupy_worker(simulation_->get_cluster().get_servers()[1].process->workers);
   }
   run_until_time(60s);
-  EXPECT_THAT(get_quantile(summarize_requests(20s, 50s).succeeded_s, 0.5),
-              ::testing::AllOf(::testing::Gt(1), ::testing::Le(3)));
+  EXPECT_GE(summarize_requests(20s, 50s).timely_scans_per_s, 0.6 * get_capacity_scans_per_s());
 }
 
 TEST_P(SimulatedLoadTest, FluctuatingBandwidthBehindLongQueuesKeepsTheLimitBounded) {
@@ -150,6 +163,24 @@ TEST_P(SimulatedLoadTest, BacklogAboveTheSpareCapacityDelaysNewRequestsInsteadOf
   cut_regions(5s, 20s);
   run_until_time(90s);
   EXPECT_EQ(summarize_requests(0s, 60s).get_miss_count(), 0);
+}
+
+// Scans that awaited different weight masks together would share the link, and all finish as late as the last.
+TEST_P(SimulatedLoadTest, RestartedPairStartsExpiringBacklogOneWeightMaskAtATime) {
+  start_simulation();
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s});
+  run_until_time(1s);
+  for (size_t index = 0; index < 16; ++index) {
+    simulation_->get_hospital(index).submit_scan(20s);
+  }
+  run_until_time(20100ms);
+  const server::Server& leader = *simulation_->get_cluster().get_servers()[0].process->server;
+  ASSERT_TRUE(simulation_->run_until([&] { return leader.report_load().is_ready(); }, 2s));
+  // The link opens 4 weight masks in this time.
+  simulation_->run_for(1300ms);
+  EXPECT_LE(leader.report_load().running_scan_count(), 5 * GetParam());
+  run_until_time(30s);
+  EXPECT_GE(summarize_requests(0s, 2s).succeeded_s.size(), 6);
 }
 
 TEST_P(SimulatedLoadTest, CutBetweenRegionsEndsShorterDeadlinesWithACauseAndARetryDelay) {
