@@ -8,6 +8,7 @@ Example:
 
 import argparse
 import json
+import math
 import os
 from dataclasses import replace
 from pathlib import Path
@@ -42,8 +43,10 @@ def compare_plan(arguments: argparse.Namespace) -> None:
     program = Program(arguments.binary, sorted(os.sched_getaffinity(0)))
     target_s = arguments.latency_target_s
     flags = [f"--{name}={getattr(arguments, name.replace('-', '_'))}" for name in HARDWARE_DEFAULTS]
-    flags += ["--peak-rate=1", f"--latency-target-s={target_s}", "--json"]
-    plan = json.loads(program.run_command("plan", arguments.model, *flags)) | {"latency_p99_s": target_s}
+    command = ["plan", arguments.model, *flags, f"--latency-target-s={target_s}", "--json"]
+    max_rate = json.loads(program.run_command(*command, "--peak-rate=1"))["pair_rate_scans_per_s"]
+    rate = math.floor(1000 * max_rate) / 1000
+    plan = json.loads(program.run_command(*command, f"--peak-rate={rate}", "--pairs=1")) | {"latency_p99_s": target_s}
     row = Row(
         server_core_count=arguments.server_cores,
         dealer_core_count=arguments.dealer_cores,
@@ -54,7 +57,7 @@ def compare_plan(arguments: argparse.Namespace) -> None:
         f"memory_limit_mib={plan['server_memory_limit_mib']}",
     )
     planned_row = replace(
-        row, measures_idle_latency=True, rate_scans_per_s=plan["pair_rate_scans_per_s"], duration_s=arguments.duration_s
+        row, measures_idle_latency=True, rate_scans_per_s=rate, duration_s=arguments.duration_s
     ).add_settings(f"latency_target_s={target_s}")
     saturated_row = replace(row, rate_scans_per_s=1.5 * plan["pair_capacity_scans_per_s"], duration_s=60).add_settings(
         f"latency_target_s={3 * target_s}"
@@ -70,11 +73,13 @@ def compare_plan(arguments: argparse.Namespace) -> None:
         "server_cpu_s_per_scan": planned["leader_cpu_s"],
         "dealer_cpu_s_per_scan": planned["dealer_cpu_s"],
     }
-    print(f"at {plan['pair_rate_scans_per_s']:.2f} scans/s and memory_limit_mib={plan['server_memory_limit_mib']}")
+    print(f"at {rate:.2f} scans/s and memory_limit_mib={plan['server_memory_limit_mib']}")
     print(f"{'':<28}{'predicted':>10}{'measured':>10}{'error':>8}")
     for key, value in measured.items():
         outcome = f"{'misses':>10}" if value is None else f"{value:>10.3f}{plan[key] / value - 1:>+8.0%}"
         print(f"{key:<28}{plan[key]:>10.3f}{outcome}")
+    if server_cpu_s := measured["server_cpu_s_per_scan"]:
+        print(f"this machine has --core-speed {plan['server_cpu_s_per_scan'] / server_cpu_s:.2f}")
 
 
 if __name__ == "__main__":

@@ -14,6 +14,7 @@ constexpr double kServerSecondsPerByte = 1.65e-9;
 constexpr double kServerSecondsPerFlight = 0.3e-3;
 constexpr double kDealerSecondsPerMultiplication = 25e-12;
 constexpr double kDealerSecondsPerByte = 1.2e-9;
+constexpr double kDealerSecondsPerWeightMaskByte = 0.4e-9;  // A dealer expands a mask, but does not send it.
 // A server's timers and heartbeats use this share of one core at any load.
 constexpr double kServerIdleCoreShare = 0.016;
 // A layer is a gate and the next product's opening. Two of its flights open a whole ring element per value.
@@ -61,7 +62,7 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
              "Payload rate that one server can receive from its partner and its dealers together");
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
-  add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 5");
+  add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
 }
 
@@ -80,9 +81,8 @@ double predict_server_cpu_s(const protocol::Cost& cost, const Hardware& hardware
 double predict_server_idle_core_share(const Hardware& hardware) { return kServerIdleCoreShare / hardware.core_speed; }
 
 double predict_dealer_cpu_s(const protocol::Cost& cost, const Hardware& hardware) {
-  const double byte_count =
-      cost.dealer_bytes + static_cast<double>(cost.weight_mask_bytes) / hardware.scans_per_weight_mask;
-  return (kDealerSecondsPerMultiplication * cost.multiplication_count + kDealerSecondsPerByte * byte_count) /
+  return (kDealerSecondsPerMultiplication * cost.multiplication_count + kDealerSecondsPerByte * cost.dealer_bytes +
+          kDealerSecondsPerWeightMaskByte * cost.weight_mask_bytes / hardware.scans_per_weight_mask) /
          hardware.core_speed;
 }
 
