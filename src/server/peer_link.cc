@@ -74,16 +74,23 @@ void PeerLink::send_control_message(const wire::PeerMessage& message) {
   }
 }
 
+// Until the session's first scan, weight masks also use the foreground connections, which opens their TCP windows.
+bool PeerLink::carries_class(size_t connection_index, pipeline::TrafficClass traffic_class) const {
+  const bool is_foreground_connection = connection_index < foreground_connection_count_;
+  return traffic_class == pipeline::TrafficClass::kForeground
+             ? is_foreground_connection
+             : !is_foreground_connection || !has_sent_foreground_payload_;
+}
+
 // The shortest queue wins, and ties rotate, so that every connection keeps its congestion window open.
 std::optional<size_t> PeerLink::find_writable_connection(pipeline::TrafficClass traffic_class) const {
-  const bool is_background = traffic_class == pipeline::TrafficClass::kBackground;
   std::optional<size_t> best_index;
   size_t best_byte_count = kConnectionQueueBytes;
   for (size_t offset = 0; offset < data_connections_.size(); ++offset) {
     const size_t index =
         (next_connection_indices_[static_cast<size_t>(traffic_class)] + offset) % data_connections_.size();
     const auto& connection = data_connections_[index].connection;
-    if (connection != nullptr && (index >= foreground_connection_count_) == is_background) {
+    if (connection != nullptr && carries_class(index, traffic_class)) {
       const size_t byte_count = connection->get_transport().get_queued_byte_count();
       if (byte_count < best_byte_count) {
         best_index = index;
@@ -102,6 +109,7 @@ void PeerLink::send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame 
   const std::optional<size_t> index = find_writable_connection(traffic_class);
   TWINFER_CHECK(index.has_value());
   next_connection_indices_[static_cast<size_t>(traffic_class)] = *index + 1;
+  has_sent_foreground_payload_ |= traffic_class == pipeline::TrafficClass::kForeground && frame.payload.size() > 0;
   DataConnection& data = data_connections_[*index];
   data.send_time = server_.loop.get_time();
   server_.metrics.peer_sent_bytes.Increment(static_cast<double>(frame.header.size() + frame.payload.size()));

@@ -50,6 +50,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
 
   void dial_data_connection(size_t index);
   void attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection);
+  bool carries_class(size_t connection_index, pipeline::TrafficClass traffic_class) const;
   std::optional<size_t> find_writable_connection(pipeline::TrafficClass traffic_class) const;
   Status dispatch_message(PeerConnection& connection, transport::Message message);
 
@@ -66,6 +67,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   size_t foreground_connection_count_;
   std::vector<DataConnection> data_connections_;     // The foreground ones are first.
   std::array<size_t, 2> next_connection_indices_{};  // By traffic class.
+  bool has_sent_foreground_payload_ = false;         // A credit grant has none.
   Lifetime lifetime_;
 };
 

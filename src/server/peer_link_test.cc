@@ -27,6 +27,27 @@ TEST_F(PeerLinkTest, NextWeightMaskQueuesAtMostOneFrameAheadOfAFlight) {
   EXPECT_LT(measure_latency_s(1) - measure_latency_s(4096), flight_count * kFrameDurationS);
 }
 
+// Jitter reorders only the frames of different connections.
+TEST_F(PeerLinkTest, FirstWeightMaskUsesSeveralConnections) {
+  const auto record_payload_sizes = [&](Duration jitter) {
+    std::vector<size_t> payload_sizes;
+    PairHarness harness({.peer_link = {.delay = 15ms, .jitter = jitter}});
+    harness.get_internet().set_message_observer([&](const auto& sender, const auto& receiver, const auto& message) {
+      if (sender == harness.get_endpoint(Party::kLeader).identity && receiver.role == identity::Role::kServer &&
+          message.payload.size() > 0) {
+        payload_sizes.push_back(message.payload.size());
+      }
+    });
+    harness.publish_model(model::testing::build_residual_model(1, 16, 8));
+    harness.get_loop().run_for(3s);
+    return payload_sizes;
+  };
+  const std::vector<size_t> ordered_sizes = record_payload_sizes(0ms);
+  const std::vector<size_t> jittered_sizes = record_payload_sizes(50ms);
+  EXPECT_THAT(jittered_sizes, ::testing::UnorderedElementsAreArray(ordered_sizes));
+  EXPECT_NE(jittered_sizes, ordered_sizes);
+}
+
 TEST_F(PeerLinkTest, FramesCountAgainstThePartnersSilence) {
   model_ = model::testing::build_residual_model(1, 16, 8);
   // The follower's heartbeat interval is 4 times the leader's partner_silence_timeout.
