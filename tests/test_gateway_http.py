@@ -153,6 +153,14 @@ def test_curl_with_nested_json_equals_reference(gateway, scan, references, tmp_p
     assert (status, result["outputs"][0]["data"]) == (200, np.float32(references[scan]["logits"]).tolist())
 
 
+def test_tensor_request_with_a_repeated_key_is_replayed(gateway, scan):
+    body = json.dumps(create_json_request(data=load_tensor(scan).tolist()))
+    headers = {"Idempotency-Key": "repeated tensor"}
+    responses = [gateway.send_request("/v2/models/chest/infer", body, headers) for _ in range(2)]
+    assert [response.headers.get("Idempotent-Replayed") for response in responses] == [None, "true"]
+    assert (responses[1].status, responses[1].json) == (200, responses[0].json)
+
+
 def test_concurrent_submissions_get_their_own_results(gateway, references):
     scans = list(references) * 4
     queries = ["?priority=live", "?priority=backfill"] * (len(scans) // 2)

@@ -59,7 +59,9 @@ Result<HttpResponse> infer_tensor(const RouteContext& context, HttpRequest& requ
   if (record.state == RequestState::kFailed) {
     return make_error_response(record.error.code == ErrorCode::kDeadlineExceeded ? 504 : 502, record.error.message);
   }
-  return encode_inference_response(inference, record);
+  HttpResponse response = encode_inference_response(inference, record);
+  mark_replay(acceptance, response);
+  return response;
 }
 
 }  // namespace

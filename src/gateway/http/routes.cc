@@ -58,6 +58,12 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
   return submission;
 }
 
+void mark_replay(const Acceptance& acceptance, HttpResponse& response) {
+  if (acceptance.is_duplicate) {
+    response.headers["Idempotent-Replayed"] = "true";
+  }
+}
+
 Json describe_request(const RequestRecord& record) {
   const model::Manifest& manifest = record.version->manifest;
   Json description = {{"request_id", record.id.to_hex()},

@@ -34,6 +34,8 @@ Result<std::optional<ModelVersionId>> parse_version_id(const std::string& text);
 // `priority` and `extra_parameter`. The model's name is the first path group.
 Result<Submission> parse_submission(const HttpRequest& request, Interface interface,
                                     std::string_view extra_parameter = {});
+// Sets the header Idempotent-Replayed if `acceptance` is that of an earlier request.
+void mark_replay(const Acceptance& acceptance, HttpResponse& response);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
 

@@ -22,9 +22,7 @@ Result<Acceptance> accept_upload(const RouteContext& context, HttpRequest& reque
 HttpResponse make_acceptance_response(const Acceptance& acceptance, int status) {
   HttpResponse response = make_json_response(describe_request(acceptance.record), status);
   response.headers["Location"] = "/v1/requests/" + acceptance.record.id.to_hex();
-  if (acceptance.is_duplicate) {
-    response.headers["Idempotent-Replayed"] = "true";
-  }
+  mark_replay(acceptance, response);
   return response;
 }
 
