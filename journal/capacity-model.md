@@ -55,3 +55,46 @@ CPU constants, were fixed before the second fleet round, which measured 1.85 to 
 The same step raised the plan for one mask per scan on a shaped pair from 0.80 to 1.54 scans/s, where 1.51 gave a p99 of 1.77 s
 and 1.89 gave 3.78 s. On separate machines it still fails, since the slowest pairs set the p99 and the model has only one kind
 of pair. The bound alone would run the small model at 99% of its capacity, so the rate is capped at 85%.
+
+## Idle CPU time
+
+The fleet's servers took 0.282 s per scan at 0.31 scans/s, where 0.185 s was planned. A local server without scans uses
+1.3% (follower) to 1.9% (leader) of a core, for about 150 wake-ups a second. The plan now adds 1.6%, divided by a pair's
+rate. That gives 0.236 s for the fleet, whose figure was not fitted. A local pair took 0.23 to 0.25 s at 0.35 scans/s. Scans
+also share fewer wake-ups at a low rate, but the host's load moved the CPU time by as much (0.12 to 0.17 s at 4 to
+5 scans/s), so that has no term.
+
+## Transfers overlap delays
+
+The idle latency was the sum of all delays and all transfers. VGG-11 disproves that: after its delays, 0.28 s remain of its
+1.31 s, and its bytes alone take 0.35 s. Tiles pipeline a layer's four flights, so only the largest flight's transfer adds
+to the delays. We took half of the bytes from the protocol's widths, without a fit.
+
+| Idle latency, s | Before | Now | Measured |
+|---|---|---|---|
+| VGG-11 (the new value computed from its flights and bytes) | 1.57 | 1.37 | 1.31 |
+| ResNet-18 | 1.49 | 1.41 | 1.40 |
+| At 200 Mbit/s | 2.16 | 1.74 | 1.76 |
+| On separate machines | 1.47 | 1.39 | 1.61; 1.82 for a first scan |
+
+The last row got worse. The old error had partly cancelled those machines' flights of up to 21 ms instead of 15 ms.
+
+## `bench/check_plan.py` on a Zen 5
+
+One run each with 2 cores per server and 120 s of load, as predicted / measured:
+
+| `scans_per_weight_mask` | Idle, s | p99 at the planned rate, s | Capacity | Server CPU, s | Dealer CPU, s |
+|---|---|---|---|---|---|
+| 4096 | 1.45 / 1.42 | 3 / 2.64 at 4.57 scans/s | 5.93 / 6.57 | 0.188 / 0.159 | 0.130 / 0.098 |
+| 1 | 1.45 / 1.41 | 3 / 1.72 at 1.54 scans/s | 1.92 / 2.09 | 0.327 / 0.251 | 0.146 / 0.103 |
+
+The dealer's prediction in the second row was 0.178 s at first, because a mask's bytes were charged as if the dealer sent
+them. Two local runs put a mask at 0.005 and 0.018 s, and it now counts 0.016 s. The CPU constants match the manual's
+Zen 3 (0.187 and 0.122 s), so `--core-speed` now names that core.
+
+## What separate machines still contradict
+
+- **The dealer's rate: the input.** 2.3 to 4.0 bundles/s are 1.3 to 2.3 Gbit/s, and the plan was given 1.16 Gbit/s from
+  `iperf3`. [Another run](background-traffic.md) saw 0.5 to 2.5 Gbit/s from a dealer, depending on the machines.
+- **One mask per scan: the model.** It has one kind of pair and no loss. Five of 64 pairs had 56 of the 82 late scans, and
+  the other 26 are about 0.8% of the rest. Even the slowest path seen, 550 Mbit/s, plans 0.50 scans/s where 0.31 missed.
