@@ -108,7 +108,8 @@ rule has since been replaced.
 **A starting gateway trusts the first server that names a version** (from reading `ModelResolver`; no run showed it). If
 that server missed an activation and has not yet reached its partner or its operator's other servers, scans get the
 replaced version until a later poll finds a newer one. Each result still names its version. An activation is confirmed
-by two servers of each operator, so only asking nearly every server could exclude this.
+by two servers of each operator, so only asking nearly every server could exclude this. A client now
+[asks all that it reaches](model-resolution.md).
 
 ## Review of the fault tests
 

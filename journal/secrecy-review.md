@@ -84,7 +84,7 @@ the next `WANT_READ` on that thread as a fatal error. The test failed before the
 - The gateway's status page shows the scores of recent requests. It is the hospital's interface to its results, behind the
   same authentication as the API.
 - Plain DICOM is allowed on any address, unlike plain HTTP. Refusing it would exclude every PACS without TLS.
-- The ONNX importer follows symbolic links in external data paths. It runs on the vendor's own files.
+- The ONNX importer followed symbolic links in external data paths. It now refuses those that leave the model's directory.
 - The dealer's code and the engine's scheduling were read for secrecy only, and nothing was checked for timing channels.
 
 ## Second review, for protocol version 5

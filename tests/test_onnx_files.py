@@ -167,6 +167,12 @@ def test_external_data(compile_model, get_refusal, tmp_path):
     assert models[0] == models[1]
 
     data = tmp_path / "weights.data"
+    linked_path = tmp_path / "linked" / path.name
+    linked_path.parent.mkdir()
+    linked_path.write_bytes(path.read_bytes())
+    linked_path.with_name(data.name).symlink_to(data)
+    assert "symbolic link that leaves the model's directory" in get_refusal(linked_path)
+
     data.write_bytes(data.read_bytes()[:-1])
     assert f"{data} is truncated" in get_refusal(path)
     data.unlink()

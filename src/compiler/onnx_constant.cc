@@ -37,6 +37,12 @@ Result<std::string> read_external_data(const onnx::TensorProto& tensor, const st
   if (error) {
     return make_model_error("cannot read the external data file {}: {}", path.string(), error.message());
   }
+  const std::filesystem::path resolved_location = std::filesystem::relative(path, model_directory / ".", error);
+  if (resolved_location.empty() || *resolved_location.begin() == "..") {
+    return make_model_error(
+        "the external data file {} is behind a symbolic link that leaves the model's directory; copy it there",
+        path.string());
+  }
   if (offset > file_size || byte_count > file_size - offset) {
     return make_model_error("the external data file {} is truncated: it has {} bytes, and {} are needed at offset {}",
                             path.string(), file_size, byte_count, offset);
