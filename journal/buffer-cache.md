@@ -47,3 +47,31 @@ They took the arithmetic alone from 75 to 54 ms per scan, when page faults were 
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` changed a server's CPU time by -11% to +5% (median -1%) and a dealer's by -11% to
 +3% (median -3%), in six side-by-side runs on an idle machine. First touches of huge pages once stalled a thread for
 seconds, so they stay off.
+
+## The peak after a pause
+
+`bench/faults.py pause` measured 1.28 times the fault-free peak after an 8 s pause, against a target of 1.25. We suspected
+the ended session's blocks in the cache. That was wrong, as the leader's metrics showed, in MiB:
+
+| | Resident | Allocated | Cached | Other | Running scans; their limit | Pool |
+|---|---|---|---|---|---|---|
+| Fault-free, at the largest allocation | 1,043 | 909 | 87 | 47 | 11; 13 | 14 |
+| 7 s into the new session | 1,140 | 872 | 220 | 48 | 16; 16 | 16 |
+| 0.2 s later | 1,147 | 977 | 123 | 47 | 25; 16 | 4 |
+| 0.7 s later | 1,382 | 1,228 | 111 | 43 | 22; 16 | 16 |
+
+About twelve scans started at once, most of them above the limit, as expedited scans may. They waited for the link and held
+their bundles, which the pool replaced within 0.5 s. The cache then only kept that peak resident into the next pause.
+
+| Option | Fault-free peak; highest peak, MiB | Ratio | Results of 938 |
+|---|---|---|---|
+| Unchanged, two runs | 1,075; 1,384 and 1,105; 1,411 | 1.29, 1.28 | 857, 865 |
+| A smaller cache | Not built: it lowers both peaks alike, which raises the ratio | | |
+| Defer orders while running scans hold corrections, down to 8 slots | 970; 1,179 | 1.22 | 857 |
+| **The same down to 4 slots**, two runs | 972; 1,018 and 973; 1,086 | 1.05, 1.12 | 849, 860 |
+| The same with one weight mask per scan | 1,596; 1,622 | 1.02 | |
+
+A floor of a quarter of the pool delayed the refill of a pool of 4, so the floor is a count. Side by side at 4.8 scans/s
+for 40 s, the leader's CPU time per scan was 0.122 and 0.120 s with the deferral, and 0.119 and 0.128 s without. The p99
+was 3.27 and 3.17 s against 3.45 and 3.83 s. In the scenario's fault-free minute it was 2.88 and 3.03 s against 2.76 and
+2.85 s, in runs that were not side by side.

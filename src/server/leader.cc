@@ -80,7 +80,7 @@ Status Leader::update_state(const Status& readiness) {
   queue_.refuse_matched_attempts([this](Attempt& attempt) { return check_deadline(attempt); });
   queue_.refuse_matched_attempts([this](Attempt& attempt) { return check_overload(attempt); },
                                  kOverloadRetryDelay * session_.server.config.latency_target);
-  TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts()));
+  TWINFER_RETURN_IF_ERROR(pool_.refill_pool(queue_.get_matched_counts(), count_running_correction_bytes()));
   session_.server.metrics.reserved_memory_bytes.Set(static_cast<double>(memory_.get_reserved_bytes(Party::kLeader)));
   return {};
 }
@@ -244,6 +244,16 @@ Status Leader::admit_expedited_scans() {
     TWINFER_RETURN_IF_ERROR(propose_batch(std::move(batch), std::move(reservations), /*is_expedited=*/true));
   }
   return {};
+}
+
+std::map<ModelVersionId, size_t> Leader::count_running_correction_bytes() const {
+  std::map<ModelVersionId, size_t> byte_counts;
+  for (const auto& [batch_id, batch] : running_batches_) {
+    for (const ScanReservation& reservation : batch.reservations) {
+      byte_counts[batch.ticket.version_id] += reservation.corrections.get_total_bytes();
+    }
+  }
+  return byte_counts;
 }
 
 void Leader::release_unused_memory() {

@@ -53,6 +53,7 @@ class Leader final : public SessionRole {
   void record_arrival(const AttemptRequest& request);
   void update_loads();
   void release_unused_memory();
+  std::map<ModelVersionId, size_t> count_running_correction_bytes() const;
   void use_spare_capacity();
 
   // The bundles that the attempt must leave to the hospitals within their fair share. Requires a loaded version.

@@ -32,6 +32,7 @@ class MemoryBudget {
       }
     }
 
+    size_t get_total_bytes() const { return bytes_[0] + bytes_[1]; }
     // Returns each party's bytes above `byte_count`.
     void shrink_to(size_t byte_count) {
       for (size_t party_index = 0; party_index < bytes_.size(); ++party_index) {

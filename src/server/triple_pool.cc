@@ -14,6 +14,10 @@ constexpr double kDemandTimeConstantSeconds = 5;
 constexpr double kIdleDemandScansPerSecond = 0.05;
 // The pool grows beyond pool_bundle_count to hold this much consumption. Refused attempts need no bundle.
 constexpr double kBufferSeconds = 1;
+// Running scans may hold this share of the pool's target in corrections before any order is deferred.
+constexpr double kRunningCorrectionShare = 0.25;
+// Orders for this many slots are never deferred, so that new scans find a bundle.
+constexpr size_t kMinOrderableSlotCount = 4;
 constexpr size_t kMaxPrefilledVersionCount = 4;
 constexpr Duration kIdleTimeout = 10min;
 constexpr Duration kLoadRetryDelay = 200ms;
@@ -33,10 +37,12 @@ void TriplePool::record_demand(ModelVersionId version_id) {
 
 void TriplePool::record_consumption() { consumed_bundles_per_s_ += 1 / kDemandTimeConstantSeconds; }
 
-Status TriplePool::refill_pool(const std::map<ModelVersionId, size_t>& queued_counts) {
+Status TriplePool::refill_pool(const std::map<ModelVersionId, size_t>& queued_counts,
+                               const std::map<ModelVersionId, size_t>& running_correction_bytes) {
   update_demand(queued_counts);
   update_loaded_versions();
   set_targets();
+  limit_orders(running_correction_bytes);
   reclaim_memory();
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
@@ -162,6 +168,24 @@ void TriplePool::set_targets() {
   }
 }
 
+// Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
+// the peak memory by up to a whole pool.
+void TriplePool::limit_orders(const std::map<ModelVersionId, size_t>& running_correction_bytes) {
+  for (auto& [version_id, version] : versions_) {
+    version.orderable_slot_count = version.target_slot_count;
+    const auto running = running_correction_bytes.find(version_id);
+    if (running == running_correction_bytes.end() || running->second == 0 ||
+        version.target_slot_count <= kMinOrderableSlotCount) {
+      continue;
+    }
+    const auto target_count = static_cast<double>(version.target_slot_count);
+    const double held_count =
+        static_cast<double>(running->second) / static_cast<double>(version.pool->get_bundle_bytes());
+    version.orderable_slot_count -= static_cast<size_t>(
+        std::clamp(held_count - kRunningCorrectionShare * target_count, 0.0, target_count - kMinOrderableSlotCount));
+  }
+}
+
 // While the limit is exceeded, or attempts wait and memory is short, surplus bundles go. If nothing runs that would
 // free memory, so does the version that was requested least recently.
 void TriplePool::reclaim_memory() {
@@ -215,7 +239,7 @@ Status TriplePool::order_bundles() {
   while (!candidates.empty()) {
     const auto emptiest = std::ranges::min_element(candidates, {}, get_fill_ratio);
     VersionPool& pool = *(*emptiest)->pool;
-    if (pool.get_slot_count() >= (*emptiest)->target_slot_count || !pool.order_bundle(suppliers)) {
+    if (pool.get_slot_count() >= (*emptiest)->orderable_slot_count || !pool.order_bundle(suppliers)) {
       candidates.erase(emptiest);
     }
   }

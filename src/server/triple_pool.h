@@ -17,8 +17,10 @@ class TriplePool {
   void record_demand(ModelVersionId version_id);
   // Counts one admitted scan toward the size of the pool.
   void record_consumption();
-  // Loads, unloads and orders. `queued_counts` has the matched attempts that wait, by version.
-  Status refill_pool(const std::map<ModelVersionId, size_t>& queued_counts);
+  // Loads, unloads and orders. `queued_counts` has the matched attempts that wait, and `running_correction_bytes` the
+  // corrections that the running scans have not consumed yet.
+  Status refill_pool(const std::map<ModelVersionId, size_t>& queued_counts,
+                     const std::map<ModelVersionId, size_t>& running_correction_bytes);
 
   Status handle_version_outcome(const wire::PeerOutcome& outcome);
   Status handle_bundle_outcome(const wire::PeerOutcome& outcome);
@@ -48,6 +50,7 @@ class TriplePool {
     double demand_scans_per_s = 0;
     size_t queued_count = 0;
     size_t target_slot_count = 0;
+    size_t orderable_slot_count = 0;  // At most target_slot_count.
   };
 
   void update_demand(const std::map<ModelVersionId, size_t>& queued_counts);
@@ -55,6 +58,7 @@ class TriplePool {
   void load_version(ModelVersionId version_id, Version& version);
   void unload_version(ModelVersionId version_id, Version& version);
   void set_targets();
+  void limit_orders(const std::map<ModelVersionId, size_t>& running_correction_bytes);
   void reclaim_memory();
   Status order_bundles();
 

@@ -28,6 +28,25 @@ TEST_F(VersionPoolTest, RefillIsSlowWhileThePoolIsNearlyFullAndFastOnceItDrains)
   EXPECT_EQ(count_exact_results(), 4);
 }
 
+TEST_F(VersionPoolTest, BundlesOfABurstAreReplacedAsItsScansConsumeThem) {
+  start_pair({.peer_link = {.delay = 40ms}});
+  run_for(2s);
+  const size_t full_count = harness_->get_pool_bundle_count();
+  const auto count_dealt_bundles = [&] {
+    return harness_->get_dealer(0).dealer->get_counters().completed_bundle_count +
+           harness_->get_dealer(1).dealer->get_counters().completed_bundle_count;
+  };
+  ASSERT_EQ(count_dealt_bundles(), full_count);
+  submit_scans(12, 0s);
+  ASSERT_TRUE(harness_->get_loop().run_until([&] { return count_dealt_bundles() > full_count; }, 1s));
+  run_for(40ms);
+  EXPECT_EQ(count_dealt_bundles(), full_count + full_count / 4);
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_EQ(count_exact_results(), 12);
+  run_for(1s);
+  EXPECT_EQ(harness_->get_pool_bundle_count(), full_count);
+}
+
 TEST_F(VersionPoolTest, BusyDealersFillThePoolWithoutATimeout) {
   start_pair({.configure_server = [](config::ServerConfig& config) { config.pool_bundle_count = 8; }});
   const model::CompiledModel large_model = model::testing::build_residual_model(1, 128, 64);
