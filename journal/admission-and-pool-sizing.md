@@ -66,6 +66,26 @@ With `scans_per_weight_mask = 1`, F could be sent during its scan or while the b
 same code as for 4096 and takes F off the scan's critical path while the link has room. It costs one opened mask in
 memory per pool slot, which the slot count accounts for.
 
+## A new session with a backlog
+
+With one scan per mask, a restarted pair started 12 expiring scans on unopened masks. They shared the link and all finished after
+5.5 s. The expected latency then exceeded what new requests had left, so they were refused 4 s before their deadlines. Simulated:
+one pair at its capacity, down for 7 s, with deadlines of 10 s. Requests without a result, summed over 12 seeds:
+
+| | K = 1 | Default |
+|---|---|---|
+| Neither change | 57 | 183 |
+| Expiring backlog starts one unopened mask at a time | 47 | |
+| The expected latency is at most the latency target, or 1.25 times the limiter's | 39 | |
+| **Both** | 32 | 145 |
+
+The first three figures for K = 1 include a stricter reserve that was dropped; without it, the first is 48. The first change
+has a cost: of 16 requests that expire together, 8 get a result instead of 12, although 2.8 s sooner for the last.
+
+Failovers gained nothing from going first in the queue or from using the reserve. With two of four pairs down at 75% load and
+K = 1, eight seeds gave the same latencies with and without either, and one request in all took over 5 s. Letting any scan start
+without F while the queue is short did not speed up a restart, and raised the others' p99 in a flood by up to 1.6 s.
+
 ## First runs on real processes
 
 ResNet-18, 30 ms and 1 Gbit/s through the shaper, all five processes on 8 cores of a busy machine, one run each. Every

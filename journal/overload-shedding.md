@@ -67,12 +67,43 @@ the queue. But F's own connection cannot fill a fast link, so some scans must st
 Three more seeds of the last row gave 2.68, **3.25** and **4.34** s. With under 50 requests that p99 is the slowest one,
 and their median is 1.7 s. We did not trace those two.
 
+### The start of a flood
+
+On real processes the others' slowest request took 3.50 s, and 4.95 s in a second run. That run's history, beside the leader's
+gauges every 0.5 s, showed two causes, both in the flood's first 10 s:
+
+1. The reserve applied only once 3 attempts were queued. A flood forms no queue until it has drained the pool, so the reserve
+   was gone when it began to apply.
+2. We had assumed that a latency within 5% of the lowest means a link with room. But F's own connection keeps the latency low on
+   a full link. The leader started its whole queue without F, and those scans took up to 6.7 s.
+
+Now a hospital that sent most attempts, and more than half a pool of them, never gets the reserve. Scans that start without F
+have their own limit, which they raise only by finishing while the latency is still low. The others' slowest request beside an
+evenly spaced flood, at 3 scans/s in all, over 12 seeds:
+
+| | s |
+|---|---|
+| Before | 2.08 to 4.97 |
+| The earlier reserve, and one unopened mask at a time | 1.86 to 4.30 |
+| **The earlier reserve, and a limit of twice the number that finished fast** | 1.86 to 2.24 |
+| Three times | 1.86 to 2.77 |
+| The earlier reserve, and no scan without F on a busy pair | 1.79 to 1.86 |
+
+One mask at a time failed because most of a mask has often arrived already. The last row would cap a fast link at what one TCP
+connection carries, which the simulator does not show. The reserve alone improved 2 of 8 Poisson floods, by 0.4 and 1.3 s,
+and worsened 2 of 16 shorter ones, by up to 0.7 s. Through the shaper at 10 Gbit/s and 6 scans/s, p99 was 1.63 s (before: 1.51 s, one run each).
+
+`bench/faults.py overload` then gave the others a p99 of 2.35 s at K = 1, and 2.72 s at the default. In the simulator, 8 of 12
+Poisson floods still exceed 3 s, at up to 4.3 s. The two that we traced began with a burst of 15 scans, which wait behind F in
+the unscaled send queues. A real burst of 12 scans gave 2.09 s.
+
 ## A limiter that collapsed
 
 On separate machines the network slowed for 40 s, scans took 3 s even two at a time, and the limit stayed at 2, because the
 unloaded latency was a minimum over all time. It is now measured again at the lowest limit. When the simulated round trip
 rises from 30 to 70 ms, a pair still refuses half of its load for up to 40 s before it has adapted. Scans of 2.1 to 2.4 s
 on a half-empty pair also lowered the limit, so such a batch now counts only above 3 s.
+[A later change](concurrency-limit.md) removed those refusals.
 
 ## Real processes
 
