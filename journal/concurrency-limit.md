@@ -58,7 +58,7 @@ cores for 75 s, with about 320 requests.
 | Jitter that varies between 4 and 22 ms | 47 to 100 | 0 | 3.35 to 3.51 |
 | Short pauses of both servers | 8 to 26 | 0 | 3.89 to 4.79 |
 | Real, short pauses, two seeds | 60, 94 | 0, 0 | 5.22, 4.35 |
-| Real, beside 3 busy processes | 0 | 0 | 3.69 (before: 2.97) |
+| Real, beside 3 busy processes, three runs | 0 | 0 | 3.69, 3.00, 3.37 (before: 2.97, 2.88, 3.42) |
 | Real, beside 6 busy processes | 158 | 109 | |
 
 ## Cost
