@@ -35,6 +35,10 @@ Status install_system_call_filter() {
                                 SYS_restart_syscall, SYS_sigaltstack,   SYS_exit_group}) {
     instructions.insert(instructions.end(), {skip_next_unless_equal(number), kAllow});
   }
+#ifdef __SANITIZE_ADDRESS__
+  // That build includes UBSan, which tests whether an object's vptr is readable by writing it to a pipe.
+  instructions.insert(instructions.end(), {skip_next_unless_equal(SYS_pipe2), kAllow});
+#endif
   // abort() signals its own process.
   instructions.insert(instructions.end(),
                       {skip_next_if_equal(SYS_tgkill), kDeny, load_word(offsetof(seccomp_data, args)),

@@ -5,6 +5,8 @@
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
+#include <stdexcept>
+
 namespace twinfer::imaging {
 namespace {
 
@@ -24,6 +26,18 @@ TEST(SystemCallFilterDeathTest, DeniesFilesSocketsProgramsAndSignalsToOtherProce
   expect_errno(EPERM, SYS_socket, AF_UNIX, SOCK_STREAM, 0);
   expect_errno(EPERM, SYS_execve, reinterpret_cast<long>(""), 0, 0);
   expect_errno(EPERM, SYS_tgkill, getpid(), getpid(), 0);  // The null signal, to the test's own process.
+}
+
+TEST(SystemCallFilterDeathTest, AllowsExceptionsAndVirtualCalls) {
+  const auto run_child = [] {
+    TWINFER_CHECK(install_system_call_filter().is_ok());
+    try {
+      throw std::range_error("A");
+    } catch (const std::exception& exception) {
+      syscall(SYS_exit_group, exception.what()[0]);
+    }
+  };
+  EXPECT_EXIT(run_child(), ::testing::ExitedWithCode('A'), "");
 }
 
 }  // namespace
