@@ -11,7 +11,9 @@ constexpr size_t kMaxGrowthFactor = 8;
 }  // namespace
 
 std::string_view RequestBody::get_contents() const {
-  return selected_part_.value_or(std::string_view(reinterpret_cast<const char*>(buffer_.data()), byte_count_));
+  // simdjson passes the pointer to memcpy(), which does not allow a null pointer even for 0 bytes.
+  const char* data = buffer_.empty() ? "" : reinterpret_cast<const char*>(buffer_.data());
+  return selected_part_.value_or(std::string_view(data, byte_count_));
 }
 
 size_t RequestBody::append_data(std::string_view data) {

@@ -25,6 +25,12 @@ TEST(RequestBodyTest, KeepsItsContentsWhateverTheExpectedSize) {
   }
 }
 
+TEST(RequestBodyTest, EmptyContentsHaveANonNullPointer) {
+  std::atomic<size_t> buffered_bytes = 0;
+  const RequestBody body(buffered_bytes);
+  EXPECT_NE(body.get_contents().data(), nullptr);
+}
+
 TEST(RequestBodyTest, AllocatesFromTheBufferCacheInProportionToTheReceivedData) {
   std::atomic<size_t> buffered_bytes = 0;
   const size_t initial_bytes = get_buffer_cache().get_usage().allocated_bytes;
