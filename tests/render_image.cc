@@ -1,6 +1,7 @@
 // render_image FILE HEIGHT WIDTH WINDOWING: writes the preprocessed gray pixels to stdout, one byte each.
 #include <cmath>
 #include <cstdio>
+#include <cstdlib>
 
 #include "base/file.h"
 #include "imaging/dicom/dataset.h"
@@ -19,10 +20,10 @@ int main(int argument_count, char** arguments) {
   const auto tensor = preprocess_image(contents, preprocessing);
   if (!tensor.is_ok()) {
     fmt::print(stderr, "{}\n", tensor.get_error().message);
-    return 1;
+    std::_Exit(1);
   }
   for (const float pixel : *tensor) {
     std::putchar(static_cast<int>(std::lround(255 * pixel)));
   }
-  return 0;
+  std::_Exit(std::fflush(stdout) == 0 ? 0 : 1);  // LeakSanitizer's exit handler needs denied system calls.
 }
