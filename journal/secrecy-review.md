@@ -133,3 +133,35 @@ anywhere.
 | A seccomp filter with 24 allowed calls | Chosen. The child loads DCMTK's dictionary first, and then needs only memory and its socket |
 
 A denied call fails with `EPERM` and does not kill the process, so an optional call in a later version of a library fails no scan.
+
+## Third review, from 18d0401 to 67c4116
+
+A model that had written none of these changes read those to `src` and `proto`, and found no leak. They change no opening,
+PRG stream, packing or role check. The first weight masks use other connections of the same session, still after the ledger's
+commit. An upload's buffer is wiped when it grows and when it is released. The one new value that a hospital sees is each
+version's mean latency.
+
+The seccomp filter changed no result:
+
+| Check | Outcome |
+|---|---|
+| `twinfer reference` on 228 files (pydicom's samples and large generated images among them), built with and without the filter | Equal output: 86 results and 142 refusals. strace showed no denied call |
+| The same with `OPJ_NUM_THREADS`, `TZ` and `LC_ALL` set | Equal output |
+| 15 patient names from pydicom's character set samples, through a gateway to a report | Equal bytes and character sets. No text is converted, so no iconv module is needed |
+
+`scripts/sanitize` runs no Python test, so it had missed three defects. Running the image and gateway tests against the ASan and
+UBSan build (`TWINFER_BINARY`) needed these fixes:
+
+- An empty upload had a null pointer, which simdjson passed to `memcpy`.
+- UBSan tests a vptr by writing it to a pipe. The filter denied `pipe2`, so a valid virtual call aborted. Only that build now
+  allows it.
+- LeakSanitizer's exit handler failed under the filter in `render_image`, which now skips the handlers.
+
+Left as it is:
+
+- A decoder does not wipe its copy of a file, nor simdjson its copy of a tensor.
+- Nothing is logged if the kernel has no seccomp filters.
+- A session keeps a latency history of about 3 kB for each version that it has run, also after the version is retired.
+
+Not checked: timing channels, the unchanged protocol code, other versions of the libraries, and the tuning of the limiter and the
+routing, which were read only for crashes, growth and unanswered requests.
