@@ -149,8 +149,8 @@ The seccomp filter changed no result:
 | The same with `OPJ_NUM_THREADS`, `TZ` and `LC_ALL` set | Equal output |
 | 15 patient names from pydicom's character set samples, through a gateway to a report | Equal bytes and character sets. No text is converted, so no iconv module is needed |
 
-`scripts/sanitize` runs no Python test, so it had missed three defects. Running the image and gateway tests against the ASan and
-UBSan build (`TWINFER_BINARY`) needed these fixes:
+`scripts/sanitize` ran no Python test, so it had missed three defects. It now runs the image and gateway tests against the ASan
+and UBSan build, which needed these fixes:
 
 - An empty upload had a null pointer, which simdjson passed to `memcpy`.
 - UBSan tests a vptr by writing it to a pipe. The filter denied `pipe2`, so a valid virtual call aborted. Only that build now
@@ -161,6 +161,7 @@ Left as it is:
 
 - A decoder does not wipe its copy of a file, nor simdjson its copy of a tensor.
 - Nothing is logged if the kernel has no seccomp filters.
+- After a lost query, resolving a name takes the 2 s of a missing quorum instead of 0.25 s.
 - A session keeps a latency history of about 3 kB for each version that it has run, also after the version is retired.
 
 Not checked: timing channels, the unchanged protocol code, other versions of the libraries, and the tuning of the limiter and the
