@@ -51,17 +51,24 @@ their own tests and reviews.
 
 ## Method
 
-ResNet-18 at 20 scans/s for 260 s, a third each by synchronous HTTPS, asynchronous HTTPS and C-STORE. 16 pairs and 14
-dealers ran on 4-core virtual machines in two sites 30 ms apart, and 3 gateways on 2-core ones, with 55, 27 and 18% of
-the load. A power loss kills a machine's processes, closes no connection, and drops its unsynced writes. The faults, in order:
+ResNet-18 at 20 scans/s until the last fault has ended: a quarter each by synchronous HTTPS, asynchronous HTTPS and C-STORE,
+and a twelfth each as backfill, by STOW-RS and as a tensor. 12 pairs, 12 dealers and 3 gateways ran on 2-core AMD EPYC virtual
+machines in two sites 30 ms apart. The machines' speeds can differ by a factor of 2, and their network tunnels use their
+cores. The gateways had 55, 28 and 17% of the load. A power loss kills a machine's processes, closes no connection, and drops
+its unsynced writes. The faults, in order:
 
 1. Power loss of a server, of a whole pair, of the busiest gateway twice in 6 s, of another gateway, and of a dealer.
 2. Pauses of a server and a dealer for 15 s, and of a gateway for 4 s. SIGKILL of a server, a dealer and a gateway.
-3. A publish and activation, and within 2 s of its confirmation a power loss of all 32 servers and all gateways.
-4. A partition between the sites for 12 s, and in its middle a power loss of the busiest gateway.
+   A pause of the PACS for 20 s. SIGTERM of a server and a gateway.
+3. A publish and activation, and within 2 s of its confirmation a power loss of all servers and all gateways.
+4. A partition between the sites for 18 s (12 s were planned; the injector ended it late), and during it a power loss of
+   the busiest gateway.
 5. A rollback while one pair is without power. That pair returns together with a restarted gateway.
 6. A server's machine is destroyed and replaced by an empty one.
 7. A last power loss of all gateways.
+
+The runs before `67c4116` lasted 260 s, with 16 pairs and 14 dealers on 4 cores each, only the first three interfaces, a
+partition of 12 s, and neither the PACS pause nor SIGTERM.
 
 ## Runs
 
@@ -70,18 +77,57 @@ the load. A power loss kills a machine's processes, closes no connection, and dr
 | `3f711b0` | 5,126 | 5,098 | **28 valid scans got 404** | 5,278; 0 | 1.77, 55.6 | 5.0, 3.2 |
 | `d1e2d71`, half size | 1,050 | 1,050 | None | 1,108; 0 | 2.06, 56.1 | 4.6, 3.5 |
 | `18d0401` | 5,126 | 5,126 | One missing export, see below | 5,394; 0 | 2.04, 56.0 | Not checked |
+| **`67c4116`** | 5,574 | 5,574 | None | 5,858; 0 | 3.08, 55.8 | 5.1, 3.9 |
+
+The run at `67c4116` is the only one of that commit, and the first with every check:
+
+| Question | Evidence |
+|---|---|
+| Was the load as planned? | 19.8 scans/s for 282 s, and 178 to 228 scans in every full 10 s. No submission was more than 0.08 s late |
+| Did every fault happen under it? | Every step succeeded, the last fault 15 s before the last arrival. The logs have exactly the expected 56 starts of servers, 16 of gateways and 14 of dealers. Each of the 12 crashed gateway processes left 5 to 82 pending requests to resume |
+| Were the outages found? | The derived ones, of 4.8 and 17.5 s, are within 0.5 s of the injector's times. With those times too, none of the 459 scans that arrived in an outage succeeded in it |
+| Did each node recover? | The longest time without readiness after a fault was 1.5 s |
+| Did the replacement serve? | It had copied both versions 5 s after its start, computed 21 results, and ended with its partner's ledger |
+| Did a node crash? | The only exits were the two after SIGTERM, with code 0. None of the 827 log lines is an error. The highest resident peak was 1,593 MiB |
+| Could the search find an identifier? | It found 865 in the searches during the load, and none after it |
+| Was bad input refused? | 598 truncated files, 598 wrong tokens, 532 conflicting keys and 199 filtered instances, each with its status |
+
+That run had no tensor timeout and no second copy of a report, so those two rules were not exercised. `recovery` bounds the
+fleet's first result, not each pair's. The replaced server was a leader. All faults ran with the default `scans_per_weight_mask`.
 
 In the run at `18d0401` the machine of fault 6 was destroyed, but its replacement never started. The checker therefore
 reports that pair's exports as missing; the other 15 pairs' ledgers end equal. Every other fault ran. The checker was not
 given the outages' times, so `fail_closed` and `recovery` were not checked. The product's author
-ran the unchanged checker on this record. The run precedes the fix of a client crash ([fleet runs](fleet-runs.md)), so it
-must be repeated.
+ran the unchanged checker on this record. The run precedes the fix of a client crash ([fleet runs](fleet-runs.md)).
 
 The half-size run had 8 pairs, 8 dealers and 10 scans/s for 110 s, with faults 3 and 4, an empty disk and a part of the rest.
 
 **Control.** To show that the power loss and the checker can expose a loss, one pair served 45 scans through gateways whose
 `fsync` a preloaded library had disabled. After one power loss, the checker reported 11 scans without a result, 23 violations
 of idempotency, 19 wrong statuses and 10 changed outcomes, and one wrong result where a lost key accepted other contents.
+
+### A slow pair, and one mask per scan
+
+After the check at `67c4116`, `twinfer load` ran twice on the same fleet, without gateways or crashes. First pair 0's leader
+delayed everything that it sent by 35 ms. Then the servers restarted with `scans_per_weight_mask = 1`, without that delay.
+No request was refused or retried. The nodes' logs and ledgers were not collected again.
+
+| Run | Correct results | p50, p99, slowest, s | Above 3 s |
+|---|---|---|---|
+| Slow pair, 16 scans/s for 70 s | 1,080 of 1,080 | 1.78, 2.75, 3.63 | 4 |
+| K = 1, 3.75 scans/s for 120 s | 442 of 442 | 1.55, 2.99, 3.36 | 4 |
+
+| Pair | 0 | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| Slow pair: scans | 4 | 106 | 74 | 93 | 81 | 128 | 68 | 79 | 129 | 112 | 127 | 79 |
+| Median, s | 3.56 | 1.60 | 1.93 | 1.90 | 1.87 | 1.57 | 2.04 | 1.92 | 1.63 | 1.76 | 1.65 | 1.99 |
+| Above 3 s | 4 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| K = 1: scans | 25 | 59 | 42 | 29 | 19 | 51 | 24 | 22 | 40 | 26 | 77 | 28 |
+| Median, s | 1.71 | 1.47 | 1.58 | 1.71 | 1.68 | 1.40 | 1.77 | 1.78 | 1.50 | 1.56 | 1.47 | 1.66 |
+| Above 3 s | 0 | 0 | 2 | 0 | 0 | 0 | 0 | 0 | 0 | 2 | 0 | 0 |
+
+The slow pair got its four scans before the first of them had finished, and none afterwards. The run ended before the pair
+was measured again, so it does not show a recovered pair's return. With K = 1, one more slow scan would have put the p99 above 3 s.
 
 ## Findings
 
@@ -99,11 +145,23 @@ since the demo model loads in milliseconds and `cluster restart` waits for the n
 
 **A synchronous request outlives its gateway's power loss.** The client has nothing to send, so it gets no reset, and waits
 for its own timeout, 55 s here. That sets the p99 above; the result was ready much earlier. Polls with `wait_s=10` and a
-15 s timeout recover sooner.
+15 s timeout recover sooner. At `67c4116` this explains 98 of the 107 scans above 55 s.
 
 **After an outage the oldest scans finish last.** In the first run, scans from a 12 s partition took up to 29 s, while new
 ones were back at 1.8 s within 10 s of its end. That followed from the servers' newest-first rule, and broke no promise. The
 rule has since been replaced.
+
+**With little spare capacity, an outage's backlog delays new scans for about a minute** (`67c4116`, open). After the 18 s
+partition the fleet finished 28 scans/s against 20 arriving, so its 375 waiting scans needed 45 s. The live ones whose
+connection had no timeout took 30 s in the median and up to 57 s. New live scans should go before the backlog, yet their
+median per 5 s rose from 6 s to 14.5 s, and was back at 1.9 s only 60 s after the partition. One pair was without power
+for 14 s of that time (fault 5). The busiest gateway answered 44 backfill scans with 503, 330 times in all, because backfill's
+half of `http.thread_count` was in use; it refused no live scan. No checked promise bounds this latency.
+
+The probable cause comes from reading the code, since the record holds no attempts. A gateway submits with a deadline of
+30 s (`kMaxSubmissionDeadline`), although its request can wait for `live_timeout_s`. A leader puts a request first in the
+last quarter or half of its waiting time, which most of this backlog reached. A request that expires is then submitted
+again as a new one, without `is_backlog` or its age.
 
 **A starting gateway trusts the first server that names a version** (from reading `ModelResolver`; no run showed it). If
 that server missed an activation and has not yet reached its partner or its operator's other servers, scans get the
