@@ -43,3 +43,19 @@ requests to overload. It did so on the 12 shared cores too. Wrong guess: `nice -
 cores. Each node has its own session, and with scheduler autogroups a nice value counts only within a session. With
 the autogroups raised instead, the default setting passed on two cores, and `scans_per_weight_mask = 1` still left 23
 of 859 requests without a result. The checker found no violation in those two runs. No test was changed.
+
+## The guides on the release's code
+
+The Debian package of 67c4116 was installed in a new root. The vendor's, operator's and hospital's commands ran as written,
+and 64 of 64 results equalled the reference. Of 128 variants of label, trace, cluster, server and gateway files, 68 gave the
+expected result, 60 were refused with a message, and none was misread.
+
+systemd was not running. The nodes ran as `twinfer`, without capabilities or new privileges, under libseccomp filters for
+the unit's `@system-service` and for writable, executable memory. The decoder added its own filter to these, and read six
+DICOM transfer syntaxes and three character sets. It uses `prctl`, which that group allows.
+
+| Finding | Outcome |
+|---|---|
+| On a cluster file with CRLF, the runbook's commands to revoke, drain and remove a CA changed nothing, and exited with 0 | Their patterns no longer depend on the line end, and a revocation that matches no line prints an error. They still match text, not TOML |
+| `config check gateway` accepts a missing or corrupt `http.private_key` | Open, and documented. The start fails |
+| An `http.private_key` that only root can read gives `unknown OpenSSL error` | Open, and documented |
