@@ -4,9 +4,10 @@
 
 [Performance](../docs/performance.md) described the code before the shared threads, the one-product convolution, the
 background connections and overload shedding. Those changes had mostly been measured in runs of 20 to 60 s, and a rate
-counts only over 180 s. We measured commit 18d0401 on two fresh VMs. No row was repeated, and the page has every run.
+counts only over 180 s. We measured commit 18d0401 on two fresh VMs. No row was repeated. [The last section](#the-final-code)
+repeats the comparison with the baseline at 67c4116.
 
-Two later fixes are not in the figures: the limiter waits for eight batches before a latency counts as unloaded
+Two later fixes are not in the figures of 18d0401: the limiter waits for eight batches before a latency counts as unloaded
 (f269751), and the client sorts unready pairs by a fixed time (57a0462).
 
 ## What changed
@@ -55,3 +56,41 @@ wait. The next experiment is both builds under the same injected pauses, with th
 - The saturated rows set `latency_target_s=60`. With interleaving they ran 52 scans at once and emptied the pool, while
   the link stayed full. `overload`, with the default target, serves as much with 16 running scans and a full pool.
 - Not run for lack of time: second seeds of the rows at 20 scans/s, and `bench/check_plan.py`.
+
+## The final code
+
+After 18d0401, we reproduced the contended run's misses with injected pauses and
+[fixed the limiter](concurrency-limit.md), at a cost that is recorded there. The pool's refill and the shaper changed too,
+so we repeated the alternation with `baseline`. We built c1b5930, whose product code is that of 67c4116, on a fresh
+32-vCPU VM: CPU family 25, model 1 (Zen 3), without AVX-512. There were six runs, with seeds 1, 2 and 3 and no warm-up.
+None was repeated or left out.
+
+| | `baseline`, earlier VM | 18d0401 | `baseline`, this VM | 67c4116 |
+|---|---|---|---|---|
+| The vCPUs' wait for the host, s | 2, 11, 144 | 1, 599, 3 | 1.4, 1.5, 29 | 0.9, 0.4, 0.8 |
+| **`target/one_pair`**: idle latency, s | 1.47, 1.48, 1.49 | 1.40, 1.46, 1.40 | 1.48, 1.50, 1.48 | 1.41, 1.40, 1.40 |
+| p50, s | 1.93, 1.98, 2.07 | 1.65, 2.34, 1.66 | 1.90, 1.97, 2.00 | 1.65, 1.66, 1.66 |
+| p99, s | 3.27, 3.17, 4.85 | 2.44, 156 misses, 2.56 | 3.07, 3.22, 3.22 | 2.35, 2.53, 2.57 |
+| Slowest result, s | | | 3.36, 3.47, 3.69 | 2.62, 2.88, 3.29 |
+| Server CPU per scan, s | 0.361, 0.359, 0.388 | 0.187, 0.274, 0.194 | 0.337, 0.364, 0.371 | 0.192, 0.168, 0.180 |
+| Dealer CPU per scan, s | 0.188, 0.182, 0.208 | 0.122, 0.172, 0.127 | 0.177, 0.193, 0.192 | 0.133, 0.117, 0.125 |
+| Resident peak, GiB | 1.19, 1.23, 1.23 | 1.02, 1.05, 1.10 | 1.21, 1.17, 1.19 | 0.93, 0.96, 0.95 |
+| Lowest pool | | | 11, 11, 11 | 10, 9, 11 |
+| **`target/fresh_masks`**: idle latency, s | 1.64, 1.64, 1.65 | 1.42, 1.47, 1.42 | 1.65, 1.66, 1.64 | 1.41, 1.41, 1.42 |
+| p50, s | 2.76, 2.39, 4.19 | 1.60, 2.02, 1.60 | 2.73, 2.38, 2.92 | 1.58, 1.55, 1.58 |
+| p99, s | 9.20, 7.76, 10 misses | 1.77, 12 misses, 2.04 | 9.06, 7.70, 8.06 | 1.75, 1.81, 2.01 |
+| Server CPU per scan, s | 0.572, 0.577, 0.624 | 0.355, 0.520, 0.362 | 0.532, 0.583, 0.590 | 0.354, 0.320, 0.339 |
+| Dealer CPU per scan, s | | | 0.215, 0.237, 0.241 | 0.163, 0.152, 0.156 |
+| Resident peak, GiB | | | 1.61, 1.53, 1.58 | 1.51, 1.53, 1.57 |
+| Lowest pool | | | 6, 6, 7 | 6, 4, 2 |
+
+- Against the baseline on this VM, the medians of `target/one_pair` fell by 21% for the p99, 51% for server CPU time and
+  35% for dealer CPU time. Each difference exceeds the baseline's range. Every request got a result.
+- Against the uncontended runs of 18d0401, latency and bytes are about the same. We claim no gain in CPU time: the VMs
+  differ, and this version's own runs differ by 14%. The dealer meets its target of 0.12 s in one run of three, which we
+  count as a miss.
+- These runs do not test the limiter's fix, because the host was not contended. They show only that it costs no
+  measurable latency on an uncontended host. The evidence for the fix remains the runs with injected pauses.
+- The resident peak is about 0.1 GiB lower than at 18d0401, as in the experiment that
+  [deferred the pool's refill](buffer-cache.md#the-peak-after-a-pause). That deferral may also explain why the pool fell
+  to 2 bundles with one mask per scan; we did not isolate it. No sample of those runs had a queued scan.
