@@ -81,3 +81,15 @@ of 111 after, on other machines and with one dealer lost. Nearly a quarter of al
 runs, so 5 scans/s is above the capacity of 8 such pairs, and not 60% of it.
 
 The ledgers of the 64 pairs were not audited in this round.
+
+## After routing by latency
+
+We built [that routing](client-routing.md#avoiding-slow-pairs), and did [warm the connections](first-scan.md) after all. The 64
+pairs were not run again, so their misses stand. At `67c4116`, 12 pairs on 2-core machines show the routing at work: a pair with
+35 ms more delay got 4 scans where an equal share is 90. Among the others, those with a median near 1.6 s got 106 to 129, and
+those near 2.0 s got 68 to 79.
+
+With one mask per scan, the same 12 pairs had a p99 of 2.99 s, and one more late scan would have missed. Two pairs had all four
+late scans, at medians of only 1.56 and 1.58 s. So these are brief stalls, which no reported mean predicts. One other 2-core pair
+had a p99 of 2.13 s at 0.31 scans/s (20 scans) and of 4.14 s at 1.08 (78). A second attempt for a scan that falls behind would
+cover such stalls, at the price of a bundle; it is not built.
