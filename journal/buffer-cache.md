@@ -75,3 +75,6 @@ A floor of a quarter of the pool delayed the refill of a pool of 4, so the floor
 for 40 s, the leader's CPU time per scan was 0.122 and 0.120 s with the deferral, and 0.119 and 0.128 s without. The p99
 was 3.27 and 3.17 s against 3.45 and 3.83 s. In the scenario's fault-free minute it was 2.88 and 3.03 s against 2.76 and
 2.85 s, in runs that were not side by side.
+
+The deferral costs buffer on a fast link. At 20 scans/s on 10 Gbit/s, the pool's mean fell from 16 to between 9 and 10, and its
+lowest sample was 0. The p99 was 1.78 s, against 1.61 s before on another machine.

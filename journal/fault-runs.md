@@ -142,3 +142,33 @@ such run failed: the servers found each other silent, and the slow clients never
   1.5 s. At one scan a second, clients probably preferred the other pair, whose masks were open. We did not confirm it.
 - **`recovery` at the default had 5 of 27 failovers above 5 s,** the longest 5.6 s. The one remaining pair then carries 70%
   of its capacity through the taps, and the interrupted scans besides.
+
+## With routing by latency, the new limiter and deferred refills
+
+These runs give the figures in [Reliability](../docs/reliability.md). The machine was a Zen 5 whose host withheld 1 to 3% of
+the CPU time (9% during `supply` at K = 1), and the shaper needed half of its former CPU time. So not all of the improvement is
+the product's. The product code was `67c4116`, except in the tapped default `random` (`2575ab3`) and seed 1 of `overload`, which
+precede only a fix for empty HTTP uploads. The default's seed 1 ran twice, with 2.58 and 2.72 s for the other hospitals.
+
+**`random` first ran with taps, and missed 5 s at both settings.** 15 of 18 and 10 of 10 slow retries were submitted between 45
+and 53 s, after the activation at 43 s. No pair was down then: queued attempts had moved between pairs, up to four times. We
+repeated the activation alone, on 8 cores for each row and with all rows at once:
+
+| 60% of the capacity | Scans above 3 s | Slowest, s |
+|---|---|---|
+| 2 pairs, with taps | 39 of 141 | 4.6 |
+| 2 pairs, without | 0 | 2.6 |
+| 3 pairs at K = 1, with taps | 23 of 62 | 8.1 |
+| 3 pairs at K = 1, without | 0 | 2.2 |
+
+The tapped pairs sent about 70 MB/s with a full queue. We guessed that the tap's two shapers narrow the link, which was wrong:
+one tapped pair alone carries 121 MB/s, against 124. That leaves CPU time, which we did not sample during the burst. We then ran
+`random` without taps, as in the earlier rounds, with the same seed and faults. It met every target. The manual has both runs.
+
+The activation still shows a weakness. A new version gets 2 of the pool's 16 slots until it has demand, so its first seconds
+have almost no buffer. Giving it the demand of its name, and letting `--activate` wait for the pools, is not built.
+
+**Other seeds of the simulated flood miss 3 s.** We traced the admissions of five such runs. In the two at the default, the
+other hospitals' own burst held 10 or 11 of about 15 slots. In the three at K = 1, the flood's first 3 s started up to 15 scans.
+The simulator's send queues are not scaled down with its link, which probably exaggerates that case. The real runs met the
+target with both seeds.
