@@ -109,7 +109,7 @@ void PeerLink::send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame 
   const std::optional<size_t> index = find_writable_connection(traffic_class);
   TWINFER_CHECK(index.has_value());
   next_connection_indices_[static_cast<size_t>(traffic_class)] = *index + 1;
-  has_sent_foreground_payload_ |= traffic_class == pipeline::TrafficClass::kForeground && frame.payload.size() > 0;
+  has_sent_foreground_payload_ |= traffic_class == pipeline::TrafficClass::kForeground && !frame.payload.empty();
   DataConnection& data = data_connections_[*index];
   data.send_time = server_.loop.get_time();
   server_.metrics.peer_sent_bytes.Increment(static_cast<double>(frame.header.size() + frame.payload.size()));
