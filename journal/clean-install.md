@@ -57,8 +57,8 @@ DICOM transfer syntaxes and three character sets. It uses `prctl`, which that gr
 | Finding | Outcome |
 |---|---|
 | On a cluster file with CRLF, the runbook's commands to revoke, drain and remove a CA changed nothing, and exited with 0 | Their patterns no longer depend on the line end, and a revocation that matches no line prints an error. They still match text, not TOML |
-| `config check gateway` accepts a missing or corrupt `http.private_key` | Open, and documented. The start fails |
-| An `http.private_key` that only root can read gives `unknown OpenSSL error` | Open, and documented |
+| `config check gateway` accepts a missing or corrupt `http.private_key` | It loads every TLS file of `[http]` and `[dicom]` |
+| An `http.private_key` that only root can read gives `unknown OpenSSL error` | The message has the system's cause |
 
 In another new root, with only `sudo`, `git` and `ca-certificates` added, the README's commands ran unchanged on a fresh clone
 of 54f8518, with 20 cores and an empty ccache. `scripts/demo` took 2.1 minutes (25 core-minutes), and `scripts/test` 14.3

@@ -79,6 +79,8 @@ def test_intermediate_client_authority_is_trusted_without_its_root(cluster, dire
         (TLS_KEYS, "TLS needs authentication"),
         (TLS_KEYS + "token_file = 'short_tokens'", "at least 16"),
         (TLS_KEYS + "token_file = 'tokens'", None),
+        (TLS_KEYS.replace("server.key", "absent.key") + "token_file = 'tokens'", "No such file"),
+        (TLS_KEYS.replace("server.key", "client.key") + "token_file = 'tokens'", "http.private_key"),
     ],
 )
 def test_other_addresses_need_tls_and_authentication(run_twinfer, directory, keys, message):
@@ -88,6 +90,15 @@ def test_other_addresses_need_tls_and_authentication(run_twinfer, directory, key
     result = run_twinfer("config", "check", "gateway", directory / "public.toml", check=message is None)
     assert message is None or message in result.stderr
     assert "secret" not in result.stderr
+
+
+def test_config_check_loads_the_dicom_key(run_twinfer, directory):
+    keys = TLS_KEYS.replace("server.key", "absent.key")
+    path = directory / "dicom.toml"
+    path.write_text((directory / "original.toml").read_text().replace("[dicom]\n", "[dicom]\n" + keys))
+    result = run_twinfer("config", "check", "gateway", path, check=False)
+    assert result.returncode != 0
+    assert "absent.key" in result.stderr
 
 
 def test_second_gateway_on_one_spool_is_refused(run_twinfer, directory):

@@ -31,6 +31,9 @@ template <auto kLoadConfig>
 Result<config::NodeConfig> load_node_file(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const auto config, kLoadConfig(path));
   TWINFER_RETURN_IF_ERROR(config::load_node_credentials(config.node));
+  if constexpr (std::is_same_v<decltype(config), const gateway::GatewayConfig>) {
+    TWINFER_RETURN_IF_ERROR(gateway::check_tls_files(config));
+  }
   return config.node;
 }
 

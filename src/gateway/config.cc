@@ -6,6 +6,8 @@
 #include "base/worker_pool.h"
 #include "config/table_reader.h"
 #include "config/text_lines.h"
+#include "gateway/dicom/socket_layer.h"
+#include "transport/http_listener.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -84,6 +86,16 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   }
   TWINFER_RETURN_IF_ERROR(table.finish_reading());
   return gateway;
+}
+
+Status check_tls_files(const GatewayConfig& config) {
+  TWINFER_RETURN_IF_ERROR(create_tls_layer(config.dicom.tls, NET_ACCEPTOR));
+  if (const auto& destination = config.dicom.report_destination) {
+    TWINFER_RETURN_IF_ERROR(create_tls_layer(destination->tls, NET_REQUESTOR, destination->address.host));
+  }
+  transport::HttpListener listener(
+      {.tls_credentials = config.http.tls_credentials, .client_ca_certificate = config.http.client_ca_certificate});
+  return listener.load_tls_files();
 }
 
 }  // namespace twinfer::gateway

@@ -23,5 +23,7 @@ struct GatewayConfig {
 };
 
 Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path);
+// Loads the TLS files of the HTTP and DICOM interfaces as a starting gateway does. Opens no port.
+Status check_tls_files(const GatewayConfig& config);
 
 }  // namespace twinfer::gateway

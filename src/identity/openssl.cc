@@ -4,6 +4,8 @@
 #include <openssl/pem.h>
 #include <openssl/ssl.h>
 
+#include <system_error>
+
 namespace twinfer::identity {
 namespace {
 
@@ -82,8 +84,12 @@ void wipe_and_free_session(SSL* session) {
 }
 
 std::string take_openssl_error() {
-  const char* reason = ERR_reason_error_string(ERR_get_error());
+  const auto code = ERR_get_error();
   ERR_clear_error();
+  if (ERR_SYSTEM_ERROR(code)) {
+    return std::generic_category().message(ERR_GET_REASON(code));
+  }
+  const char* reason = ERR_reason_error_string(code);
   return reason == nullptr ? "unknown OpenSSL error" : reason;
 }
 

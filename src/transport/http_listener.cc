@@ -36,9 +36,7 @@ HttpListener::~HttpListener() {
 }
 
 Status HttpListener::start_listening(const config::Address& address) {
-  if (options_.tls_credentials) {
-    TWINFER_RETURN_IF_ERROR(create_tls_context(*options_.tls_credentials));
-  }
+  TWINFER_RETURN_IF_ERROR(load_tls_files());
   const Status status = acceptor_.start_accepting(address, [this](int socket) {
     idle_threads_.acquire();  // While every thread is busy, further connections wait in the kernel's backlog.
     threads_.enqueue([this, socket] {
@@ -49,7 +47,11 @@ Status HttpListener::start_listening(const config::Address& address) {
   return status.is_ok() ? status : add_context(status.get_error(), options_.address_key);
 }
 
-Status HttpListener::create_tls_context(const identity::CredentialFiles& credentials) {
+Status HttpListener::load_tls_files() {
+  if (!options_.tls_credentials) {
+    return {};
+  }
+  const identity::CredentialFiles& credentials = *options_.tls_credentials;
   tls_context_ = identity::adopt_pointer(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX* context = tls_context_.get();
   // With client certificates, a session can be resumed only within a named context.

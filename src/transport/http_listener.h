@@ -34,11 +34,12 @@ class HttpListener final : public httplib::Server {
   // Waits for the running handlers.
   ~HttpListener() override;
 
+  // Does nothing without TLS credentials. start_listening() calls it.
+  Status load_tls_files();
   // Called once, after the handlers are set.
   Status start_listening(const config::Address& address);
 
  private:
-  Status create_tls_context(const identity::CredentialFiles& credentials);
   void serve_connection(int socket);
 
   const HttpListenerOptions options_;
