@@ -40,3 +40,9 @@ crashing file cannot return after a restart. Calibration decodes in its own proc
 **Time** for 2500x2500 16-bit pixels, uncompressed (`imaging_benchmark`, one core of a machine with a load of 100 on 32
 cores): parsing 1.2 ms; decoding with parsing 11.2 ms with a window, and 13.6 ms without; resizing 7.7 ms. That is under
 half a core at 20 scans/s, so these loops have no SIMD code.
+
+## A corrupt length in the meta information
+
+The fuzzer changed one bit of the transfer syntax's VR in a file of 1 KB. DCMTK then read the UID's first characters as a length
+of 775 MB, and the parse failed. But we read that attribute even after a failed parse, to name an unsupported syntax, and DCMTK
+formatted the unread value as 2.3 GB of hexadecimal text. The declared length is now checked first.

@@ -222,6 +222,13 @@ def test_file_truncated_anywhere_is_refused(run_reference, tmp_path, syntax):
     assert all("crashed" not in get_error(result) for result in results.values())
 
 
+def test_transfer_syntax_with_a_corrupt_length_is_refused(run_reference, tmp_path):
+    contents = write_compressed_file(create_image_dataset(NOISE, 12), tmp_path, "rle").read_bytes()
+    # After an unknown VR, the first four characters of the UID are read as a length of 775 MB.
+    (tmp_path / "scan").write_bytes(contents.replace(b"\x02\x00\x10\x00UI", b"\x02\x00\x10\x00TI"))
+    assert "longer than 64 bytes" in get_error(run_reference(tmp_path / "scan")["scan"])
+
+
 def test_rle_frame_with_more_pixels_than_declared_is_refused(run_reference, tmp_path):
     dataset = pydicom.dcmread(write_compressed_file(create_image_dataset(NOISE, 12), tmp_path, "rle"))
     dataset.Columns -= 1

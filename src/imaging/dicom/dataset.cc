@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kPreambleByteCount = 128;
 constexpr std::string_view kMagic = "DICM";
+constexpr size_t kMaxUidByteCount = 64;
 
 bool has_preamble(std::string_view contents) {
   return contents.size() > kPreambleByteCount && contents.substr(kPreambleByteCount).starts_with(kMagic);
@@ -18,11 +19,17 @@ bool has_preamble(std::string_view contents) {
 
 // DCMTK would guess the encoding, and a wrong guess gives wrong pixels.
 Status check_transfer_syntax(DcmMetaInfo& meta_information) {
+  // This also runs after a failed parse, when the element has its declared length but not its bytes.
+  if (DcmElement* element = nullptr; meta_information.findAndGetElement(DCM_TransferSyntaxUID, element).good() &&
+                                     element->getLengthField() > kMaxUidByteCount) {
+    return make_attribute_error(DCM_TransferSyntaxUID,
+                                fmt::format("is longer than {} bytes, so the file is corrupt", kMaxUidByteCount));
+  }
   const std::string uid = get_string(meta_information, DCM_TransferSyntaxUID);
   if (meta_information.card() == 0 || (!uid.empty() && DcmXfer(uid.c_str()).getXfer() != EXS_Unknown)) {
     return {};
   }
-  if (uid.starts_with("1.2.840.10008.1.2.") && uid.size() <= 64 && uid.find_first_not_of("0123456789.") == uid.npos) {
+  if (uid.starts_with("1.2.840.10008.1.2.") && uid.find_first_not_of("0123456789.") == uid.npos) {
     return make_error(ErrorCode::kInvalidArgument, "DICOM transfer syntax {} is not supported", uid);
   }
   return make_attribute_error(DCM_TransferSyntaxUID, "is missing or private");
