@@ -149,6 +149,7 @@ These runs give the figures in [Reliability](../docs/reliability.md). The machin
 the CPU time (9% during `supply` at K = 1), and the shaper needed half of its former CPU time. So not all of the improvement is
 the product's. The product code was `67c4116`, except in the tapped default `random` (`2575ab3`) and seed 1 of `overload`, which
 precede only a fix for empty HTTP uploads. The default's seed 1 ran twice, with 2.58 and 2.72 s for the other hospitals.
+The default `recovery` also ran before the deferred refills, where its longest failover took 4.3 s.
 
 **`random` first ran with taps, and missed 5 s at both settings.** 15 of 18 and 10 of 10 slow retries were submitted between 45
 and 53 s, after the activation at 43 s. No pair was down then: queued attempts had moved between pairs, up to four times. We

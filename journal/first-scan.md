@@ -10,7 +10,7 @@ other pair had the change, and a new client sent each pair two scans in turn. Th
 |---|---|---|---|
 | The four foreground connections have carried no data, so their windows are small | 0.1 | Below | Fixed |
 | The client's new connection needs several round trips for a share of 200 KB | 0.05 | A new client on a busy pair: 0.15 against 0.09 s before acceptance | Left. A gateway keeps its connections. Sending one party a seed would remove it for a client near the other |
-| The buffer cache has returned its pages | 0.03 | Without eviction, on one machine: 1.40 to 1.41 against 1.43 to 1.44 s | Left. An idle server would keep its peak memory |
+| The buffer cache has returned its pages | 0.03 | Without eviction, on one machine: 1.40 to 1.41 against 1.43 to 1.44 s, but 1.46 s either way for the first of a session | Left. An idle server would keep its peak memory |
 
 Padding would open the windows, but a session already starts by sending 39 MB of masked weights, on its one background
 connection. They now use every connection until the first scan.
@@ -22,5 +22,5 @@ connection. They now use every connection until the first scan.
 
 The first version gained almost nothing. Credit grants are foreground frames too, so it ended at the mask's first grant.
 
-A later minute of silence costs 0.1 s as well, with or without the change: 16 such scans took 1.56 to 1.72 s. The buffer
+A later minute of silence costs 0.1 s as well, with or without the first version: 16 such scans took 1.56 to 1.72 s. The buffer
 cache explains only a part of that on one machine, and we did not find the rest.
