@@ -1,8 +1,8 @@
 // twinfer audit and twinfer ledger export.
 #include "cli/command.h"
 #include "cli/field_output.h"
-#include "launcher/local_cluster.h"
 #include "ledger/audit.h"
+#include "local_cluster/local_cluster.h"
 
 namespace twinfer::cli {
 namespace {
@@ -40,8 +40,8 @@ Status print_report(const ledger::AuditReport& report, size_t source_count, bool
 Status run_audit(const AuditOptions& options) {
   std::vector<std::filesystem::path> sources = options.sources;
   if (!options.cluster_directory.empty()) {
-    TWINFER_ASSIGN_OR_RETURN(const auto cluster, launcher::load_local_cluster(options.cluster_directory));
-    for (const launcher::LocalProcess& process : cluster.processes) {
+    TWINFER_ASSIGN_OR_RETURN(const auto cluster, local_cluster::load_local_cluster(options.cluster_directory));
+    for (const local_cluster::LocalProcess& process : cluster.processes) {
       if (process.role == "server") {
         sources.emplace_back(process.data_directory);
       }

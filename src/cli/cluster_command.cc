@@ -2,14 +2,14 @@
 
 #include "cli/command.h"
 #include "config/node_config.h"
-#include "launcher/local_cluster.h"
+#include "local_cluster/local_cluster.h"
 
 namespace twinfer::cli {
 namespace {
 
 struct Arguments {
   std::string directory;
-  launcher::ClusterOptions options;
+  local_cluster::ClusterOptions options;
   std::optional<std::string> overlap;
   size_t scans_per_weight_mask = 0;
   std::string node_name;
@@ -27,18 +27,18 @@ Status start_cluster(Arguments arguments) {
   if (arguments.scans_per_weight_mask > 0) {
     settings.push_back(fmt::format("scans_per_weight_mask={}", arguments.scans_per_weight_mask));
   }
-  TWINFER_RETURN_IF_ERROR(launcher::start_local_cluster(arguments.directory, arguments.options));
+  TWINFER_RETURN_IF_ERROR(local_cluster::start_local_cluster(arguments.directory, arguments.options));
   fmt::print("{}\n", (std::filesystem::path(arguments.directory) / "cluster.toml").string());
   return {};
 }
 
 Status print_status(const Arguments& arguments) {
   using Json = nlohmann::ordered_json;
-  TWINFER_ASSIGN_OR_RETURN(const auto cluster, launcher::load_local_cluster(arguments.directory));
+  TWINFER_ASSIGN_OR_RETURN(const auto cluster, local_cluster::load_local_cluster(arguments.directory));
   Json output{{"nodes", Json::array()}, {"shapers", Json::array()}};
   std::string table = fmt::format("{:<28} {:>8} {:>5}  state\n", "name", "pid", "pool");
-  for (const launcher::LocalProcess& process : cluster.processes) {
-    const bool is_running = launcher::is_process_running(process);
+  for (const local_cluster::LocalProcess& process : cluster.processes) {
+    const bool is_running = local_cluster::is_process_running(process);
     const bool is_server = process.role == "server";
     Json entry{{"name", process.name},
                {"role", process.role},
@@ -48,7 +48,7 @@ Status print_status(const Arguments& arguments) {
     std::string state = is_running ? "running" : "stopped";
     std::string pool = "-";
     if (process.role != "shaper") {
-      const launcher::NodeStatus status = launcher::query_node_status(process);
+      const local_cluster::NodeStatus status = local_cluster::query_node_status(process);
       state = status.readiness.is_ok() ? "ready" : status.readiness.get_error().message;
       pool = is_server ? std::to_string(status.pool_bundle_count) : pool;
       entry.update({{"ready", status.readiness.is_ok()},
@@ -70,7 +70,7 @@ Status print_status(const Arguments& arguments) {
 }
 
 Status restart_node(const Arguments& arguments) {
-  TWINFER_ASSIGN_OR_RETURN(const auto status, launcher::restart_process(arguments.directory, arguments.node_name));
+  TWINFER_ASSIGN_OR_RETURN(const auto status, local_cluster::restart_process(arguments.directory, arguments.node_name));
   if (!status.readiness.is_ok()) {
     fmt::print(stderr, "{} has started but is not ready: {}\n", arguments.node_name,
                status.readiness.get_error().message);
@@ -80,14 +80,14 @@ Status restart_node(const Arguments& arguments) {
 
 Status add_dealer(const Arguments& arguments) {
   const auto region = arguments.region.empty() ? std::nullopt : std::optional(arguments.region == "party0" ? 0 : 1);
-  TWINFER_ASSIGN_OR_RETURN(const std::string name,
-                           launcher::add_local_dealer(arguments.directory, region, arguments.options.dealer_settings));
+  TWINFER_ASSIGN_OR_RETURN(const std::string name, local_cluster::add_local_dealer(arguments.directory, region,
+                                                                                   arguments.options.dealer_settings));
   fmt::print("{}\n", name);
   return {};
 }
 
 void add_up_options(CLI::App& up, Arguments& arguments) {
-  launcher::ClusterOptions& options = arguments.options;
+  local_cluster::ClusterOptions& options = arguments.options;
   const auto add_number = [&](const char* name, auto& value, double minimum, double maximum, const char* help) {
     up.add_option(name, value, help)->check(CLI::Range(minimum, maximum).description(""))->capture_default_str();
   };
@@ -141,12 +141,12 @@ void add_cluster_command(CLI::App& parent) {
       ->check(CLI::IsMember({"party0", "party1"}));
   add.add_option("--dealer-set", arguments->options.dealer_settings, "KEY=VALUE for the dealer's file; repeatable");
   add_command("reload", "Make all nodes reread cluster.toml and their credentials", "", [arguments]() -> Status {
-    TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, launcher::load_local_cluster(arguments->directory));
-    return launcher::reload_local_cluster(local_cluster);
+    TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, local_cluster::load_local_cluster(arguments->directory));
+    return local_cluster::reload_local_cluster(local_cluster);
   });
   add_command("down", "Stop all processes and keep the data", "", [arguments]() -> Status {
-    TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, launcher::load_local_cluster(arguments->directory));
-    return launcher::stop_local_cluster(local_cluster);
+    TWINFER_ASSIGN_OR_RETURN(const auto local_cluster, local_cluster::load_local_cluster(arguments->directory));
+    return local_cluster::stop_local_cluster(local_cluster);
   });
 }
 

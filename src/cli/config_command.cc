@@ -6,7 +6,7 @@
 #include "cli/field_output.h"
 #include "config/node_config.h"
 #include "gateway/deployment_checks.h"
-#include "launcher/node_http_client.h"
+#include "node/node_http_client.h"
 
 namespace twinfer::cli {
 namespace {
@@ -67,7 +67,7 @@ Status run_check(const ConfigOptions& options) {
 
 Status run_reload(const ConfigOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto node, kNodeFileLoaders.at(options.kind)(options.path));
-  return launcher::reload_node(node.identity.name, options.pid, node.metrics_address);
+  return node::reload_node(node.identity.name, options.pid, node.metrics_address);
 }
 
 }  // namespace

@@ -3,15 +3,15 @@
 
 #include "cli/command.h"
 #include "dealer/dealer.h"
-#include "launcher/node_process.h"
+#include "node/node_process.h"
 #include "wire/evaluation.h"
 
 namespace twinfer::cli {
 namespace {
 
-class DealerService final : public launcher::NodeService {
+class DealerService final : public node::NodeService {
  public:
-  DealerService(const config::DealerConfig& config, const launcher::NodeResources& resources)
+  DealerService(const config::DealerConfig& config, const node::NodeResources& resources)
       : dealer_(config, resources.loop, resources.workers, resources.network, get_system_random()),
         completed_bundles_(add_counter(resources, "completed_bundles_total", "Bundles that were streamed whole")),
         abandoned_bundles_(add_counter(resources, "abandoned_bundles_total", "Orders that were cancelled or failed")),
@@ -41,11 +41,11 @@ class DealerService final : public launcher::NodeService {
   }
 
  private:
-  static prometheus::Counter& add_counter(const launcher::NodeResources& resources, const std::string& name,
+  static prometheus::Counter& add_counter(const node::NodeResources& resources, const std::string& name,
                                           const std::string& help) {
     return prometheus::BuildCounter().Name("twinfer_dealer_" + name).Help(help).Register(resources.metrics).Add({});
   }
-  static prometheus::Gauge& add_gauge(const launcher::NodeResources& resources, const std::string& name,
+  static prometheus::Gauge& add_gauge(const node::NodeResources& resources, const std::string& name,
                                       const std::string& help) {
     return prometheus::BuildGauge().Name("twinfer_dealer_" + name).Help(help).Register(resources.metrics).Add({});
   }
@@ -64,11 +64,11 @@ class DealerService final : public launcher::NodeService {
 
 Status run_dealer(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const config::DealerConfig config, config::load_dealer_config(config_path));
-  return launcher::run_node_process(
-      config.node, [&](const launcher::NodeResources& resources) -> Result<std::unique_ptr<launcher::NodeService>> {
+  return node::run_node_process(
+      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         auto service = std::make_unique<DealerService>(config, resources);
         TWINFER_RETURN_IF_ERROR(service->start_listening());
-        return std::unique_ptr<launcher::NodeService>(std::move(service));
+        return std::unique_ptr<node::NodeService>(std::move(service));
       });
 }
 

@@ -2,12 +2,12 @@
 
 #include "cli/command.h"
 #include "gateway/gateway.h"
-#include "launcher/node_process.h"
+#include "node/node_process.h"
 
 namespace twinfer::cli {
 namespace {
 
-class GatewayService final : public launcher::NodeService {
+class GatewayService final : public node::NodeService {
  public:
   explicit GatewayService(std::unique_ptr<gateway::Gateway> gateway) : gateway_(std::move(gateway)) {}
 
@@ -29,12 +29,12 @@ class GatewayService final : public launcher::NodeService {
 
 Status run_gateway(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
-  return launcher::run_node_process(
-      config.node, [&](const launcher::NodeResources& resources) -> Result<std::unique_ptr<launcher::NodeService>> {
+  return node::run_node_process(
+      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         TWINFER_ASSIGN_OR_RETURN(
             auto gateway, gateway::Gateway::start_gateway(config, resources.loop, resources.disk_executor,
                                                           resources.network, resources.verifier, resources.metrics));
-        return std::unique_ptr<launcher::NodeService>(std::make_unique<GatewayService>(std::move(gateway)));
+        return std::unique_ptr<node::NodeService>(std::make_unique<GatewayService>(std::move(gateway)));
       });
 }
 

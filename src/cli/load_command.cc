@@ -10,7 +10,7 @@
 #include "cli/load/load_run.h"
 #include "imaging/preprocessing.h"
 #include "imaging/scan_list.h"
-#include "launcher/signal_watcher.h"
+#include "node/signal_watcher.h"
 
 namespace twinfer::cli {
 namespace {
@@ -54,7 +54,7 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
   for (const std::string& url : options.gateway_urls) {
     TWINFER_ASSIGN_OR_RETURN(gateways.emplace_back(), parse_gateway_url(url));
   }
-  launcher::SignalWatcher signals({SIGHUP});
+  node::SignalWatcher signals({SIGHUP});
   HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
   const size_t request_count = requests.size();
   LoadRun run(runtime, models, std::move(requests), from_seconds(options.hospital.deadline_s), std::move(gateways));

@@ -1,16 +1,16 @@
 #include "base/directory_lock.h"
 #include "base/worker_pool.h"
 #include "cli/command.h"
-#include "launcher/node_process.h"
 #include "ledger/sqlite_ledger.h"
+#include "node/node_process.h"
 #include "server/server.h"
 
 namespace twinfer::cli {
 namespace {
 
-class ServerService final : public launcher::NodeService {
+class ServerService final : public node::NodeService {
  public:
-  Status start_server(const config::ServerConfig& config, const launcher::NodeResources& resources) {
+  Status start_server(const config::ServerConfig& config, const node::NodeResources& resources) {
     TWINFER_ASSIGN_OR_RETURN(std::shared_ptr<ledger::Ledger> ledger, ledger::open_sqlite_ledger(config.data_directory));
     TWINFER_ASSIGN_OR_RETURN(auto model_disk, model_store::open_model_directory(config.data_directory / "models"));
     TWINFER_ASSIGN_OR_RETURN(auto failed_checks,
@@ -56,11 +56,11 @@ class ServerService final : public launcher::NodeService {
 Status run_server(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const config::ServerConfig config, config::load_server_config(config_path));
   TWINFER_ASSIGN_OR_RETURN(const DirectoryLock lock, lock_directory(config.data_directory));
-  return launcher::run_node_process(
-      config.node, [&](const launcher::NodeResources& resources) -> Result<std::unique_ptr<launcher::NodeService>> {
+  return node::run_node_process(
+      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         auto service = std::make_unique<ServerService>();
         TWINFER_RETURN_IF_ERROR(service->start_server(config, resources));
-        return std::unique_ptr<launcher::NodeService>(std::move(service));
+        return std::unique_ptr<node::NodeService>(std::move(service));
       });
 }
 

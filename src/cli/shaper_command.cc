@@ -1,7 +1,7 @@
 #include <unistd.h>
 
 #include "cli/command.h"
-#include "launcher/link_shaper.h"
+#include "local_cluster/link_shaper.h"
 
 namespace twinfer::cli {
 namespace {
@@ -14,14 +14,14 @@ struct ShaperOptions {
 };
 
 Status run_shaper(const ShaperOptions& options) {
-  std::vector<launcher::ShapedRoute> routes;
+  std::vector<local_cluster::ShapedRoute> routes;
   routes.reserve(options.routes.size());
   for (const auto& [listen_port, target_port] : options.routes) {
     routes.push_back({listen_port, target_port});
   }
-  const launcher::LinkShape shape{from_seconds(options.round_trip_ms / 1000), from_seconds(options.jitter_ms / 1000),
-                                  options.bandwidth_mbit_s};
-  TWINFER_ASSIGN_OR_RETURN(const auto shaper, launcher::LinkShaper::start_forwarding(routes, shape));
+  const local_cluster::LinkShape shape{from_seconds(options.round_trip_ms / 1000),
+                                       from_seconds(options.jitter_ms / 1000), options.bandwidth_mbit_s};
+  TWINFER_ASSIGN_OR_RETURN(const auto shaper, local_cluster::LinkShaper::start_forwarding(routes, shape));
   while (true) {
     pause();  // A signal ends the process.
   }

@@ -70,8 +70,8 @@ bool PairChannel::is_handshaking() const {
 }
 
 Error PairChannel::describe_unavailability() const {
-  const bool blames_leader = links_[0].last_error || (!links_[1].last_error && find_unready_reason(links_[0]));
-  const size_t party_index = blames_leader ? 0 : 1;
+  const bool is_leader_unavailable = links_[0].last_error || (!links_[1].last_error && find_unready_reason(links_[0]));
+  const size_t party_index = is_leader_unavailable ? 0 : 1;
   const Link& link = links_[party_index];
   return link.last_error.value_or(make_error(ErrorCode::kUnavailable, "{} is not ready: {}",
                                              pair_.servers[party_index].identity.name,

@@ -12,7 +12,7 @@ namespace twinfer::dealer {
 
 // Both servers of a pair make the same request, each once and with its own seed.
 struct BundleRequest {
-  std::string supplier_name;
+  std::string dealer_name;
   SessionId session_id;
   BundleId bundle_id;
   ModelVersionId version_id;
@@ -22,13 +22,13 @@ struct BundleRequest {
   WeightMaskId weight_mask_id;
   Seed weight_mask_seed;
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
-  // The supplier may spread the delivery over the longer duration of the two requests.
+  // The dealer may spread the delivery over the longer duration of the two requests.
   Duration pacing_duration{};
 };
 
-struct Supplier {
+struct DealerInfo {
   std::string name;
-  // The party that has role 1 in the supplier's bundles. For a dealer, the party in its region.
+  // The party that has role 1 in the dealer's bundles: the one in its region.
   Party role_1_party = Party::kLeader;
   bool is_available = false;
 };

@@ -66,12 +66,12 @@ void DealerClient::set_dealers(config::ServerLocation location, const std::vecto
   }
 }
 
-std::vector<Supplier> DealerClient::get_suppliers() const {
-  std::vector<Supplier> suppliers;
+std::vector<DealerInfo> DealerClient::get_dealers() const {
+  std::vector<DealerInfo> dealers;
   for (const Link* link : select_links()) {
-    suppliers.push_back({link->dealer.endpoint.identity.name, link->dealer.region, link->is_usable()});
+    dealers.push_back({link->dealer.endpoint.identity.name, link->dealer.region, link->is_usable()});
   }
-  return suppliers;
+  return dealers;
 }
 
 void DealerClient::request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done) {
@@ -79,10 +79,10 @@ void DealerClient::request_bundle(BundleRequest request, Callback<void(Result<pr
   const auto [position, is_new] = pending_.emplace(bundle_id, PendingBundle{std::move(request), std::move(on_done)});
   TWINFER_CHECK(is_new);
   PendingBundle& bundle = position->second;
-  const auto link = links_.find(bundle.request.supplier_name);
+  const auto link = links_.find(bundle.request.dealer_name);
   if (link == links_.end()) {
-    post_failure(bundle, make_error(ErrorCode::kNotFound, "dealer '{}' is not in the cluster file",
-                                    bundle.request.supplier_name));
+    post_failure(
+        bundle, make_error(ErrorCode::kNotFound, "dealer '{}' is not in the cluster file", bundle.request.dealer_name));
   } else if (link->second->is_usable()) {
     send_order(*link->second, bundle.request);
   } else if (!link->second->connection && !link->second->is_connecting) {
@@ -90,8 +90,8 @@ void DealerClient::request_bundle(BundleRequest request, Callback<void(Result<pr
   }
 }
 
-void DealerClient::set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time) {
-  const auto link = links_.find(supplier_name);
+void DealerClient::set_due_time(const std::string& dealer_name, BundleId bundle_id, TimePoint due_time) {
+  const auto link = links_.find(dealer_name);
   if (link != links_.end() && link->second->is_usable()) {
     wire::DealerRequest message;
     message.mutable_due_time()->set_bundle_id(bundle_id.to_bytes());
@@ -101,14 +101,14 @@ void DealerClient::set_due_time(const std::string& supplier_name, BundleId bundl
   }
 }
 
-TimePoint DealerClient::get_progress_time(const std::string& supplier_name) const {
-  const auto link = links_.find(supplier_name);
+TimePoint DealerClient::get_progress_time(const std::string& dealer_name) const {
+  const auto link = links_.find(dealer_name);
   return link == links_.end() ? TimePoint() : link->second->progress_time;
 }
 
 void DealerClient::cancel_bundle(BundleId bundle_id) {
   const auto bundle = pending_.extract(bundle_id);
-  const auto link = bundle ? links_.find(bundle.mapped().request.supplier_name) : links_.end();
+  const auto link = bundle ? links_.find(bundle.mapped().request.dealer_name) : links_.end();
   if (link != links_.end() && link->second->is_usable()) {
     wire::DealerRequest message;
     message.set_cancelled_bundle_id(bundle_id.to_bytes());
@@ -182,7 +182,7 @@ void DealerClient::adopt_connection(Link& link, std::unique_ptr<transport::Conne
 void DealerClient::start_ordering(Link& link) {
   link.has_failed = false;
   for (const auto& [bundle_id, bundle] : pending_) {
-    if (bundle.request.supplier_name == link.dealer.endpoint.identity.name) {
+    if (bundle.request.dealer_name == link.dealer.endpoint.identity.name) {
       send_order(link, bundle.request);
     }
   }
@@ -197,7 +197,7 @@ void DealerClient::fail_link(Link& link, const Error& cause) {
   link.connection.reset();
   link.retry_time = loop_.get_time() + from_seconds(kMeanRetryDelayS * (0.5 + random_.generate_fraction()));
   for (auto& [bundle_id, bundle] : pending_) {
-    if (bundle.request.supplier_name == name) {
+    if (bundle.request.dealer_name == name) {
       post_failure(bundle, error);
     }
   }
@@ -228,7 +228,7 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
   TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(response.bundle_id()));
   const std::string& name = link.dealer.endpoint.identity.name;
   const auto position = pending_.find(bundle_id);
-  if (position == pending_.end() || position->second.request.supplier_name != name) {
+  if (position == pending_.end() || position->second.request.dealer_name != name) {
     return {};  // Cancelled or finished.
   }
   if (response.has_error()) {
@@ -262,7 +262,7 @@ void DealerClient::finish_bundle(BundleId bundle_id, Result<protocol::BundleHalf
 }
 
 void DealerClient::post_failure(PendingBundle& bundle, Error error) {
-  bundle.request.supplier_name.clear();  // No link orders it again.
+  bundle.request.dealer_name.clear();  // No link orders it again.
   loop_.post(lifetime_.bind_callback(
       [this, bundle_id = bundle.request.bundle_id, error = std::move(error)] { finish_bundle(bundle_id, error); }));
 }

@@ -26,10 +26,10 @@ class DealerClient {
   void set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
 
   // These mean what their namesakes in supply/bundle_source.h do.
-  std::vector<Supplier> get_suppliers() const;
+  std::vector<DealerInfo> get_dealers() const;
   void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done);
-  void set_due_time(const std::string& supplier_name, BundleId bundle_id, TimePoint due_time);
-  TimePoint get_progress_time(const std::string& supplier_name) const;
+  void set_due_time(const std::string& dealer_name, BundleId bundle_id, TimePoint due_time);
+  TimePoint get_progress_time(const std::string& dealer_name) const;
   void cancel_bundle(BundleId bundle_id);
 
  private:

@@ -64,7 +64,7 @@ class DealerTest : public ::testing::Test {
   }
 
   BundleRequest create_request(Duration pacing_duration = {}) {
-    return {.supplier_name = "dealer",
+    return {.dealer_name = "dealer",
             .bundle_id = BundleId::generate(random_),
             .version_id = version_->id,
             .version_description = {version_, &version_->description},
@@ -211,7 +211,7 @@ TEST_F(DealerTest, CorrectionsAreSpreadUntilTheDueTimeWithoutDelayingAnotherPair
   EXPECT_TRUE(paced[1]->is_ok());
 }
 
-TEST_F(DealerTest, EarlierDueTimeExpeditesAPacedBundle) {
+TEST_F(DealerTest, EarlierDueTimeShortensTheDeliveryOfAPacedBundle) {
   const BundleRequest request = create_request(4s);
   Halves halves;
   request_halves(0, request, halves);
@@ -241,14 +241,14 @@ TEST_F(DealerTest, PairsUseOverlappingGroupsOfDealersEqually) {
     std::set<std::string> first_dealer_names;
     for (size_t pair_index = 0; pair_index < dealer_count; ++pair_index) {
       servers_[0].source->set_dealers({pair_index, Party::kLeader}, dealers);
-      first_dealer_names.insert(servers_[0].source->get_suppliers().front().name);
+      first_dealer_names.insert(servers_[0].source->get_dealers().front().name);
     }
     EXPECT_EQ(first_dealer_names.size(), dealer_count);
   }
 }
 
 TEST_F(DealerTest, IdleLinkFailsDuringAPartitionAndReturnsSoonAfterIt) {
-  const auto is_available = [&] { return servers_[0].source->get_suppliers().front().is_available; };
+  const auto is_available = [&] { return servers_[0].source->get_dealers().front().is_available; };
   EXPECT_FALSE(loop_.run_until([&] { return !is_available(); }, 30s));
   internet_.set_partitioned("dealer", "leader0", true);
   EXPECT_TRUE(loop_.run_until([&] { return !is_available(); }, 7s));

@@ -84,7 +84,7 @@ TEST(SecrecyTest, NoWriteTaskWaitsForAReceivedValue) {
   }
 }
 
-// Why no guard bit may be sent unmasked. supply/two_party/triple_jobs_test.cc checks the bits that are sent.
+// Why no guard bit may be sent unmasked. supply/two_party_source/triple_jobs_test.cc checks the bits that are sent.
 TEST(SecrecyTest, ACraftedDigestTurnsGuardBitsIntoMaskBits) {
   Writer writer(create_single_layer({64, 64, 1}, 1, {}, 25), kStandardParameters, 1);
   writer.party.read_digests(craft_digest(writer.party.get_mask(), 7));

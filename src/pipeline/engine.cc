@@ -405,7 +405,7 @@ Status Engine::open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoin
   return {};
 }
 
-void Engine::expedite_weight_mask(const WeightMaskId& id, TimePoint due_time) {
+void Engine::advance_due_time(const WeightMaskId& id, TimePoint due_time) {
   if (WeightMask* mask = state_->find_weight_mask(id); mask != nullptr && due_time < mask->flow.due_time) {
     state_->scheduler_.advance_due_time(mask->flow, due_time);
     state_->dispatch_work();

@@ -119,7 +119,7 @@ class Engine {
   // are paced to end at `due_time`, or follow the partner's if those are faster.
   Status open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoint due_time = {});
   // Does nothing unless `due_time` is earlier than the mask's.
-  void expedite_weight_mask(const WeightMaskId& id, TimePoint due_time);
+  void advance_due_time(const WeightMaskId& id, TimePoint due_time);
   // No later batch may name `id`. The mask is freed once its exchange, if started, and its batches are complete.
   void release_weight_mask(const WeightMaskId& id);
 

@@ -119,8 +119,8 @@ TEST_F(WeightMaskPacingTest, FramesAreSpreadUntilTheDueTime) {
   EXPECT_NEAR(halfway_bytes / static_cast<double>(pair_.get_outgoing_link(0).get_sent_bytes()), 0.5, 0.1);
 }
 
-TEST_F(WeightMaskPacingTest, PartnerFollowsAnExpeditedMask) {
-  pair_.get_engine(0).expedite_weight_mask(mask_.id, TimePoint(1s));
+TEST_F(WeightMaskPacingTest, PartnerFollowsAnAdvancedDueTime) {
+  pair_.get_engine(0).advance_due_time(mask_.id, TimePoint(1s));
   EXPECT_NEAR(measure_opening_s(), 1, 0.1);
 }
 

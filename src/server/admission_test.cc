@@ -234,10 +234,10 @@ TEST_F(AdmissionTest, BadInputIsRefusedWithItsCause) {
 
   TestHospital malformed_hospital(*harness_, "malformed");
   malformed_hospital.send_request(Party::kLeader, {});
-  TestHospital stranger(*harness_, "stranger", identity::Role::kServer);
+  TestHospital unlisted_client(*harness_, "unlisted", identity::Role::kServer);
   run_for(100ms);
   EXPECT_THAT(malformed_hospital.get_connection_error(Party::kLeader).message(), HasSubstr("no known kind"));
-  EXPECT_THAT(stranger.get_connection_error(Party::kFollower).message(), HasSubstr("not server stranger"));
+  EXPECT_THAT(unlisted_client.get_connection_error(Party::kFollower).message(), HasSubstr("not server unlisted"));
   expect_service();
 }
 

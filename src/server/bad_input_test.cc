@@ -69,10 +69,11 @@ TEST_F(BadInputTest, MalformedMessageClosesOnlyItsConnectionAndNamesTheCause) {
 
 TEST_F(BadInputTest, WrongRoleIsRefusedByBothServers) {
   for (const identity::Role role : {identity::Role::kDealer, identity::Role::kServer}) {
-    const TestHospital stranger(*harness_, "stranger", role);
+    const TestHospital unlisted_client(*harness_, "unlisted", role);
     run_for(5ms);
     for (const Party party : {Party::kLeader, Party::kFollower}) {
-      EXPECT_EQ(stranger.get_connection_error(party).code(), static_cast<uint32_t>(ErrorCode::kPermissionDenied));
+      EXPECT_EQ(unlisted_client.get_connection_error(party).code(),
+                static_cast<uint32_t>(ErrorCode::kPermissionDenied));
     }
   }
   expect_no_harm();

@@ -7,8 +7,8 @@
 #include "model_store/service.h"
 #include "node_status.pb.h"
 #include "server/client_service.h"
-#include "server/connector.h"
-#include "server/session.h"
+#include "server/session/connector.h"
+#include "server/session/session.h"
 
 namespace twinfer::server {
 

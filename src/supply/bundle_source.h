@@ -11,7 +11,7 @@
 
 namespace twinfer::supply {
 
-using dealer::Supplier;
+using dealer::DealerInfo;
 
 // One server's secret for one weight mask.
 struct WeightMask {
@@ -22,7 +22,7 @@ struct WeightMask {
 
 struct BundleOrder {
   BundleId bundle_id;
-  std::string supplier_name;
+  std::string dealer_name;
   // The time over which the source may spread its traffic. The leader's value applies.
   Duration pacing_duration{};
 };
@@ -35,9 +35,9 @@ class BundleSource {
   virtual Status check_readiness() const = 0;
   // What the source holds for the whole session.
   virtual size_t get_memory_bytes() const = 0;
-  // The few suppliers that this pair draws on, of both regions where possible.
-  virtual std::vector<Supplier> get_suppliers() const = 0;
-  // Why the suppliers do not meet the demand.
+  // The few dealers that this pair draws on, of both regions where possible.
+  virtual std::vector<DealerInfo> get_dealers() const = 0;
+  // Why the dealers do not meet the demand.
   virtual std::string explain_shortage() const = 0;
   // If false, an order or a mask's preparation runs to its end and holds its memory meanwhile, and a failure of either
   // ends the session.
@@ -55,8 +55,8 @@ class BundleSource {
                                 Callback<void(Result<protocol::BundleHalf>)> on_done) = 0;
   // Moves the end of an order's pacing, also for the partner's half.
   virtual void advance_due_time(const BundleOrder& order, TimePoint due_time) = 0;
-  // When the supplier last reported that it works for this pair. Only the leader gets reports.
-  virtual TimePoint get_progress_time(const std::string& supplier_name) const = 0;
+  // When the dealer last reported that it works for this pair. Only the leader gets reports.
+  virtual TimePoint get_progress_time(const std::string& dealer_name) const = 0;
   // Drops the callback and everything received. Does nothing for a finished order.
   virtual void cancel_bundle(BundleId bundle_id) = 0;
 };

@@ -3,8 +3,8 @@
 #include <numeric>
 
 #include "pipeline/engine.h"
-#include "supply/two_party/bundle_pads.h"
-#include "supply/two_party/guard_bit_job.h"
+#include "supply/two_party_source/bundle_pads.h"
+#include "supply/two_party_source/guard_bit_job.h"
 
 namespace twinfer::supply {
 namespace {

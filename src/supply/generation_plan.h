@@ -5,8 +5,8 @@
 
 #include "pipeline/options.h"
 #include "protocol/plan.h"
-#include "supply/two_party/pad_job.h"
-#include "supply/two_party/triple_plan.h"
+#include "supply/two_party_source/pad_job.h"
+#include "supply/two_party_source/triple_plan.h"
 
 namespace twinfer::supply {
 

@@ -7,7 +7,7 @@
 #include "ot/known_answer.h"
 #include "pipeline/known_answer.h"
 #include "pipeline/tile_graph.h"
-#include "supply/two_party/guard_bit_job.h"
+#include "supply/two_party_source/guard_bit_job.h"
 
 namespace twinfer::supply {
 

@@ -26,7 +26,7 @@ add_test_mutant(plain_answer ot TheAnswerToAWrongQuery ot/extension.cc
                 "Digest{iterations_[iteration_index].cot_sums[0]}")
 add_test_mutant(query_before_check ot ABaseServes ot/extension.cc
                 "iterations_[iteration_index - 1].check.is_complete()" "true")
-add_test_mutant(early_acknowledgement supply AChangedPadMessage supply/two_party/pad_job.cc
+add_test_mutant(early_acknowledgement supply AChangedPadMessage supply/two_party_source/pad_job.cc
                 "{kWriteAcknowledgement, 0, verified" "{kWriteAcknowledgement, 0, {}")
 
 # Single use.

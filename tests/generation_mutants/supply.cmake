@@ -2,7 +2,7 @@
 set(pads "guard_chunks.get_piece(record.ots.pads, piece)")
 add_test_mutant(unmasked_guard_bits supply ACraftedDigestChangesNo protocol/pair_bundle.cc "tile.pads = ${pads}"
                 "std::ranges::fill(${pads}, 0), tile.pads = ${pads}")
-add_test_mutant(validated_guard_message supply AcceptsArbitraryReceivedBits supply/two_party/guard_bit_job.cc "return {}"
+add_test_mutant(validated_guard_message supply AcceptsArbitraryReceivedBits supply/two_party_source/guard_bit_job.cc "return {}"
                 "return received.empty() || received[0] % 2 == 0 ? Status() : Status(Error{ErrorCode::kProtocolViolation})")
 
 # Their exchange runs once, on checked OTs, which it erases.
@@ -14,9 +14,9 @@ add_test_mutant(kept_guard_ots supply ErasesItsOts protocol/pair_bundle.cc
                 "guard_chunks.consume_piece(record.ots.pads, piece)" "(void)0")
 
 # The session's source.
-add_test_mutant(polynomials_of_one_nonce supply EitherNonceOfTheHandshake supply/two_party_source.cc
+add_test_mutant(polynomials_of_one_nonce supply EitherNonceOfTheHandshake supply/two_party_source/two_party_source.cc
                 "context_.nonces[1]" "context_.nonces[0]")
-add_test_mutant(unreported_check supply AFailedCheckCountsOnce supply/two_party_source.cc
+add_test_mutant(unreported_check supply AFailedCheckCountsOnce supply/two_party_source/two_party_source.cc
                 "override { report_failed_check()" "override { (void)0")
 add_test_mutant(shared_ot_context supply EitherNonceChangesBoth ot/parameters.cc "get_bytes(sender)," "")
 

@@ -76,19 +76,19 @@ endfunction()
 # The pool empties.
 add_mutant(no_deadline_refusal DeadlineRefuses "fail closed" client/client.cc
            "loop_.get_time() >= pending.deadline ||" "")
-add_mutant(no_refusal SupplyOutage "fail closed" server/leader.cc
+add_mutant(no_refusal SupplyOutage "fail closed" server/session/leader.cc
            "matcher_.refuse_attempt(attempt_id, error," "if (false) matcher_.refuse_attempt(attempt_id, error,")
-add_mutant(incomplete_bundle BundleThatReaches "fail closed|recovery|isolation" server/version_pool.cc
+add_mutant(incomplete_bundle BundleThatReaches "fail closed|recovery|isolation" server/session/version_pool.cc
            ".half = std::nullopt}" ".half = std::nullopt, .has_partner_half = true}")
-add_mutant(no_bundle_timeout DealerWithStalled "recovery" server/version_pool.cc
+add_mutant(no_bundle_timeout DealerWithStalled "recovery" server/session/version_pool.cc
            "> slot->timeout" "> Duration::max()")
 
 # A partner pauses.
-add_mutant(no_silence_check ShortPause "fail closed" server/session.cc
+add_mutant(no_silence_check ShortPause "fail closed" server/session/session.cc
            "if (is_partner_silent())" "if (false)")
-add_mutant(no_session_timeout LongPause "answered" server/peer_link.cc
+add_mutant(no_session_timeout LongPause "answered" server/session/peer_link.cc
            "server_.config.session_timeout" "100 * server_.config.session_timeout")
-add_mutant(no_memory_reservation MemoryLimitHolds "bounded memory" server/leader.cc
+add_mutant(no_memory_reservation MemoryLimitHolds "bounded memory" server/session/leader.cc
            "{session_.server.get_session_memory_bytes(), follower_memory_bytes}" "{SIZE_MAX / 2, SIZE_MAX / 2}")
 add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "tiles->second[header.tile_index]"
@@ -96,26 +96,26 @@ add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
 - is_message_received_.begin()")
 
 # A server crashes.
-add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/record_log.cc
+add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/record_log.cc
            "lifetime_.bind_callback(std::move(on_done))"
            "(server_.loop.post(lifetime_.bind_callback(std::bind_front(std::move(on_done), Status()))), [](Status) {})")
-add_mutant(no_catch_up CrashAtEveryStep "caught up" server/ledger_catch_up.cc
+add_mutant(no_catch_up CrashAtEveryStep "caught up" server/session/ledger_catch_up.cc
            "partner_count < own.record_count" "false")
-add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session_model.cc
+add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session/session_model.cc
            "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
 
 # A pair generates its bundles.
 set(constant_random "[]() -> RandomSource& { struct Constant : RandomSource { void fill_bytes(MutableBytes bytes) override \
 { for (size_t i = 0$<SEMICOLON> i < bytes.size()$<SEMICOLON> ++i) bytes[i] = i$<SEMICOLON> } }$<SEMICOLON> \
 static Constant random$<SEMICOLON> return random$<SEMICOLON> }()")
-add_mutant(reused_bootstrap_secret CrashInEvery "single use" supply/two_party/ot_bootstrap_job.cc
+add_mutant(reused_bootstrap_secret CrashInEvery "single use" supply/two_party_source/ot_bootstrap_job.cc
            "random.fill_bytes" "${constant_random}.fill_bytes")
-add_mutant(reused_tree_roots CrashInEvery "single use" supply/two_party/pad_job.cc "random.generate_seed()" "Seed{}")
-add_mutant(reused_tile_secret CrashInEvery "single use" supply/two_party/triple_jobs.cc
+add_mutant(reused_tree_roots CrashInEvery "single use" supply/two_party_source/pad_job.cc "random.generate_seed()" "Seed{}")
+add_mutant(reused_tile_secret CrashInEvery "single use" supply/two_party_source/triple_jobs.cc
            "writer_(mask_->writer, random)" "writer_(mask_->writer, ${constant_random})")
-add_mutant(unchecked_ots seeds "single use" supply/two_party_source.cc
+add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_source.cc
            "order.pads == Progress::kComplete" "order.pads != Progress::kWaiting")
-add_mutant(uncounted_check DeviationEnds "private" supply/two_party_source.cc "ot_job_->has_failed_check()" "false")
+add_mutant(uncounted_check DeviationEnds "private" supply/two_party_source/two_party_source.cc "ot_job_->has_failed_check()" "false")
 add_mutant(forgotten_checks DeviationEnds "private" server/server.cc "failed_checks.size()" "0")
 
 # Planted bugs, which the random scenarios must find.
@@ -124,11 +124,11 @@ add_mutant(reused_share seeds "single use" client/attempt.cc
            "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 7)")
 add_mutant(plaintext_share seeds "private" client/attempt.cc
            "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 0)")
-add_mutant(swapped_result seeds "exact" server/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
+add_mutant(swapped_result seeds "exact" server/session/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
 # Uses the other version's weights under this version's plan, since the plans' widths may differ.
-add_mutant(mixed_version ActivationUnderLoad "exact" server/session_model.cc
+add_mutant(mixed_version ActivationUnderLoad "exact" server/session/session_model.cc
            "[served = std::move(served),"
            "[served = std::make_shared<model_store::ServedModel>(model_store::ServedModel{served->version, served->plan, \
 [&](const model::Parameters& shares) { model::Parameters copy$<SEMICOLON> for (const auto& node : shares) \

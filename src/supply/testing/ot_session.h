@@ -2,7 +2,7 @@
 #pragma once
 
 #include "pipeline/testing/engine_pair.h"
-#include "supply/two_party/bundle_pads.h"
+#include "supply/two_party_source/bundle_pads.h"
 
 namespace twinfer::supply::testing {
 

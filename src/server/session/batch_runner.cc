@@ -1,0 +1,42 @@
+#include "server/session/batch_runner.h"
+
+#include "server/session/output_mask.h"
+
+namespace twinfer::server {
+
+Status BatchRunner::announce_batch(Batch batch) {
+  const BatchId id = batch.id;
+  if (batches_.contains(id)) {
+    return make_error(ErrorCode::kProtocolViolation, "batch {} is in use", static_cast<uint64_t>(id));
+  }
+  std::vector<pipeline::ScanAnnouncement> announcements;
+  announcements.reserve(batch.scans.size());
+  for (const AdmittedScan& scan : batch.scans) {
+    announcements.push_back({batch.weight_mask_id, scan.bundle.role});
+  }
+  TWINFER_RETURN_IF_ERROR(engine_.announce_batch(id, announcements));
+  scan_count_ += batch.scans.size();
+  batches_.emplace(id, std::move(batch));
+  return {};
+}
+
+Status BatchRunner::start_batch(BatchId id, Task on_finished) {
+  Batch& batch = batches_.at(id);
+  std::vector<pipeline::ScanInput> inputs;
+  inputs.reserve(batch.scans.size());
+  for (AdmittedScan& scan : batch.scans) {
+    inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
+  }
+  auto on_complete = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
+    for (size_t index = 0; index < outputs.size(); ++index) {
+      mask_output_share(batch.plan->program, output_mask_key_, batch.scans[index].bundle_id, party_, outputs[index]);
+      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index]);
+    }
+    scan_count_ -= batch.scans.size();
+    batches_.erase(id);
+    on_finished();
+  };
+  return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));
+}
+
+}  // namespace twinfer::server

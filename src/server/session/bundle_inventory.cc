@@ -1,0 +1,330 @@
+#include "server/session/bundle_inventory.h"
+
+#include <cmath>
+
+#include "server/wire_format.h"
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kDemandTimeConstantSeconds = 5;
+// The demand that a loaded version has at least, so that idle versions share the pool equally.
+constexpr double kIdleDemandScansPerSecond = 0.05;
+// The pool grows beyond pool_bundle_count to hold this much consumption. Refused attempts need no bundle.
+constexpr double kBufferSeconds = 1;
+// Running scans may hold this share of the pool's target in bundles before any order is deferred.
+constexpr double kRunningCorrectionShare = 0.25;
+// Orders for this many slots, or half of them, are never deferred, so that new scans find a bundle.
+constexpr size_t kMinOrderableSlotCount = 4;
+constexpr size_t kMaxPrefilledVersionCount = 4;
+constexpr Duration kIdleTimeout = 10min;
+constexpr Duration kLoadRetryDelay = 200ms;
+constexpr Duration kPrefillDelayAfterEviction = 1min;
+
+}  // namespace
+
+BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& memory,
+                                 Callback<void(ModelVersionId)> on_unloaded)
+    : session_(session),
+      memory_(memory),
+      on_unloaded_(std::move(on_unloaded)),
+      source_reservation_(memory.reserve_on_both(session.source.get_memory_bytes())),
+      selector_(session.server.loop, session.server.config.bundle_timeout) {}
+
+void BundleInventory::record_demand(ModelVersionId version_id, bool is_unmet) {
+  if (const auto version = versions_.find(version_id); version != versions_.end()) {
+    version->second.demand_scans_per_s += 1 / kDemandTimeConstantSeconds;
+    version->second.demand_time = session_.server.loop.get_time();
+    if (is_unmet) {  // A client that still waits sends a probe within this time.
+      version->second.unmet_demand_end_time = *version->second.demand_time + 2 * admission::kMaxBackoff;
+    }
+  }
+}
+
+void BundleInventory::record_consumption() { consumed_bundles_per_s_ += 1 / kDemandTimeConstantSeconds; }
+
+Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  update_demand();
+  update_loaded_versions();
+  set_targets();
+  limit_orders(running_bundle_bytes);
+  reclaim_memory();
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      version.pool->pace_refill(version.target_slot_count, version.demand_scans_per_s + kIdleDemandScansPerSecond,
+                                !version.is_active && version.demand_scans_per_s == 0);
+    }
+  }
+  return order_bundles();
+}
+
+void BundleInventory::update_demand() {
+  const model_store::ModelCatalog& catalog = session_.server.catalog;
+  const TimePoint now = session_.server.loop.get_time();
+  fixed_bytes_ = session_.source.get_memory_bytes();
+  for (const auto& [version_id, served] : catalog.get_versions()) {
+    fixed_bytes_ += served->byte_count;
+    const auto [entry, is_new] = versions_.try_emplace(version_id);
+    if (is_new) {
+      entry->second.model_reservation = memory_.reserve_on_both(served->byte_count);
+      // A version that is published during the session is prefilled ahead of its activation.
+      entry->second.demand_time = update_time_ ? std::optional(now) : std::nullopt;
+    }
+  }
+  const double decay = std::exp(-to_seconds(now - update_time_.value_or(now)) / kDemandTimeConstantSeconds);
+  update_time_ = now;
+  consumed_bundles_per_s_ *= decay;
+  for (auto& [version_id, version] : versions_) {
+    const auto served = catalog.find_version(version_id);
+    version.demand_scans_per_s *= decay;
+    version.has_unmet_demand = served != nullptr && now < version.unmet_demand_end_time;
+    version.is_retired = served == nullptr;
+    version.is_active = served != nullptr && catalog.is_active(*served);
+    version.is_in_use =
+        served != nullptr && (version.is_active || (version.demand_time && now - *version.demand_time < kIdleTimeout));
+  }
+}
+
+void BundleInventory::update_loaded_versions() {
+  const TimePoint now = session_.server.loop.get_time();
+  auto loaded_count = static_cast<size_t>(std::ranges::count_if(
+      versions_, [](const auto& entry) { return entry.second.pool != nullptr || entry.second.is_loading; }));
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      if (!version.is_in_use && version.pool->is_idle()) {
+        unload_version(version_id, version);
+      }
+      continue;
+    }
+    const bool may_prefill =
+        version.is_in_use && loaded_count < kMaxPrefilledVersionCount && now >= version.next_prefill_time;
+    if (!version.is_loading && !version.is_retired && now >= version.next_load_time &&
+        (version.has_unmet_demand || may_prefill)) {
+      load_version(version_id, version);
+      ++loaded_count;
+    }
+  }
+  std::erase_if(versions_, [](const auto& entry) {
+    return entry.second.is_retired && entry.second.pool == nullptr && !entry.second.is_loading;
+  });
+}
+
+void BundleInventory::load_version(ModelVersionId version_id, Version& version) {
+  version.is_loading = true;
+  load_session_model(session_.server, session_.server.catalog.find_version(version_id),
+                     lifetime_.bind_callback([this, version_id, &version](Result<SessionModel> model) {
+                       if (!model.is_ok()) {
+                         record_load_failure(version, model.get_error());
+                         return;
+                       }
+                       version.loaded_model = *std::move(model);
+                       wire::PeerMessage message;
+                       message.set_version_id_to_load(version_id.to_bytes());
+                       session_.link.send_control_message(message);
+                     }));
+}
+
+void BundleInventory::record_load_failure(Version& version, Error error) {
+  version.is_loading = false;
+  version.load_error = std::move(error);
+  version.next_load_time = session_.server.loop.get_time() + kLoadRetryDelay;
+}
+
+Status BundleInventory::handle_version_outcome(const wire::PeerOutcome& outcome) {
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(outcome.id()));
+  const auto entry = versions_.find(version_id);
+  auto model = entry == versions_.end() ? nullptr : std::move(entry->second.loaded_model);
+  if (!model) {
+    return make_error(ErrorCode::kProtocolViolation, "unexpected load of model version {}", version_id.to_hex());
+  }
+  Version& version = entry->second;
+  version.is_loading = false;
+  version.load_error.reset();
+  if (outcome.has_error()) {
+    record_load_failure(version, decode_error(outcome.error()));
+  } else {
+    version.pool = std::make_unique<VersionPool>(session_, std::move(model), memory_, selector_);
+  }
+  return {};
+}
+
+void BundleInventory::unload_version(ModelVersionId version_id, Version& version) {
+  version.pool->close_pool();
+  version.pool.reset();
+  on_unloaded_(version_id);
+  wire::PeerMessage message;
+  message.set_version_id_to_unload(version_id.to_bytes());
+  session_.link.send_control_message(message);
+}
+
+// The slots take at most half of the memory that the models leave; running scans get the rest.
+void BundleInventory::set_targets() {
+  const config::ServerConfig& config = session_.server.config;
+  double total_demand = 0;
+  for (const auto& [version_id, version] : versions_) {
+    total_demand += version.pool == nullptr ? 0 : version.demand_scans_per_s + kIdleDemandScansPerSecond;
+  }
+  const double total_slot_count =
+      std::max(static_cast<double>(config.pool_bundle_count), consumed_bundles_per_s_ * kBufferSeconds);
+  const size_t pool_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), fixed_bytes_)) / 2;
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool == nullptr) {
+      continue;
+    }
+    // Each server has each role in half of the bundles.
+    const size_t slot_bytes = 1 + version.pool->get_bundle_bytes() / 2 +
+                              version.pool->get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
+    const size_t fitting_count = pool_bytes / slot_bytes;
+    const double share = (version.demand_scans_per_s + kIdleDemandScansPerSecond) / total_demand;
+    const auto slot_count =
+        static_cast<size_t>(std::lround(share * std::min(total_slot_count, static_cast<double>(fitting_count))));
+    const size_t min_slot_count = std::min({size_t{2}, config.pool_bundle_count, fitting_count});
+    version.target_slot_count = version.is_retired ? 0 : std::max({slot_count, min_slot_count, size_t{1}});
+  }
+}
+
+// Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
+// the peak memory by up to a whole pool.
+void BundleInventory::limit_orders(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  for (auto& [version_id, version] : versions_) {
+    version.orderable_slot_count = version.target_slot_count;
+    const auto running = running_bundle_bytes.find(version_id);
+    if (running == running_bundle_bytes.end() || running->second == 0 ||
+        version.target_slot_count <= kMinOrderableSlotCount) {
+      continue;
+    }
+    const auto target_count = static_cast<double>(version.target_slot_count);
+    const double held_count =
+        static_cast<double>(running->second) / static_cast<double>(version.pool->get_bundle_bytes());
+    const double max_deferred_count = std::min(target_count / 2, target_count - kMinOrderableSlotCount);
+    version.orderable_slot_count -=
+        static_cast<size_t>(std::clamp(held_count - kRunningCorrectionShare * target_count, 0.0, max_deferred_count));
+  }
+}
+
+// While the limit is exceeded, or clients wait and memory is short, surplus bundles go. If nothing runs that would
+// free memory, so does the version that was requested least recently.
+void BundleInventory::reclaim_memory() {
+  const bool is_memory_needed = std::ranges::any_of(versions_, [&](const auto& entry) {
+    const Version& version = entry.second;
+    return version.pool != nullptr && version.has_unmet_demand &&
+           memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
+  });
+  if (!is_memory_needed && !memory_.is_exceeded()) {
+    return;
+  }
+  std::pair<const ModelVersionId, Version>* victim = nullptr;
+  for (auto& entry : versions_) {
+    Version& version = entry.second;
+    if (version.pool == nullptr || version.has_unmet_demand) {
+      continue;
+    }
+    if (version.pool->get_slot_count() > version.target_slot_count && version.pool->drop_newest_slot()) {
+      return;
+    }
+    if (version.pool->is_idle() && (victim == nullptr || version.demand_time < victim->second.demand_time)) {
+      victim = &entry;
+    }
+  }
+  if (victim != nullptr && session_.batch_runner.get_scan_count() == 0) {
+    unload_version(victim->first, victim->second);
+    victim->second.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
+  }
+}
+
+Status BundleInventory::order_bundles() {
+  std::vector<Version*> candidates;
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      version.pool->drop_timed_out_slots();
+      if (version.pool->get_slot_count() < version.target_slot_count) {
+        TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.target_slot_count));
+        candidates.push_back(&version);
+      }
+    }
+  }
+  if (candidates.empty()) {
+    return {};
+  }
+  const auto get_fill_ratio = [](const Version* version) {
+    return static_cast<double>(version->pool->get_slot_count()) /
+           static_cast<double>(version->target_slot_count + (version->has_unmet_demand ? 1 : 0));
+  };
+  while (!candidates.empty()) {
+    const auto emptiest = std::ranges::min_element(candidates, {}, get_fill_ratio);
+    VersionPool& pool = *(*emptiest)->pool;
+    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*emptiest)->orderable_slot_count
+                                                        ? pool.order_bundle()
+                                                        : Result<bool>(false));
+    if (!is_ordered) {
+      candidates.erase(emptiest);
+    }
+  }
+  return {};
+}
+
+Status BundleInventory::handle_bundle_outcome(const wire::PeerOutcome& outcome) {
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(outcome.id()));
+  const Status status = outcome.has_error() ? add_context(decode_error(outcome.error()), "follower") : Status();
+  // No pool has the bundle if the outcome crossed its drop.
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && version.pool->handle_partner_outcome(bundle_id, status)) {
+      break;
+    }
+  }
+  return {};
+}
+
+VersionPool* BundleInventory::find_pool(ModelVersionId version_id) const {
+  const auto version = versions_.find(version_id);
+  return version == versions_.end() ? nullptr : version->second.pool.get();
+}
+
+Status BundleInventory::check_version(ModelVersionId version_id) {
+  const VersionPool* pool = find_pool(version_id);
+  if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
+    return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
+  }
+  if (pool != nullptr && fixed_bytes_ + pool->get_model().get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
+    return make_error(
+        ErrorCode::kResourceExhausted, "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
+        (fixed_bytes_ + pool->get_model().get_minimum_memory_bytes()) / 0x1p20, memory_.get_limit_bytes() / 0x1p20);
+  }
+  return {};
+}
+
+Error BundleInventory::explain_shortage(ModelVersionId version_id) const {
+  const auto entry = versions_.find(version_id);
+  if (entry == versions_.end()) {
+    return make_error(ErrorCode::kUnavailable, "model version {} is not served", version_id.to_hex());
+  }
+  const Version& version = entry->second;
+  if (version.load_error) {
+    return *version.load_error;
+  }
+  if (version.pool == nullptr) {
+    return make_error(ErrorCode::kResourceExhausted, "the pair is loading model version {}", version_id.to_hex());
+  }
+  const bool lacks_memory = memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes() -
+                                                           version.pool->get_model().get_mask_memory_bytes();
+  const std::string cause = version.pool->get_ready_count() > version.pool->get_opened_count()
+                                ? "the weight masks of its bundles are not open yet"
+                            : lacks_memory ? "memory_limit_mib leaves no memory for a bundle"
+                                           : session_.source.explain_shortage();
+  return make_error(ErrorCode::kResourceExhausted, "the triple pool is empty{}: {}",
+                    version.pool->get_opened_count() > 0 ? " except for its reserve for live scans" : "", cause);
+}
+
+std::vector<ModelVersionId> BundleInventory::list_versions() const {
+  std::vector<ModelVersionId> version_ids;
+  for (const auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr || version.has_unmet_demand) {
+      version_ids.push_back(version_id);
+    }
+  }
+  return version_ids;
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,81 @@
+// The leader's bounded buffer of bundles. It decides which versions the session loads, and divides the slots among
+// them by demand.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "server/session/version_pool.h"
+
+namespace twinfer::server {
+
+class BundleInventory {
+ public:
+  BundleInventory(const SessionContext& session, MemoryBudget& memory, Callback<void(ModelVersionId)> on_unloaded);
+
+  // Counts one matched attempt toward the version's demand. `is_unmet` if it found no bundle or no memory.
+  void record_demand(ModelVersionId version_id, bool is_unmet);
+  // Counts one admitted scan toward the size of the pool.
+  void record_consumption();
+  // Loads, unloads and orders. `running_bundle_bytes` are those that the running scans have not consumed yet.
+  Status refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
+
+  Status handle_version_outcome(const wire::PeerOutcome& outcome);
+  Status handle_bundle_outcome(const wire::PeerOutcome& outcome);
+
+  // Null unless both servers have loaded the version.
+  VersionPool* find_pool(ModelVersionId version_id) const;
+  // Requires a loaded version.
+  size_t get_target_slot_count(ModelVersionId version_id) const { return versions_.at(version_id).target_slot_count; }
+  // Those that are loaded, or that clients wait for.
+  std::vector<ModelVersionId> list_versions() const;
+  // Fails if no wait can help: the version was retired before the session loaded it, or not even one of its scans fits
+  // beside the stored models.
+  Status check_version(ModelVersionId version_id);
+  // Why the version has no ready bundle.
+  Error explain_shortage(ModelVersionId version_id) const;
+
+ private:
+  struct Version {
+    MemoryBudget::Reservation model_reservation;
+    std::unique_ptr<VersionPool> pool;
+    SessionModel loaded_model;  // While the follower is loading it too.
+    bool is_loading = false;
+    std::optional<Error> load_error;
+    TimePoint next_load_time;
+    TimePoint next_prefill_time;
+
+    bool is_retired = false;
+    bool is_active = false;
+    bool is_in_use = false;  // Active, or recently published or requested.
+    std::optional<TimePoint> demand_time;
+    double demand_scans_per_s = 0;
+    TimePoint unmet_demand_end_time;
+    bool has_unmet_demand = false;
+    size_t target_slot_count = 0;
+    size_t orderable_slot_count = 0;  // At most target_slot_count.
+  };
+
+  void update_demand();
+  void update_loaded_versions();
+  void load_version(ModelVersionId version_id, Version& version);
+  void record_load_failure(Version& version, Error error);
+  void unload_version(ModelVersionId version_id, Version& version);
+  void set_targets();
+  void limit_orders(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
+  void reclaim_memory();
+  Status order_bundles();
+
+  const SessionContext& session_;
+  MemoryBudget& memory_;
+  Callback<void(ModelVersionId)> on_unloaded_;
+  MemoryBudget::Reservation source_reservation_;
+  DealerSelector selector_;
+  std::map<ModelVersionId, Version> versions_;
+  std::optional<TimePoint> update_time_;
+  double consumed_bundles_per_s_ = 0;
+  size_t fixed_bytes_ = 0;  // The stored models and the source's own state.
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

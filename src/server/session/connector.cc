@@ -1,0 +1,202 @@
+#include "server/session/connector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "model/digest.h"
+#include "server/wire_format.h"
+#include "wire/evaluation.h"
+
+namespace twinfer::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kMinBackoff = 100ms;
+constexpr Duration kMaxBackoff = 1s;
+// A second copy of the leader dials rarely, so that the first one also gets the next session.
+constexpr Duration kMaxSecondCopyBackoff = 60s;
+constexpr ErrorCode kSecondCopyCode = ErrorCode::kResourceExhausted;
+constexpr size_t kNonceBytes = 32;
+// Each loss shrinks the window of a connection without BBR, and more connections leave more of the total window.
+constexpr size_t kConnectionFactorWithoutBbr = 4;
+
+void send_hello(PeerConnection& connection, const wire::PeerHello& hello) {
+  wire::PeerMessage message;
+  *message.mutable_hello() = hello;
+  connection.get_transport().send_message(message);
+}
+
+Status check_hello(const wire::PeerHello& own_hello, const wire::PeerHello& partner_hello) {
+  if (partner_hello.nonce().size() != kNonceBytes || partner_hello.data_connection_count() == 0 ||
+      partner_hello.data_connection_count() > kMaxDataConnectionCount) {
+    return make_error(ErrorCode::kProtocolViolation, "the partner's hello has {} nonce bytes and {} data connections",
+                      partner_hello.nonce().size(), partner_hello.data_connection_count());
+  }
+  if (own_hello.shared_options() != partner_hello.shared_options()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the pair's options differ: '{}' here, '{}' at the partner",
+                      own_hello.shared_options(), partner_hello.shared_options());
+  }
+  const Status status = wire::compare_evaluations(own_hello.evaluation(), partner_hello.evaluation());
+  return status.is_ok() ? status : add_context(status.get_error(), "the partner is incompatible");
+}
+
+Status check_health(const ServerContext& server) {
+  TWINFER_RETURN_IF_ERROR(server.ledger_writer.check_health());
+  return server.has_dealers() ? Status() : server.failed_checks.check_partner();
+}
+
+SessionId derive_session_id(const wire::PeerHello& leader_hello, const wire::PeerHello& follower_hello) {
+  const model::Digest digest =
+      model::compute_digest({model::view_as_bytes("twinfer session 1"), model::view_as_bytes(leader_hello.nonce()),
+                             model::view_as_bytes(follower_hello.nonce())});
+  SessionId session_id;
+  std::copy_n(digest.begin(), session_id.bytes.size(), session_id.bytes.begin());
+  return session_id;
+}
+
+}  // namespace
+
+Connector::Connector(ServerContext& server, Callbacks callbacks) : server_(server), callbacks_(std::move(callbacks)) {
+  if (server_.is_leader()) {
+    server_.loop.post(lifetime_.bind_callback([this] { dial_partner(); }));
+  }
+}
+
+void Connector::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  if (pending_connections_.size() > 2 * kMaxDataConnectionCount) {
+    pending_connections_.pop_front();
+  }
+  add_pending_connection(std::move(connection));
+}
+
+void Connector::handle_failure(const Error& error) {
+  if (error.message != last_failure_.message) {
+    spdlog::warn("no session: {}", error.message);
+  }
+  last_failure_ = error;
+  if (server_.is_leader()) {
+    backoff_ = std::clamp(2 * backoff_, kMinBackoff,
+                          std::exchange(is_second_copy_, false) ? kMaxSecondCopyBackoff : kMaxBackoff);
+    const Duration delay = from_seconds(to_seconds(backoff_) * (1 + server_.random.generate_fraction()) / 2);
+    server_.loop.post_after(delay, lifetime_.bind_callback([this] { dial_partner(); }));
+  }
+}
+
+wire::PeerHello Connector::create_hello() {
+  wire::PeerHello hello;
+  std::array<uint8_t, kNonceBytes> nonce{};
+  server_.random.fill_bytes(nonce);
+  hello.set_nonce(nonce.data(), nonce.size());
+  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} {}", server_.has_dealers(),
+                                       server_.config.scans_per_weight_mask,
+                                       pipeline::format_options(server_.pipeline_options)));
+  hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
+  const size_t connection_count =
+      server_.config.peer_connection_count * (server_.has_bbr() ? 1 : kConnectionFactorWithoutBbr);
+  hello.set_data_connection_count(static_cast<uint32_t>(std::min(connection_count, kMaxDataConnectionCount)));
+  *hello.mutable_evaluation() = server_.evaluation;
+  hello.set_process_id(process_id_);
+  return hello;
+}
+
+// A restarted leader waits until its former process is silent. A second copy of the leader is refused for as long as
+// the first one runs.
+Status Connector::check_leader(const wire::PeerHello& hello) {
+  if (hello.process_id() != partner_process_id_ && callbacks_.has_live_session()) {
+    return make_error(kSecondCopyCode, "another process with the name {} holds the session",
+                      server_.get_partner_endpoint().identity.name);
+  }
+  return check_health(server_);
+}
+
+void Connector::dial_partner() {
+  if (const Status health = check_health(server_); !health.is_ok()) {
+    handle_failure(health.get_error());
+    return;
+  }
+  auto on_connected = [this](Result<std::unique_ptr<transport::Connection>> connection) {
+    if (!connection.is_ok()) {
+      handle_failure(add_context(connection.get_error(), "cannot reach the partner"));
+      return;
+    }
+    const PendingConnection& pending = add_pending_connection(*std::move(connection));
+    send_hello(*pending.connection, pending.own_hello);
+  };
+  server_.network.connect_to(server_.get_partner_endpoint(), lifetime_.bind_callback(on_connected));
+}
+
+Connector::PendingConnection& Connector::add_pending_connection(std::unique_ptr<transport::Connection> connection) {
+  PendingConnection& pending = pending_connections_.emplace_back();
+  pending.connection = std::make_unique<PeerConnection>(std::move(connection), static_cast<Receiver&>(*this));
+  pending.own_hello = create_hello();
+  server_.loop.post_after(server_.config.session_timeout, pending.lifetime.bind_callback([this, &pending] {
+    handle_close(*pending.connection, make_error(ErrorCode::kDeadlineExceeded, "the partner sent no hello"));
+  }));
+  return pending;
+}
+
+std::list<Connector::PendingConnection>::iterator Connector::find_pending_connection(const PeerConnection& connection) {
+  return std::ranges::find(pending_connections_, &connection,
+                           [](const PendingConnection& pending) { return pending.connection.get(); });
+}
+
+void Connector::handle_message(PeerConnection& connection, transport::Message message) {
+  const auto pending = find_pending_connection(connection);
+  std::unique_ptr<PeerConnection> owned_connection = std::move(pending->connection);
+  const wire::PeerHello own_hello = std::move(pending->own_hello);
+  pending_connections_.erase(pending);
+  if (const Status status = handle_first_message(std::move(owned_connection), own_hello, message); !status.is_ok()) {
+    handle_failure(status.get_error());
+  }
+}
+
+void Connector::handle_close(PeerConnection& connection, const Error& error) {
+  const Error failure = add_context(error, "handshake failed");
+  pending_connections_.erase(find_pending_connection(connection));
+  handle_failure(failure);
+}
+
+Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connection, const wire::PeerHello& own_hello,
+                                       const transport::Message& first_message) {
+  TWINFER_ASSIGN_OR_RETURN(const auto message, first_message.parse_header<wire::PeerMessage>());
+  if (message.has_join() && !server_.is_leader()) {
+    callbacks_.on_join(message.join(), std::move(connection));
+    return {};
+  }
+  if (message.has_session_error()) {
+    const Error error = decode_error(message.session_error());
+    is_second_copy_ = error.code == kSecondCopyCode;
+    return add_context(error, "the partner refused the session");
+  }
+  if (!server_.is_leader()) {
+    if (Status health = check_leader(message.hello()); !health.is_ok()) {
+      wire::PeerMessage refusal;
+      *refusal.mutable_session_error() = encode_error(health.get_error());
+      connection->get_transport().send_message(refusal);
+      return health;
+    }
+    send_hello(*connection, own_hello);
+  }
+  TWINFER_RETURN_IF_ERROR(check_hello(own_hello, message.hello()));
+
+  // A session that ends at once does not reset the backoff.
+  if (server_.loop.get_time() - last_handshake_time_ > server_.config.session_timeout) {
+    backoff_ = {};
+  }
+  last_handshake_time_ = server_.loop.get_time();
+  partner_process_id_ = message.hello().process_id();
+  const wire::PeerHello& leader_hello = server_.is_leader() ? own_hello : message.hello();
+  const wire::PeerHello& follower_hello = server_.is_leader() ? message.hello() : own_hello;
+  callbacks_.on_handshake(
+      {.session_id = derive_session_id(leader_hello, follower_hello),
+       .output_mask_key = model::compute_seed({model::view_as_bytes("twinfer output mask 1"),
+                                               model::view_as_bytes(leader_hello.nonce()),
+                                               model::view_as_bytes(follower_hello.nonce())}),
+       .nonces = {leader_hello.nonce(), follower_hello.nonce()},
+       .partner_memory_bytes = message.hello().memory_limit_bytes(),
+       .data_connection_count = std::max(leader_hello.data_connection_count(), follower_hello.data_connection_count()),
+       .control_connection = std::move(connection)});
+  return {};
+}
+
+}  // namespace twinfer::server

@@ -1,0 +1,252 @@
+#include "server/session/follower.h"
+
+#include "server/wire_format.h"
+
+namespace twinfer::server {
+namespace {
+
+template <typename Map>
+Result<typename Map::iterator> find_entry(Map& map, const typename Map::key_type& id, std::string_view kind) {
+  const auto entry = map.find(id);
+  if (entry == map.end()) {
+    return make_error(ErrorCode::kProtocolViolation, "the leader named the unknown {} {}", kind, id.to_hex());
+  }
+  return entry;
+}
+
+template <typename Map>
+Result<typename Map::iterator> find_entry(Map& map, std::string_view id_bytes, std::string_view kind) {
+  TWINFER_ASSIGN_OR_RETURN(const auto id, Map::key_type::parse_bytes(id_bytes));
+  return find_entry(map, id, kind);
+}
+
+size_t count_bytes(const protocol::BundleHalf& half) {
+  size_t byte_count = 0;
+  for (const Buffer& chunk : half.chunks) {
+    byte_count += chunk.size();
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+Follower::~Follower() {
+  for (const auto& [bundle_id, slot] : slots_) {
+    session_.source.cancel_bundle(bundle_id);
+  }
+}
+
+void Follower::submit_attempt(std::unique_ptr<Attempt> attempt) {
+  const AttemptRequest& request = attempt->get_request();
+  if (attempts_.contains(request.id)) {
+    attempt->send_refusal(make_error(ErrorCode::kInvalidArgument, "attempt id {} is in use", request.id.to_hex()), {});
+    return;
+  }
+  wire::PeerMessage message;
+  message.mutable_announcement()->set_attempt_id(request.id.to_bytes());
+  message.mutable_announcement()->set_version_id(request.version_id.to_bytes());
+  message.mutable_announcement()->set_hospital_name(request.hospital_name);
+  session_.link.send_control_message(message);
+  attempts_.emplace(request.id, std::move(attempt));
+}
+
+Status Follower::handle_message(const wire::PeerMessage& message) {
+  switch (message.kind_case()) {
+    case wire::PeerMessage::kVersionIdToLoad:
+      return load_version(message.version_id_to_load());
+    case wire::PeerMessage::kVersionIdToUnload:
+      return unload_version(message.version_id_to_unload());
+    case wire::PeerMessage::kProposal:
+      return handle_proposal(message.proposal());
+    case wire::PeerMessage::kWeightMaskIdToClose:
+      return close_weight_mask(message.weight_mask_id_to_close());
+    case wire::PeerMessage::kBundleOrder:
+      return order_bundle(message.bundle_order());
+    case wire::PeerMessage::kBundleIdToDrop:
+      return drop_bundle(message.bundle_id_to_drop());
+    case wire::PeerMessage::kRelease:
+      return release_attempt(message.release());
+    default:
+      return make_error(ErrorCode::kProtocolViolation, "the leader sent a message of kind {}",
+                        static_cast<int>(message.kind_case()));
+  }
+}
+
+Status Follower::update_state(const Status& readiness) {
+  // The session that this one replaced may have added a failure after the handshake's check.
+  if (!session_.server.has_dealers()) {
+    TWINFER_RETURN_IF_ERROR(session_.server.failed_checks.check_partner());
+  }
+  for (const auto& [attempt_id, attempt] : attempts_) {
+    if ((readiness.is_ok() && !attempt->is_abandoned()) || !attempt->mark_withdrawn()) {
+      continue;
+    }
+    wire::PeerMessage message;
+    message.set_withdrawn_attempt_id(attempt_id.to_bytes());
+    session_.link.send_control_message(message);
+  }
+  return {};
+}
+
+void Follower::report_load(wire::LoadReport& report) const {
+  report.set_queued_scan_count(static_cast<uint32_t>(attempts_.size()));
+  for (const auto& model : models_) {
+    wire::VersionLoad& load = *report.add_versions();
+    load.set_version_id(model.first.to_bytes());
+    load.set_bundle_count(static_cast<uint32_t>(std::ranges::count_if(
+        slots_, [&](const auto& slot) { return slot.second.version_id == model.first && slot.second.half; })));
+  }
+}
+
+Status Follower::load_version(std::string_view id_bytes) {
+  TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(id_bytes));
+  wire::PeerMessage message;
+  message.mutable_version_outcome()->set_id(version_id.to_bytes());
+  std::shared_ptr<const model_store::ServedModel> served = session_.server.catalog.find_version(version_id);
+  if (served == nullptr) {
+    *message.mutable_version_outcome()->mutable_error() = encode_error(
+        make_error(ErrorCode::kUnavailable, "the follower does not serve model version {}", version_id.to_hex()));
+    session_.link.send_control_message(message);
+    return {};
+  }
+  message.mutable_version_outcome()->set_plan_digest(served->plan->digest.data(), served->plan->digest.size());
+  load_session_model(session_.server, std::move(served),
+                     lifetime_.bind_callback([this, version_id, message](Result<SessionModel> model) mutable {
+                       if (model.is_ok()) {
+                         models_[version_id] = *std::move(model);
+                       } else {
+                         *message.mutable_version_outcome()->mutable_error() = encode_error(model.get_error());
+                       }
+                       session_.link.send_control_message(message);
+                     }));
+  return {};
+}
+
+Status Follower::unload_version(std::string_view id_bytes) {
+  TWINFER_ASSIGN_OR_RETURN(const auto model, find_entry(models_, id_bytes, "model version"));
+  models_.erase(model);
+  return {};
+}
+
+Status Follower::close_weight_mask(std::string_view id_bytes) {
+  TWINFER_ASSIGN_OR_RETURN(const auto mask, find_entry(masks_, id_bytes, "weight mask"));
+  release_weight_mask(session_, mask->first);
+  masks_.erase(mask);
+  return {};
+}
+
+Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
+  TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(order.bundle_id()));
+  TWINFER_ASSIGN_OR_RETURN(const auto mask_entry, find_entry(masks_, order.weight_mask_id(), "weight mask"));
+  const WeightMask& mask = mask_entry->second.mask;
+  if (!slots_.emplace(bundle_id, Slot{mask.id, mask.model->served->version->id, std::nullopt}).second) {
+    return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
+  }
+  TWINFER_RETURN_IF_ERROR(check_memory());
+  return request_bundle_half(session_, mask, {bundle_id, order.dealer_name(), kMaxRefillDuration},
+                             [this, bundle_id](Result<protocol::BundleHalf> half) {
+                               wire::PeerMessage message;
+                               message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
+                               if (half.is_ok()) {
+                                 Slot& slot = slots_.at(bundle_id);
+                                 slot.byte_count = count_bytes(*half);
+                                 slot.half = *std::move(half);
+                               } else {
+                                 *message.mutable_bundle_outcome()->mutable_error() = encode_error(half.get_error());
+                               }
+                               session_.link.send_control_message(message);
+                             });
+}
+
+Status Follower::drop_bundle(std::string_view id_bytes) {
+  TWINFER_ASSIGN_OR_RETURN(const auto slot, find_entry(slots_, id_bytes, "bundle"));
+  session_.source.cancel_bundle(slot->first);
+  slots_.erase(slot);
+  return {};
+}
+
+Status Follower::release_attempt(const wire::PeerRelease& release) {
+  TWINFER_ASSIGN_OR_RETURN(const auto attempt, find_entry(attempts_, release.attempt_id(), "attempt"));
+  attempt->second->set_refusal_cause(RefusalCause::kLeader);
+  attempt->second->send_refusal(decode_error(release.error()), std::chrono::milliseconds(release.retry_delay_ms()));
+  attempts_.erase(attempt);
+  return {};
+}
+
+Status Follower::handle_proposal(const wire::PeerProposal& proposal) {
+  TWINFER_ASSIGN_OR_RETURN(LedgerRecord record, decode_record(proposal.record()));
+  return record.kind == RecordKind::kWeightMask ? accept_weight_mask(std::move(record))
+                                                : accept_batch(std::move(record), proposal);
+}
+
+Status Follower::accept_weight_mask(LedgerRecord record) {
+  const WeightMaskId mask_id = record.weight_mask_id;
+  TWINFER_ASSIGN_OR_RETURN(const auto model, find_entry(models_, record.version_id, "model version"));
+  const auto byte_count = std::make_shared<const size_t>(model->second->get_mask_memory_bytes());
+  mask_byte_counts_.push_back(byte_count);
+  TWINFER_RETURN_IF_ERROR(check_memory());
+  TWINFER_ASSIGN_OR_RETURN(WeightMask mask, announce_weight_mask(session_, mask_id, model->second));
+  masks_.emplace(mask_id, MaskState{.mask = mask, .byte_count = byte_count});
+  return session_.record_log.accept_record(std::move(record), [this, mask = std::move(mask), byte_count] {
+    const auto keep_counted = [byte_count] {};
+    return open_weight_mask(session_, mask, keep_counted, keep_counted);
+  });
+}
+
+// The leader's account keeps both servers within their limits. It no longer counts a closed mask whose F or digests
+// are still in progress here, so the follower allows twice its limit.
+Status Follower::check_memory() {
+  std::erase_if(mask_byte_counts_, [](const std::weak_ptr<const size_t>& entry) { return entry.expired(); });
+  size_t byte_count = 0;
+  for (const std::weak_ptr<const size_t>& entry : mask_byte_counts_) {
+    byte_count += *entry.lock();
+  }
+  for (const auto& [bundle_id, slot] : slots_) {
+    byte_count += slot.byte_count;
+  }
+  if (const size_t limit = session_.server.get_session_memory_bytes(); byte_count / 2 > limit) {
+    return make_error(ErrorCode::kProtocolViolation,
+                      "the leader's weight masks and bundles take {} bytes, over twice the follower's limit of {}",
+                      byte_count, limit);
+  }
+  return {};
+}
+
+Status Follower::accept_batch(LedgerRecord record, const wire::PeerProposal& proposal) {
+  TWINFER_ASSIGN_OR_RETURN(const auto mask, find_entry(masks_, record.weight_mask_id, "weight mask"));
+  mask->second.consumed_count += record.bundles.size();
+  if (mask->second.consumed_count > session_.server.config.scans_per_weight_mask) {
+    return make_error(ErrorCode::kProtocolViolation, "the leader proposed {} scans under one weight mask, limit {}",
+                      mask->second.consumed_count, session_.server.config.scans_per_weight_mask);
+  }
+  const BatchId batch_id{proposal.batch_id()};
+  Batch batch{.id = batch_id,
+              .priority = proposal.priority(),
+              .weight_mask_id = record.weight_mask_id,
+              .plan = mask->second.mask.model->served->plan,
+              .scans = {}};
+  for (const ConsumedBundle& consumed : record.bundles) {
+    TWINFER_ASSIGN_OR_RETURN(batch.scans.emplace_back(), take_scan(record, consumed));
+  }
+  TWINFER_RETURN_IF_ERROR(session_.batch_runner.announce_batch(std::move(batch)));
+  return session_.record_log.accept_record(std::move(record), [this, batch_id] {
+    return session_.batch_runner.start_batch(batch_id, session_.request_update);
+  });
+}
+
+Result<AdmittedScan> Follower::take_scan(const LedgerRecord& record, const ConsumedBundle& consumed) {
+  TWINFER_ASSIGN_OR_RETURN(const auto attempt, find_entry(attempts_, consumed.attempt_id, "attempt"));
+  TWINFER_ASSIGN_OR_RETURN(const auto slot, find_entry(slots_, consumed.bundle_id, "bundle"));
+  std::optional<protocol::BundleHalf>& half = slot->second.half;
+  if (!half || slot->second.weight_mask_id != record.weight_mask_id || slot->second.version_id != record.version_id ||
+      attempt->second->get_request().version_id != record.version_id) {
+    return make_error(ErrorCode::kProtocolViolation, "bundle {} is incomplete, or does not fit attempt {} or mask {}",
+                      consumed.bundle_id.to_hex(), consumed.attempt_id.to_hex(), record.weight_mask_id.to_hex());
+  }
+  AdmittedScan scan{.attempt = std::move(attempt->second), .bundle_id = consumed.bundle_id, .bundle = std::move(*half)};
+  attempts_.erase(attempt);
+  slots_.erase(slot);
+  return scan;
+}
+
+}  // namespace twinfer::server

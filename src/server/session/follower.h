@@ -1,0 +1,58 @@
+// The follower holds shares and bundle halves, and checks every decision of the leader before it records it.
+#pragma once
+
+#include <map>
+
+#include "server/session/session_model.h"
+
+namespace twinfer::server {
+
+class Follower final : public SessionRole {
+ public:
+  explicit Follower(SessionContext session) : session_(std::move(session)) {}
+  ~Follower() override;
+
+  void submit_attempt(std::unique_ptr<Attempt> attempt) override;
+  Status handle_message(const wire::PeerMessage& message) override;
+  Status update_state(const Status& readiness) override;
+  void report_load(wire::LoadReport& report) const override;
+  uint32_t count_tokens(const std::string& /*hospital_name*/) const override { return 0; }
+
+ private:
+  struct MaskState {
+    WeightMask mask;
+    size_t consumed_count = 0;
+    std::shared_ptr<const size_t> byte_count;
+  };
+  struct Slot {
+    WeightMaskId weight_mask_id;
+    ModelVersionId version_id;
+    std::optional<protocol::BundleHalf> half;
+    size_t byte_count = 0;  // Of `half`.
+  };
+
+  Status load_version(std::string_view id_bytes);
+  Status unload_version(std::string_view id_bytes);
+  Status close_weight_mask(std::string_view id_bytes);
+  Status order_bundle(const wire::PeerBundleOrder& order);
+  Status drop_bundle(std::string_view id_bytes);
+  Status release_attempt(const wire::PeerRelease& release);
+  Status handle_proposal(const wire::PeerProposal& proposal);
+  Status accept_weight_mask(LedgerRecord record);
+  Status check_memory();
+  Status accept_batch(LedgerRecord record, const wire::PeerProposal& proposal);
+  Result<AdmittedScan> take_scan(const LedgerRecord& record, const ConsumedBundle& consumed);
+
+  SessionContext session_;
+  // An announced attempt stays here, unanswered, until the leader proposes or releases it. A proposal may cross a
+  // withdrawal, so an earlier refusal could be followed by the computation that it denies.
+  std::map<AttemptId, std::unique_ptr<Attempt>> attempts_;
+  std::map<ModelVersionId, SessionModel> models_;
+  std::map<WeightMaskId, MaskState> masks_;
+  // An entry expires, on the loop, once its mask is closed, its F is exchanged and its supply is prepared.
+  std::vector<std::weak_ptr<const size_t>> mask_byte_counts_;
+  std::map<BundleId, Slot> slots_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

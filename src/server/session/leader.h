@@ -1,0 +1,63 @@
+// The leader starts each matched attempt at once, with a bundle and memory, or refuses it. admission/ has the policy.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "admission/load_tracker.h"
+#include "server/session/attempt_matcher.h"
+#include "server/session/bundle_inventory.h"
+
+namespace twinfer::server {
+
+class Leader final : public SessionRole {
+ public:
+  Leader(SessionContext session, size_t follower_memory_bytes);
+
+  void submit_attempt(std::unique_ptr<Attempt> attempt) override { matcher_.add_attempt(std::move(attempt)); }
+  Status handle_message(const wire::PeerMessage& message) override;
+  Status update_state(const Status& readiness) override;
+  void report_load(wire::LoadReport& report) const override;
+  uint32_t count_tokens(const std::string& hospital_name) const override {
+    return tracker_.count_tokens(hospital_name, get_time());
+  }
+
+ private:
+  struct RunningScan {
+    AttemptId attempt_id;
+    MemoryBudget::Reservation bundle;
+    MemoryBudget::Reservation working_memory;
+    protocol::Role leader_role = protocol::kRole0;
+  };
+  struct RunningBatch {
+    ModelVersionId version_id;
+    WeightMaskId weight_mask_id;
+    std::vector<RunningScan> scans;
+  };
+
+  TimePoint get_time() const { return session_.server.loop.get_time(); }
+  size_t get_max_batch_size() const;
+  void update_running_scans();
+  std::map<ModelVersionId, size_t> count_running_bundle_bytes() const;
+
+  admission::ScanCost get_cost(const VersionPool& pool) const;
+  // Without tokens. A version that is not loaded has no slot.
+  admission::PairLoad get_load(ModelVersionId version_id) const;
+  Status admit_attempts();
+  // Refuses the attempt unless it can start now.
+  bool check_admission(AttemptId attempt_id);
+  Status add_scan(std::unique_ptr<Attempt> attempt, Batch& batch);
+  Status propose_batch(Batch batch);
+  void finish_batch(BatchId batch_id);
+
+  SessionContext session_;
+  TimePoint start_time_;
+  MemoryBudget memory_;
+  BundleInventory inventory_;
+  AttemptMatcher matcher_;
+  admission::LoadTracker tracker_;
+  std::map<BatchId, RunningBatch> running_batches_;
+  uint64_t next_batch_id_ = 0;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,51 @@
+// The start of a session: each server copies the records that only the partner's ledger holds, so that an old or empty
+// disk is complete before the pair serves.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/session/peer_link.h"
+
+namespace twinfer::server {
+
+class LedgerCatchUp {
+ public:
+  LedgerCatchUp(ledger::LedgerWriter& ledger_writer, PeerLink& link, Callback<void(const Error&)> on_failure);
+
+  Status handle_message(const wire::PeerCatchUp& message);
+  // True once this ledger holds every record of the partner's.
+  bool is_complete() const { return is_complete_; }
+
+ private:
+  using Watermark = ledger::Watermark;
+  // The records of one session from `start` to `end_count`.
+  struct MissingRange {
+    Watermark start;
+    uint64_t end_count = 0;
+  };
+
+  void send_watermarks(const std::vector<Watermark>& watermarks);
+  void compare_watermarks();
+  void send_next_page();
+  Status store_page(const wire::PeerCatchUp& page);
+  // Acknowledges the pending page, unless its records must wait for the running commit.
+  void finish_page();
+
+  ledger::LedgerWriter& ledger_writer_;
+  PeerLink& link_;
+  Callback<void(const Error&)> on_failure_;
+  std::optional<std::vector<Watermark>> own_watermarks_;
+  std::map<SessionId, uint64_t> partner_record_counts_;
+  bool has_partner_watermarks_ = false;
+  std::deque<MissingRange> missing_ranges_;
+  bool is_awaiting_acknowledgement_ = false;
+  std::vector<LedgerRecord> received_records_;  // For the next commit.
+  bool is_page_pending_ = false;
+  bool is_committing_ = false;
+  bool has_last_page_ = false;
+  bool is_complete_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,77 @@
+// One session of a pair. Its weight masks, bundles and attempts live only here, and its destruction wipes them and
+// answers every attempt. See docs/sessions.md.
+#pragma once
+
+#include <memory>
+
+#include "server/session/ledger_catch_up.h"
+#include "server/session/lifecycle_catch_up.h"
+#include "server/session/seed_recorder.h"
+#include "server/session/session_role.h"
+
+namespace twinfer::server {
+
+class Session {
+ public:
+  // `on_ended` is posted once, and should destroy the session.
+  Session(ServerContext& server, Handshake handshake, Callback<void(const Error&)> on_ended);
+
+  void handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection);
+  bool is_live() const { return !end_reason_ && !is_partner_silent(); }
+  // Succeeds while both servers admit scans.
+  Status check_readiness() const;
+  // Requires readiness.
+  void submit_attempt(std::unique_ptr<Attempt> attempt);
+  wire::LoadReport report_load() const;
+  uint32_t count_tokens(const std::string& hospital_name) const { return role_->count_tokens(hospital_name); }
+  size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
+
+  // Stops admission on both servers, and ends the session once neither has a running scan.
+  void start_draining();
+  // Tells the partner and closes the connections.
+  void end_session(const Error& reason);
+
+ private:
+  std::unique_ptr<supply::BundleSource> create_source();
+  PeerLink::Callbacks create_link_callbacks();
+  Status handle_control_message(const wire::PeerMessage& message);
+  Status check_partner_plan(const wire::PeerOutcome& outcome) const;
+  Status check_own_readiness() const;
+  bool is_partner_silent() const { return link_.get_silence() > server_.config.partner_silence_timeout; }
+  bool is_drained() const;
+  void request_update();
+  void run_periodic_update();
+  void update_session();
+  Status check_progress();
+  void count_generation();
+  void send_heartbeat();
+
+  ServerContext& server_;
+  Callback<void(const Error&)> on_ended_;
+  SessionId id_;
+  Seed output_mask_key_;
+  std::array<std::string, 2> nonces_;
+  size_t partner_memory_bytes_;
+  SeedRecorder seed_recorder_{server_, id_};
+  PeerLink link_;
+  pipeline::Engine engine_;
+  std::unique_ptr<supply::BundleSource> source_;
+  LedgerCatchUp catch_up_;
+  LifecycleCatchUp lifecycle_catch_up_;
+  RecordLog record_log_;
+  BatchRunner batch_runner_;
+  std::unique_ptr<SessionRole> role_;
+
+  std::optional<wire::PeerHeartbeat> partner_heartbeat_;
+  std::string sent_heartbeat_;
+  TimePoint heartbeat_time_;
+  pipeline::Counters exported_counters_;
+  uint64_t progress_count_ = 0;
+  TimePoint progress_time_ = server_.loop.get_time();
+  bool is_draining_ = false;
+  bool is_update_requested_ = false;
+  std::optional<Error> end_reason_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

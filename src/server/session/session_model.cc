@@ -1,0 +1,56 @@
+#include "server/session/session_model.h"
+
+#include "server/session/seed_recorder.h"
+
+namespace twinfer::server {
+
+void load_session_model(ServerContext& server, std::shared_ptr<const model_store::ServedModel> served,
+                        Callback<void(Result<SessionModel>)> on_loaded) {
+  auto create_model = [served = std::move(served), options = server.pipeline_options,
+                       parameters = server.generation_parameters, worker_count = server.workers.get_thread_count()] {
+    return supply::create_supplied_model(served, options, parameters, worker_count);
+  };
+  run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));
+}
+
+Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model) {
+  WeightMask mask{.id = id, .model = std::move(model), .seed = session.server.random.generate_seed()};
+  SeedRecorder(session.server, session.id).record_seed(mask.seed.bytes);
+  TWINFER_RETURN_IF_ERROR(session.engine.announce_weight_mask(id, mask.model->tiled, mask.seed));
+  return mask;
+}
+
+Duration get_mask_pacing_duration(const supply::SuppliedModel& model) {
+  const auto byte_count = static_cast<double>(model.served->plan->cost.weight_mask_bytes + model.cost.mask_peer_bytes);
+  return std::max(kMaxRefillDuration, from_seconds(byte_count / kMinPacedBytesPerSecond));
+}
+
+Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared) {
+  session.server.metrics.weight_masks.Increment();
+  const Duration pacing_duration = get_mask_pacing_duration(*mask.model);
+  TWINFER_RETURN_IF_ERROR(session.source.prepare_weight_mask(mask, pacing_duration, std::move(on_prepared)));
+  return session.engine.open_weight_mask(mask.id, std::move(on_opened),
+                                         session.server.loop.get_time() + pacing_duration);
+}
+
+void release_weight_mask(const SessionContext& session, WeightMaskId id) {
+  session.engine.release_weight_mask(id);
+  session.source.release_weight_mask(id);
+}
+
+Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
+                           Callback<void(Result<protocol::BundleHalf>)> on_done) {
+  return session.source.request_bundle(mask, order,
+                                       [&server = session.server, session_id = session.id,
+                                        on_done = std::move(on_done)](Result<protocol::BundleHalf> half) mutable {
+                                         if (half.is_ok()) {
+                                           server.metrics.received_bundles.Increment();
+                                           if (server.has_dealers()) {
+                                             SeedRecorder(server, session_id).record_seed(half->seed.bytes);
+                                           }
+                                         }
+                                         on_done(std::move(half));
+                                       });
+}
+
+}  // namespace twinfer::server

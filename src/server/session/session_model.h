@@ -1,0 +1,34 @@
+// The steps for a model version, its weight masks and its bundles that the leader and the follower both take.
+#pragma once
+
+#include <memory>
+
+#include "server/session/session_role.h"
+
+namespace twinfer::server {
+
+// The longest time over which the transfer of a bundle is spread.
+inline constexpr Duration kMaxRefillDuration = std::chrono::seconds(3);
+// A slower refill would gain nothing.
+inline constexpr double kMinPacedBytesPerSecond = 25e6;
+
+using SessionModel = std::shared_ptr<const supply::SuppliedModel>;
+using supply::WeightMask;
+
+// Runs on a worker.
+void load_session_model(ServerContext& server, std::shared_ptr<const model_store::ServedModel> served,
+                        Callback<void(Result<SessionModel>)> on_loaded);
+
+// Draws the seed and announces the mask to the engine. Sends nothing.
+Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMaskId id, SessionModel model);
+// The time over which a weight mask's traffic is spread unless the leader advances its due time.
+Duration get_mask_pacing_duration(const supply::SuppliedModel& model);
+// Starts to send F, and to prepare the supply. Requires that the mask's record is committed.
+Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared);
+void release_weight_mask(const SessionContext& session, WeightMaskId id);
+
+// Requests this server's half of a bundle under `mask`.
+Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
+                           Callback<void(Result<protocol::BundleHalf>)> on_done);
+
+}  // namespace twinfer::server

@@ -1,0 +1,44 @@
+// The part of a session that differs between the leader and the follower.
+#pragma once
+
+#include <memory>
+
+#include "client.pb.h"
+#include "pipeline/engine.h"
+#include "server/attempt.h"
+#include "server/session/batch_runner.h"
+#include "server/session/record_log.h"
+#include "supply/bundle_source.h"
+
+namespace twinfer::server {
+
+// The parts of a session that its role uses. They outlive the role.
+struct SessionContext {
+  ServerContext& server;
+  SessionId id;
+  PeerLink& link;
+  pipeline::Engine& engine;
+  supply::BundleSource& source;
+  RecordLog& record_log;
+  BatchRunner& batch_runner;
+  // Asks for a call of SessionRole::update_state() as soon as the current task has finished.
+  std::function<void()> request_update;
+};
+
+class SessionRole {
+ public:
+  virtual ~SessionRole() = default;
+
+  // Requires that the pair is ready, and that the attempt's share has the size of its version's input.
+  virtual void submit_attempt(std::unique_ptr<Attempt> attempt) = 0;
+  // An error from these two ends the session.
+  virtual Status handle_message(const wire::PeerMessage& message) = 0;
+  // Runs after every event, and periodically. `readiness` says whether the pair may admit scans.
+  virtual Status update_state(const Status& readiness) = 0;
+
+  // Fills in everything but the readiness, the running scans and the tokens. Lists the lagging attempts of all clients.
+  virtual void report_load(wire::LoadReport& report) const = 0;
+  virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
+};
+
+}  // namespace twinfer::server

@@ -1,0 +1,273 @@
+#include "server/session/version_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+namespace twinfer::server {
+namespace {
+
+// The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
+constexpr size_t kMaskLookaheadCount = 64;
+constexpr Duration kMaxTimeoutExtension = std::chrono::minutes(1);
+// Below this share of its target, the pool refills at full speed.
+constexpr double kReserveShare = 0.5;
+// A refill may take this share of the time in which the demand would drain the pool to its reserve.
+constexpr double kRefillTimeShare = 0.5;
+// A faster refill fills a slow network's queues anyway, and its timers cost CPU time, so it is not paced.
+constexpr double kMaxPacedBytesPerSecond = 75e6;
+
+}  // namespace
+
+VersionPool::VersionPool(const SessionContext& session, SessionModel model, MemoryBudget& memory,
+                         DealerSelector& selector)
+    : session_(session), model_(std::move(model)), memory_(memory), selector_(selector) {}
+
+VersionPool::~VersionPool() {
+  for (const Slot& slot : slots_) {
+    session_.source.cancel_bundle(slot.order.bundle_id);
+  }
+}
+
+size_t VersionPool::get_ready_count() const {
+  return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_ready));
+}
+
+size_t VersionPool::get_opened_count() const {
+  return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_opened));
+}
+
+Status VersionPool::prepare_weight_masks(size_t target_slot_count) {
+  const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
+  size_t covered_count = slots_.size();
+  for (const MaskState& mask : masks_) {
+    covered_count += scans_per_mask - mask.assigned_count;
+  }
+  const size_t needed_count = target_slot_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
+  while (covered_count < needed_count && memory_.get_free_bytes() >= model_->get_minimum_memory_bytes()) {
+    TWINFER_RETURN_IF_ERROR(propose_weight_mask());
+    covered_count += scans_per_mask;
+  }
+  return {};
+}
+
+Status VersionPool::propose_weight_mask() {
+  TWINFER_ASSIGN_OR_RETURN(WeightMask mask,
+                           announce_weight_mask(session_, WeightMaskId::generate(session_.server.random), model_));
+  MaskState& state = masks_.emplace_back(
+      MaskState{.mask = std::move(mask), .reservation = memory_.reserve_on_both(model_->get_mask_memory_bytes())});
+  LedgerRecord record;
+  record.kind = RecordKind::kWeightMask;
+  record.version_id = model_->served->version->id;
+  record.weight_mask_id = state.mask.id;
+  session_.record_log.propose_record(std::move(record), {}, [this, &state] {
+    return open_weight_mask(session_, state.mask, bind_mask_event(state.mask.id, &MaskState::is_opened),
+                            bind_mask_event(state.mask.id, &MaskState::is_prepared));
+  });
+  return {};
+}
+
+std::list<VersionPool::MaskState>::iterator VersionPool::find_weight_mask(WeightMaskId mask_id) {
+  return std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
+}
+
+Task VersionPool::bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag) {
+  return lifetime_.bind_callback([this, mask_id, flag] {
+    if (const auto mask = find_weight_mask(mask_id); mask != masks_.end()) {
+      (*mask).*flag = true;
+      session_.request_update();
+    }
+  });
+}
+
+void VersionPool::close_weight_mask(std::list<MaskState>::iterator mask) {
+  wire::PeerMessage message;
+  message.set_weight_mask_id_to_close(mask->mask.id.to_bytes());
+  session_.link.send_control_message(message);
+  release_weight_mask(session_, mask->mask.id);
+  masks_.erase(mask);
+}
+
+Result<bool> VersionPool::order_bundle() {
+  ServerContext& server = session_.server;
+  const auto mask = std::ranges::find_if(masks_, [&](const MaskState& state) {
+    return state.is_prepared && state.assigned_count < server.config.scans_per_weight_mask;
+  });
+  if (mask == masks_.end()) {
+    return false;
+  }
+  // The server that holds fewer bytes gets the larger half. The pool leaves both the memory for one more scan.
+  const protocol::ByRole<size_t>& half_bytes = get_half_bytes();
+  const bool is_follower_emptier =
+      memory_.get_reserved_bytes(Party::kFollower) < memory_.get_reserved_bytes(Party::kLeader);
+  const bool is_role_1_larger = half_bytes[protocol::kRole1] >= half_bytes[protocol::kRole0];
+  const Party preferred_party = is_follower_emptier == is_role_1_larger ? Party::kFollower : Party::kLeader;
+  const size_t extra_bytes = model_->cost.order_memory_bytes + model_->tiled->scan_memory_bytes;
+  const std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  const supply::DealerInfo* dealer = nullptr;
+  for (const Party party : {preferred_party, get_partner(preferred_party)}) {
+    if (dealer == nullptr && memory_.get_free_bytes(party) >= half_bytes[protocol::kRole1] + extra_bytes &&
+        memory_.get_free_bytes(get_partner(party)) >= half_bytes[protocol::kRole0] + extra_bytes) {
+      dealer = selector_.select_dealer(dealers, party, /*is_paced=*/pacing_duration_ > Duration::zero());
+    }
+  }
+  if (dealer == nullptr) {
+    return false;
+  }
+
+  const protocol::Role leader_role = dealer->role_1_party == Party::kLeader ? protocol::kRole1 : protocol::kRole0;
+  ++mask->assigned_count;
+  const auto slot =
+      slots_.insert(slots_.end(), Slot{.order = {BundleId::generate(server.random), dealer->name, pacing_duration_},
+                                       .mask = &*mask,
+                                       .order_time = server.loop.get_time(),
+                                       .due_time = server.loop.get_time() + pacing_duration_,
+                                       .timeout = selector_.record_order(dealer->name),
+                                       .reservation = memory_.reserve_bytes(assign_to_parties(half_bytes, leader_role)),
+                                       .order_reservation = memory_.reserve_on_both(model_->cost.order_memory_bytes),
+                                       .half = std::nullopt});
+  wire::PeerMessage message;
+  message.mutable_bundle_order()->set_bundle_id(slot->order.bundle_id.to_bytes());
+  message.mutable_bundle_order()->set_weight_mask_id(mask->mask.id.to_bytes());
+  message.mutable_bundle_order()->set_dealer_name(dealer->name);
+  session_.link.send_control_message(message);
+  const auto store_half = [this, slot](Result<protocol::BundleHalf> half) {
+    if (half.is_ok()) {
+      slot->half = *std::move(half);
+      handle_half(slot, {});
+    } else {
+      handle_half(slot, half.get_error());
+    }
+  };
+  TWINFER_RETURN_IF_ERROR(request_bundle_half(session_, mask->mask, slot->order, store_half));
+  return true;
+}
+
+void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_s, bool is_prefilled) {
+  const double spare_count =
+      static_cast<double>(get_opened_count()) - kReserveShare * static_cast<double>(target_slot_count);
+  const double allowed_s = is_prefilled ? HUGE_VAL : kRefillTimeShare * spare_count / demand_scans_per_s;
+  const auto byte_count = static_cast<double>(model_->cost.bundle_transfer_bytes);
+  pacing_duration_ =
+      allowed_s < byte_count / kMaxPacedBytesPerSecond
+          ? Duration::zero()
+          : std::min(kMaxRefillDuration, from_seconds(std::min(allowed_s, byte_count / kMinPacedBytesPerSecond)));
+  const TimePoint due_time = session_.server.loop.get_time() + pacing_duration_;
+  for (Slot& slot : slots_) {
+    if (!slot.is_ready() && due_time < slot.due_time) {
+      slot.due_time = due_time;
+      session_.source.advance_due_time(slot.order, due_time);
+    }
+  }
+  // A mask is needed only when the earlier ones have no order left.
+  size_t earlier_order_count = 0;
+  for (const MaskState& state : masks_) {
+    if (!is_prefilled && !(state.is_opened && state.is_prepared)) {
+      const TimePoint mask_due_time =
+          due_time + from_seconds(kRefillTimeShare * static_cast<double>(earlier_order_count) / demand_scans_per_s);
+      session_.source.advance_due_time(state.mask.id, mask_due_time);
+      session_.engine.advance_due_time(state.mask.id, mask_due_time);
+    }
+    earlier_order_count += session_.server.config.scans_per_weight_mask - state.assigned_count;
+  }
+}
+
+bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outcome) {
+  const auto slot = std::ranges::find(slots_, bundle_id, [](const Slot& entry) { return entry.order.bundle_id; });
+  if (slot == slots_.end() || slot->has_partner_half) {
+    return false;
+  }
+  slot->has_partner_half = outcome.is_ok();
+  handle_half(slot, outcome);
+  return true;
+}
+
+void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
+  if (!outcome.is_ok()) {
+    fail_slot(slot, outcome.get_error());
+  } else if (slot->is_ready()) {
+    slot->order_reservation = {};
+    selector_.record_delivery(slot->order.dealer_name, slot->order_time, slot->due_time);
+  }
+  session_.request_update();
+}
+
+void VersionPool::drop_timed_out_slots() {
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    const auto slot = next++;
+    if (slot->is_ready() || !can_drop(*slot)) {
+      continue;
+    }
+    // A timeout at a dealer that is only busy would waste the bytes that it has sent.
+    const TimePoint start_time = std::clamp(session_.source.get_progress_time(slot->order.dealer_name), slot->due_time,
+                                            slot->due_time + kMaxTimeoutExtension);
+    if (session_.server.loop.get_time() - start_time > slot->timeout) {
+      fail_slot(slot, make_error(ErrorCode::kDeadlineExceeded, "timeout after {:.1f} s", to_seconds(slot->timeout)));
+    }
+  }
+}
+
+void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
+  spdlog::warn("bundle order at {} failed: {}", slot->order.dealer_name, error.message);
+  session_.server.metrics.failed_bundles.Increment();
+  selector_.record_failure(slot->order.dealer_name, session_.server.loop.get_time() - slot->due_time);
+  drop_slot(slot);
+}
+
+bool VersionPool::drop_newest_slot() {
+  const auto slot = std::find_if(slots_.rbegin(), slots_.rend(), [this](const Slot& entry) { return can_drop(entry); });
+  if (slot == slots_.rend()) {
+    return false;
+  }
+  if (!slot->is_ready()) {
+    selector_.record_cancellation(slot->order.dealer_name);
+  }
+  drop_slot(std::prev(slot.base()));
+  return true;
+}
+
+void VersionPool::drop_slot(SlotIterator slot) {
+  wire::PeerMessage message;
+  message.set_bundle_id_to_drop(slot->order.bundle_id.to_bytes());
+  session_.link.send_control_message(message);
+  session_.source.cancel_bundle(slot->order.bundle_id);
+  --slot->mask->assigned_count;
+  slots_.erase(slot);
+}
+
+TakenBundle VersionPool::take_bundle() {
+  const auto slot = std::ranges::min_element(
+      slots_, {}, [](const Slot& candidate) { return std::pair(!candidate.is_ready(), !candidate.is_opened()); });
+  TWINFER_CHECK(slot != slots_.end() && slot->half.has_value() && slot->has_partner_half);
+  TakenBundle bundle{.id = slot->order.bundle_id,
+                     .weight_mask_id = slot->mask->mask.id,
+                     .half = std::move(*slot->half),
+                     .reservation = std::move(slot->reservation)};
+  slots_.erase(slot);
+  ++running_scan_count_;
+  return bundle;
+}
+
+void VersionPool::finish_scans(WeightMaskId mask_id, size_t scan_count) {
+  const auto mask = find_weight_mask(mask_id);
+  running_scan_count_ -= scan_count;
+  mask->finished_count += scan_count;
+  if (mask->finished_count == session_.server.config.scans_per_weight_mask) {
+    close_weight_mask(mask);
+  }
+}
+
+bool VersionPool::is_idle() const {
+  return running_scan_count_ == 0 && std::ranges::all_of(masks_, &MaskState::is_prepared) &&
+         std::ranges::all_of(slots_, [this](const Slot& slot) { return can_drop(slot); });
+}
+
+void VersionPool::close_pool() {
+  while (drop_newest_slot()) {
+  }
+  while (!masks_.empty()) {
+    close_weight_mask(masks_.begin());
+  }
+}
+
+}  // namespace twinfer::server

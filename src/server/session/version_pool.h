@@ -1,0 +1,112 @@
+// The leader's weight masks and bundle slots for one model version.
+#pragma once
+
+#include <list>
+#include <vector>
+
+#include "server/session/dealer_selector.h"
+#include "server/session/memory_budget.h"
+#include "server/session/session_model.h"
+
+namespace twinfer::server {
+
+// A bundle that has left the pool for a scan.
+struct TakenBundle {
+  BundleId id;
+  WeightMaskId weight_mask_id;
+  protocol::BundleHalf half;
+  MemoryBudget::Reservation reservation;
+};
+
+// Requires that both servers have loaded the version.
+class VersionPool {
+ public:
+  VersionPool(const SessionContext& session, SessionModel model, MemoryBudget& memory, DealerSelector& selector);
+  VersionPool(const VersionPool&) = delete;
+  VersionPool& operator=(const VersionPool&) = delete;
+  ~VersionPool();
+
+  const supply::SuppliedModel& get_model() const { return *model_; }
+  // Of both halves.
+  size_t get_bundle_bytes() const { return get_half_bytes()[0] + get_half_bytes()[1]; }
+  // Ordered and ready bundles.
+  size_t get_slot_count() const { return slots_.size(); }
+  size_t get_ready_count() const;
+  // Ready bundles whose weight mask is open, so that their scans wait for nothing.
+  size_t get_opened_count() const;
+  // An idle pair also starts one scan before its weight mask is open, which makes its F foreground traffic.
+  size_t get_usable_count(bool is_pair_idle) const {
+    return std::max<size_t>(get_opened_count(), is_pair_idle && get_ready_count() > 0 ? 1 : 0);
+  }
+
+  // Proposes weight masks until they cover `target_slot_count` slots and the time for the next opening.
+  Status prepare_weight_masks(size_t target_slot_count);
+  // Returns false without a prepared mask, a free dealer or memory.
+  Result<bool> order_bundle();
+  // Sets the due times of the incomplete bundles and weight masks: late while the pool can spare them, so that their
+  // transfers leave the network's queues to the running scans. Call it before ordering. The refill of a version that
+  // `is_prefilled` ahead of any demand is always slow.
+  void pace_refill(size_t target_slot_count, double demand_scans_per_s, bool is_prefilled);
+  // Returns false if the bundle is not in this pool.
+  bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
+  void drop_timed_out_slots();
+  // Returns false if no slot can be dropped.
+  bool drop_newest_slot();
+
+  // Takes the oldest ready bundle, preferring those whose weight mask is open. Requires one.
+  TakenBundle take_bundle();
+  // Closes the mask once `scans_per_weight_mask` scans have finished under it.
+  void finish_scans(WeightMaskId mask_id, size_t scan_count);
+
+  // True without a running scan, an unprepared mask, or an order that the source cannot abort.
+  bool is_idle() const;
+  // Drops all slots and closes all masks, on both servers. Requires is_idle().
+  void close_pool();
+
+ private:
+  struct MaskState {
+    WeightMask mask;
+    MemoryBudget::Reservation reservation;
+    bool is_prepared = false;  // Committed, and prepared by the source.
+    bool is_opened = false;
+    size_t assigned_count = 0;  // Slots, running scans and finished scans.
+    size_t finished_count = 0;
+  };
+  struct Slot {
+    supply::BundleOrder order;
+    MaskState* mask = nullptr;
+    TimePoint order_time;
+    TimePoint due_time;
+    Duration timeout{};  // From the due time.
+    MemoryBudget::Reservation reservation;
+    MemoryBudget::Reservation order_reservation;  // Until the slot is ready.
+    std::optional<protocol::BundleHalf> half;
+    bool has_partner_half = false;
+
+    bool is_ready() const { return half.has_value() && has_partner_half; }
+    bool is_opened() const { return is_ready() && mask->is_opened; }
+  };
+  using SlotIterator = std::list<Slot>::iterator;
+
+  const protocol::ByRole<size_t>& get_half_bytes() const { return model_->served->plan->cost.bundle_bytes; }
+  bool can_drop(const Slot& slot) const { return slot.is_ready() || session_.source.can_abort_work(); }
+  Status propose_weight_mask();
+  std::list<MaskState>::iterator find_weight_mask(WeightMaskId mask_id);
+  Task bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag);
+  void close_weight_mask(std::list<MaskState>::iterator mask);
+  void handle_half(SlotIterator slot, const Status& outcome);
+  void fail_slot(SlotIterator slot, const Error& error);
+  void drop_slot(SlotIterator slot);
+
+  const SessionContext& session_;
+  SessionModel model_;
+  MemoryBudget& memory_;
+  DealerSelector& selector_;
+  std::list<MaskState> masks_;  // Oldest first.
+  std::list<Slot> slots_;       // Oldest first.
+  size_t running_scan_count_ = 0;
+  Duration pacing_duration_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server

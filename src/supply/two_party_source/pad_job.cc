@@ -1,0 +1,142 @@
+#include "supply/two_party_source/pad_job.h"
+
+namespace twinfer::supply {
+namespace {
+
+using pipeline::JobTaskIndex;
+using protocol::ByRole;
+using protocol::get_other_role;
+using protocol::Role;
+
+// A unit index is iteration_index * max_segment_count + segment_index. A role skips the units that its direction lacks.
+enum Stage : uint32_t {
+  kWriteSegment,
+  kReadSegment,
+  kJoin,  // Does nothing. Its dependents wait for many tasks through one edge each.
+  kWriteQuery,
+  kAnswerQuery,
+  kVerifyAnswer,
+  kWriteAcknowledgement,
+  kReadAcknowledgement,
+};
+
+// Zero after the direction's last iteration.
+size_t get_segment_count(const PadPlan& plan, Role sender, size_t iteration_index) {
+  return iteration_index < plan.segment_counts[sender].size() ? plan.segment_counts[sender][iteration_index] : 0;
+}
+
+// The list has all segments of one iteration and direction together, because they read one LPN table, which then stays
+// in the cache. Segments wait only for the previous iteration's segments, so only the queries take a round trip each.
+pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
+  pipeline::JobDescription description{.stage_names = {"write_segment", "read_segment", "join", "write_query",
+                                                       "answer_query", "verify_answer", "write_acknowledgement",
+                                                       "read_acknowledgement"}};
+  const size_t segment_bytes = ot::get_segment_message_bytes(plan.parameters);
+  // The last task of each chain, or none.
+  std::vector<JobTaskIndex> all_written;
+  std::vector<JobTaskIndex> all_read;
+  std::vector<JobTaskIndex> verified;
+  std::vector<JobTaskIndex> answers;
+  for (size_t iteration_index = 0;
+       iteration_index < std::max(plan.segment_counts[0].size(), plan.segment_counts[1].size()); ++iteration_index) {
+    const ByRole<size_t> counts = {get_segment_count(plan, 0, iteration_index),
+                                   get_segment_count(plan, 1, iteration_index)};
+    const auto first_unit = static_cast<uint32_t>(iteration_index * plan.parameters.max_segment_count);
+    std::vector<JobTaskIndex> writes;
+    for (uint32_t index = 0; index < std::max(counts[0], counts[1]); ++index) {
+      writes.push_back(
+          description.add_task({kWriteSegment,
+                                first_unit + index,
+                                all_written,
+                                {index < counts[0] ? segment_bytes : 0, index < counts[1] ? segment_bytes : 0}}));
+    }
+    all_written = {description.add_task({kJoin, first_unit, writes})};
+    std::vector<JobTaskIndex> reads;
+    for (uint32_t index = 0; index < writes.size(); ++index) {
+      reads.push_back(description.add_task({kReadSegment, first_unit + index, all_read, {}, writes[index]}));
+    }
+    all_read = {description.add_task({kJoin, first_unit, reads})};
+
+    verified.push_back(all_read[0]);
+    const JobTaskIndex query = description.add_task(
+        {kWriteQuery, first_unit, verified, {counts[1] * sizeof(ot::Block), counts[0] * sizeof(ot::Block)}});
+    answers.push_back(
+        description.add_task({kAnswerQuery,
+                              first_unit,
+                              all_written,
+                              {counts[0] > 0 ? sizeof(ot::Digest) : 0, counts[1] > 0 ? sizeof(ot::Digest) : 0},
+                              query}));
+    verified = {description.add_task({kVerifyAnswer, first_unit, {query}, {}, answers.back()})};
+  }
+  const JobTaskIndex acknowledgement = description.add_task({kWriteAcknowledgement, 0, verified, {1, 1}});
+  answers.push_back(acknowledgement);
+  description.add_task({kReadAcknowledgement, 0, answers, {}, acknowledgement});
+  return description;
+}
+
+}  // namespace
+
+PadPlan::PadPlan(const ot::Parameters& parameters, const ByRole<size_t>& sender_batch_counts)
+    : parameters(parameters),
+      batch_counts(sender_batch_counts),
+      segment_counts{ot::get_segment_counts(parameters, batch_counts[0]),
+                     ot::get_segment_counts(parameters, batch_counts[1])} {
+  description = describe_pad_job(*this);
+}
+
+size_t PadPlan::get_working_bytes(size_t worker_count) const {
+  const size_t task_bytes = parameters.get_group_size() * sizeof(ot::Block) +
+                            ot::get_segment_message_bytes(parameters) + sizeof(ot::PadBatch);
+  return get_ot_bases_bytes(parameters) + worker_count * task_bytes;
+}
+
+PadJob::PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, Role role, PadSinks sinks, RandomSource& random)
+    : plan_(std::move(plan)),
+      role_(role),
+      sinks_(std::move(sinks)),
+      sender_(std::move(bases.sender), plan_->batch_counts[role], random.generate_seed()),
+      receiver_(std::move(bases.receiver), plan_->batch_counts[get_other_role(role)]) {}
+
+Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) {
+  const size_t iteration_index = task.unit_index / plan_->parameters.max_segment_count;
+  const size_t segment_index = task.unit_index % plan_->parameters.max_segment_count;
+  const bool is_sending = segment_index < get_segment_count(*plan_, role_, iteration_index);
+  const bool is_receiving = segment_index < get_segment_count(*plan_, get_other_role(role_), iteration_index);
+  switch (static_cast<Stage>(task.stage_index)) {
+    case kWriteSegment:
+      if (is_sending) {
+        sender_.write_segment(iteration_index, segment_index, message, sinks_.store_sender_batch);
+      }
+      break;
+    case kReadSegment:
+      return is_receiving
+                 ? receiver_.read_segment(iteration_index, segment_index, received, sinks_.store_receiver_batch)
+                 : Status();
+    case kJoin:
+      break;
+    case kWriteQuery:
+      if (is_receiving) {
+        receiver_.write_query(iteration_index, message);
+      }
+      break;
+    case kAnswerQuery:
+      return is_sending ? sender_.answer_query(iteration_index, received, message) : Status();
+    case kVerifyAnswer:
+      return is_receiving ? receiver_.verify_answer(iteration_index, received) : Status();
+    case kWriteAcknowledgement:
+      message[0] = 0;  // The acknowledgement is the frame itself.
+      break;
+    case kReadAcknowledgement:
+      sinks_.accept_pads();
+      is_acknowledged_ = true;
+      break;
+  }
+  return {};
+}
+
+OtBases PadJob::take_bases() {
+  TWINFER_CHECK(is_acknowledged_);
+  return {sender_.take_base(), receiver_.take_base()};
+}
+
+}  // namespace twinfer::supply

@@ -1,0 +1,55 @@
+// One bundle's random OTs: ot/extension.h in both directions. See docs/generation.md.
+#pragma once
+
+#include <memory>
+
+#include "ot/extension.h"
+#include "supply/two_party_source/ot_bootstrap_job.h"
+
+namespace twinfer::supply {
+
+// What all pad jobs of one model version share. Immutable, and without secrets.
+struct PadPlan {
+  // `parameters` outlives the plan.
+  PadPlan(const ot::Parameters& parameters, const protocol::ByRole<size_t>& sender_batch_counts);
+
+  // The memory of a running job, without the session's OtBases, the bundle and the engine's state.
+  size_t get_working_bytes(size_t worker_count) const;
+
+  const ot::Parameters& parameters;
+  // Both by the role of the direction's sender.
+  protocol::ByRole<size_t> batch_counts;
+  protocol::ByRole<std::vector<size_t>> segment_counts;
+  pipeline::JobDescription description;
+};
+
+struct PadSinks {
+  ot::PadSink store_sender_batch;
+  ot::PadSink store_receiver_batch;
+  // Called once, when both servers have verified every iteration.
+  std::function<void()> accept_pads = [] {};
+};
+
+// Consumes the session's bases and yields the next ones, so a session runs one pad job at a time, in the same order at
+// both servers. The job of a dropped bundle must finish, or the session must end. The stored OTs are unchecked until
+// the job has succeeded.
+class PadJob final : public OtJob {
+ public:
+  // Only the constructor uses `random`.
+  PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, protocol::Role role, PadSinks sinks, RandomSource& random);
+
+  const pipeline::JobDescription& get_description() const override { return plan_->description; }
+  Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
+  bool has_failed_check() const override { return receiver_.has_failed_check(); }
+  OtBases take_bases() override;
+
+ private:
+  const std::shared_ptr<const PadPlan> plan_;
+  const protocol::Role role_;
+  const PadSinks sinks_;
+  ot::ExtensionSender sender_;
+  ot::ExtensionReceiver receiver_;
+  std::atomic<bool> is_acknowledged_ = false;
+};
+
+}  // namespace twinfer::supply

@@ -1,0 +1,56 @@
+// The jobs that run lattice/triple_scheme.h between the two servers. Neither needs OTs or a ledger record, and no task
+// fails, whatever the partner sends.
+#pragma once
+
+#include <memory>
+
+#include "lattice/triple_reader.h"
+#include "pipeline/job.h"
+#include "protocol/pair_bundle.h"
+#include "ring/prg.h"
+#include "supply/two_party_source/triple_plan.h"
+
+namespace twinfer::supply {
+
+// What the bundles of one weight mask need. Its destruction wipes Cost::mask_memory_bytes.
+struct DigestedMask {
+  std::shared_ptr<const TriplePlan> plan;
+  lattice::MaskWriter writer;
+  lattice::PartnerDigests partner_digests;
+};
+
+// Exchanges the digests of one weight mask.
+class DigestJob final : public pipeline::Job {
+ public:
+  // `own_mask_seed` is that of the mask's protocol::OpenedWeights.
+  DigestJob(const std::shared_ptr<const TriplePlan>& plan, const lattice::PublicSeed& public_seed,
+            const Seed& own_mask_seed, RandomSource& random);
+
+  const pipeline::JobDescription& get_description() const override { return mask_->plan->get_digest_description(); }
+  Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
+
+  // Requires that every task has run.
+  std::shared_ptr<const DigestedMask> get_mask() const { return mask_; }
+
+ private:
+  ring::Prg weight_prg_;
+  std::shared_ptr<DigestedMask> mask_;
+};
+
+// Stores one bundle's input masks, and its products with their guard bits, in `draft`.
+class TripleJob final : public pipeline::Job {
+ public:
+  TripleJob(std::shared_ptr<const DigestedMask> mask, protocol::Role role, std::shared_ptr<protocol::BundleDraft> draft,
+            RandomSource& random);
+
+  const pipeline::JobDescription& get_description() const override { return mask_->plan->get_triple_description(); }
+  Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override;
+
+ private:
+  std::shared_ptr<const DigestedMask> mask_;
+  std::shared_ptr<protocol::BundleDraft> draft_;
+  lattice::BundleWriter writer_;
+  lattice::TripleReader reader_;
+};
+
+}  // namespace twinfer::supply

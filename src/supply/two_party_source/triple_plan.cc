@@ -1,0 +1,52 @@
+#include "supply/two_party_source/triple_plan.h"
+
+namespace twinfer::supply {
+namespace {
+
+// `stage_names` is indexed by lattice::TaskKind.
+pipeline::JobDescription describe_schedule(const lattice::Schedule& schedule, std::vector<std::string> stage_names) {
+  pipeline::JobDescription description{std::move(stage_names)};
+  for (const lattice::Task& task : schedule.tasks) {
+    const auto index = static_cast<pipeline::JobTaskIndex>(description.tasks.size());
+    const bool is_read = task.kind == lattice::TaskKind::kRead;
+    const size_t byte_count = is_read ? 0 : task.message_byte_count;
+    description.add_task({.stage_index = static_cast<uint32_t>(task.kind),
+                          .unit_index = index,
+                          .dependencies = task.dependencies,
+                          .message_bytes = {byte_count, byte_count},
+                          .received_task = is_read ? std::optional(index - 1) : std::nullopt});
+  }
+  return description;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const TriplePlan>> TriplePlan::create(const protocol::PairBundleLayout& layout,
+                                                             const lattice::Parameters& parameters,
+                                                             size_t max_schedule_bytes) {
+  std::vector<lattice::Layer> layers;
+  layers.reserve(layout.products.size());
+  for (const protocol::ProductRecord& product : layout.products) {
+    layers.push_back({product.shape, product.ring_bits, product.sum_layer});
+  }
+  std::vector<lattice::OpeningShape> openings;
+  for (const protocol::OpeningRecord& opening : layout.openings) {
+    openings.push_back({opening.shape, opening.ring_bits});
+    for (const protocol::OpeningUse& use : opening.uses) {
+      openings.back().uses.push_back({use.weight_layer, use.first_input_channel});
+    }
+  }
+  auto scheme = lattice::create_triple_scheme(parameters, std::move(layers), openings, max_schedule_bytes);
+  if (!scheme.is_ok()) {
+    return add_context(scheme.get_error(), "a pair cannot generate this model's triples without a dealer");
+  }
+  return std::make_shared<const TriplePlan>(*std::move(scheme));
+}
+
+TriplePlan::TriplePlan(std::shared_ptr<const lattice::TripleScheme> scheme)
+    : scheme_(std::move(scheme)),
+      digest_description_(describe_schedule(scheme_->mask_schedule, {"write digests", "read digests"})),
+      triple_description_(
+          describe_schedule(scheme_->bundle_schedule, {"write fractions", "read fractions", "multiply fractions"})) {}
+
+}  // namespace twinfer::supply

@@ -1,0 +1,241 @@
+#include "supply/two_party_source/two_party_source.h"
+
+#include <list>
+#include <map>
+
+#include "lattice/public_polynomials.h"
+#include "model/digest.h"
+#include "supply/two_party_source/bundle_pads.h"
+#include "supply/two_party_source/guard_bit_job.h"
+#include "supply/two_party_source/triple_jobs.h"
+
+namespace twinfer::supply {
+namespace {
+
+using pipeline::JobId;
+using pipeline::JobKind;
+
+// The pair acts as its own two dealers, so an order's dealer selects the party that has role 1. Each has one order at a
+// time.
+constexpr std::array kDealerNames{"pair, role 1 at the leader", "pair, role 1 at the follower"};
+// The follower may still run the last jobs of the bundles that the leader has finished.
+constexpr size_t kMaxOrderCount = 2 * kDealerNames.size();
+
+class TwoPartySource final : public BundleSource {
+ public:
+  explicit TwoPartySource(TwoPartyContext context)
+      : context_(std::move(context)),
+        memory_bytes_(get_generation_memory_bytes(context_.parameters, context_.options)) {
+    context_.loop.post(lifetime_.bind_callback([this] {
+      run_ot_job({JobKind::kOtBootstrap, context_.session_id.bytes}, get_party_index(context_.party),
+                 std::make_shared<OtBootstrapJob>(*context_.parameters.ot, context_.party, context_.random), {},
+                 [this] { is_bootstrapped_ = true; });
+    }));
+  }
+  ~TwoPartySource() override { report_failed_check(); }
+
+  Status check_readiness() const override {
+    return is_bootstrapped_ ? Status() : make_error(ErrorCode::kUnavailable, "the session is starting");
+  }
+  size_t get_memory_bytes() const override { return memory_bytes_; }
+  std::vector<DealerInfo> get_dealers() const override {
+    std::vector<DealerInfo> dealers;
+    for (const Party party : {Party::kLeader, Party::kFollower}) {
+      const bool is_busy = std::ranges::find(orders_, get_role(party), &Order::role) != orders_.end();
+      dealers.push_back({kDealerNames[get_party_index(party)], party, !is_busy});
+    }
+    return dealers;
+  }
+  std::string explain_shortage() const override { return "the pair generates less than the demand"; }
+  bool can_abort_work() const override { return false; }
+
+  Status prepare_weight_mask(const WeightMask& weight_mask, Duration pacing_duration, Task on_prepared) override {
+    const auto mask = std::make_shared<Mask>();
+    masks_.insert_or_assign(weight_mask.id, mask);
+    const auto public_seed = lattice::derive_public_seed(model::view_as_bytes(context_.nonces[0]),
+                                                         model::view_as_bytes(context_.nonces[1]), weight_mask.id);
+    const auto job = std::make_shared<DigestJob>(weight_mask.model->generation->triples, public_seed, weight_mask.seed,
+                                                 context_.random);
+    run_job({JobKind::kDigests, weight_mask.id.bytes}, get_party_index(context_.party), job,
+            context_.loop.get_time() + pacing_duration, [mask, job, on_prepared = std::move(on_prepared)]() mutable {
+              mask->digests = job->get_mask();
+              on_prepared();
+            });
+    return {};
+  }
+  void advance_due_time(WeightMaskId mask_id, TimePoint due_time) override {
+    context_.engine.advance_job_due_time({JobKind::kDigests, mask_id.bytes}, due_time);
+  }
+  void release_weight_mask(WeightMaskId mask_id) override {
+    if (auto mask = masks_.extract(mask_id)) {
+      destroy_on_worker(std::move(mask.mapped()));
+    }
+  }
+
+  Status request_bundle(const WeightMask& mask, const BundleOrder& order,
+                        Callback<void(Result<protocol::BundleHalf>)> on_done) override {
+    const auto* name = std::ranges::find(kDealerNames, order.dealer_name);
+    const auto prepared = masks_.find(mask.id);
+    if (name == kDealerNames.end() || prepared == masks_.end() || orders_.size() == kMaxOrderCount) {
+      return make_error(ErrorCode::kProtocolViolation,
+                        "the order of bundle {} has an unknown dealer or weight mask, or follows {} incomplete ones",
+                        order.bundle_id.to_hex(), orders_.size());
+    }
+    if (std::ranges::find(orders_, order.bundle_id, &Order::id) != orders_.end()) {
+      return make_error(ErrorCode::kProtocolViolation, "bundle {} is ordered again while its generation runs",
+                        order.bundle_id.to_hex());
+    }
+    const protocol::Role role = get_role(static_cast<Party>(name - kDealerNames.begin()));
+    orders_.push_back({.id = order.bundle_id,
+                       .role = role,
+                       .plan = mask.model->generation,
+                       .mask = prepared->second,
+                       .draft = std::make_shared<protocol::BundleDraft>(mask.model->generation->layout, role),
+                       .due_time = context_.loop.get_time() + order.pacing_duration,
+                       .on_done = std::move(on_done)});
+    start_ready_jobs();
+    return {};
+  }
+  void advance_due_time(const BundleOrder& order, TimePoint due_time) override {
+    const auto last = std::ranges::find(orders_, order.bundle_id, &Order::id);
+    if (last == orders_.end()) {
+      return;
+    }
+    // Its pads wait for those of the earlier orders.
+    for (auto entry = orders_.begin(); entry != std::next(last); ++entry) {
+      entry->due_time = std::min(entry->due_time, due_time);
+      for (const JobKind kind : {JobKind::kPads, JobKind::kTriples, JobKind::kGuardBits}) {
+        context_.engine.advance_job_due_time({kind, entry->id.bytes}, get_due_time(*entry, kind));
+      }
+    }
+  }
+  TimePoint get_progress_time(const std::string& /*dealer_name*/) const override { return context_.loop.get_time(); }
+  // The jobs continue, because the partner's do, and because the next bundle needs the pad job's bases.
+  void cancel_bundle(BundleId bundle_id) override {
+    if (const auto order = std::ranges::find(orders_, bundle_id, &Order::id); order != orders_.end()) {
+      order->on_done = nullptr;
+    }
+  }
+
+ private:
+  enum class Progress { kWaiting, kRunning, kComplete };
+  struct Mask {
+    std::shared_ptr<const DigestedMask> digests;  // Null until the mask's job is complete.
+  };
+  struct Order {
+    BundleId id;
+    protocol::Role role = protocol::kRole0;
+    std::shared_ptr<const GenerationPlan> plan;
+    std::shared_ptr<const Mask> mask;
+    std::shared_ptr<protocol::BundleDraft> draft;
+    TimePoint due_time;
+    Callback<void(Result<protocol::BundleHalf>)> on_done;
+    Progress pads = Progress::kWaiting;
+    Progress triples = Progress::kWaiting;
+    Progress guard_bits = Progress::kWaiting;
+  };
+
+  protocol::Role get_role(Party role_1_party) const {
+    return role_1_party == context_.party ? protocol::kRole1 : protocol::kRole0;
+  }
+
+  // The pads and the triples leave the guard bits their fraction of the remaining time.
+  TimePoint get_due_time(const Order& order, JobKind kind) const {
+    const double fraction = kind == JobKind::kGuardBits ? 0 : order.plan->guard_byte_fraction;
+    return order.due_time - from_seconds(fraction * to_seconds(order.due_time - context_.loop.get_time()));
+  }
+
+  // Wiping a mask or a job's state takes milliseconds, which the loop cannot spare.
+  void destroy_on_worker(std::shared_ptr<const void> object) {
+    context_.workers.submit(0, [object = std::move(object)]() mutable { object.reset(); });
+  }
+
+  void report_failed_check() {
+    if (ot_job_ != nullptr && ot_job_->has_failed_check() && context_.on_failed_check) {
+      std::exchange(context_.on_failed_check, nullptr)();
+    }
+  }
+
+  // Calls `on_success`, and then starts the jobs that have waited for this one.
+  void run_job(const JobId& id, protocol::Role role, const std::shared_ptr<pipeline::Job>& job, TimePoint due_time,
+               Task on_success) {
+    auto on_done = [this, job = job, on_success = std::move(on_success)](const Status& outcome) mutable {
+      if (!outcome.is_ok()) {
+        report_failed_check();
+        context_.on_failure(outcome.get_error());
+        return;
+      }
+      std::exchange(on_success, nullptr)();
+      destroy_on_worker(std::move(job));
+      start_ready_jobs();
+    };
+    const Status status =
+        context_.engine.start_job(id, role, job, due_time, lifetime_.bind_callback(std::move(on_done)));
+    if (!status.is_ok()) {
+      context_.on_failure(status.get_error());
+    }
+  }
+
+  void run_ot_job(const JobId& id, protocol::Role role, std::shared_ptr<OtJob> job, TimePoint due_time,
+                  Task on_success) {
+    ot_job_ = std::move(job);
+    run_job(id, role, ot_job_, due_time, [this, on_success = std::move(on_success)]() mutable {
+      bases_ = std::exchange(ot_job_, nullptr)->take_bases();
+      on_success();
+    });
+  }
+
+  void start_ready_jobs() {
+    for (auto entry = orders_.begin(); entry != orders_.end(); ++entry) {
+      Order& order = *entry;
+      // The first waiting order takes the bases, so both servers run the pad jobs in the same order.
+      if (order.pads == Progress::kWaiting && bases_) {
+        order.pads = Progress::kRunning;
+        run_ot_job({JobKind::kPads, order.id.bytes}, order.role,
+                   create_pad_job(order.plan->pads, *std::exchange(bases_, std::nullopt), order.draft, context_.random),
+                   get_due_time(order, JobKind::kPads), [&order] { order.pads = Progress::kComplete; });
+      }
+      if (order.triples == Progress::kWaiting && order.mask->digests != nullptr) {
+        order.triples = Progress::kRunning;
+        run_job({JobKind::kTriples, order.id.bytes}, order.role,
+                std::make_shared<TripleJob>(order.mask->digests, order.role, order.draft, context_.random),
+                get_due_time(order, JobKind::kTriples), [&order] { order.triples = Progress::kComplete; });
+      }
+      // No OT is used before its check has passed, which is when the pad job succeeds.
+      if (order.guard_bits == Progress::kWaiting && order.pads == Progress::kComplete &&
+          order.triples == Progress::kComplete) {
+        order.guard_bits = Progress::kRunning;
+        run_job({JobKind::kGuardBits, order.id.bytes}, order.role, std::make_shared<GuardBitJob>(order.draft),
+                get_due_time(order, JobKind::kGuardBits), [this, entry] { finish_order(entry); });
+      }
+    }
+  }
+
+  void finish_order(std::list<Order>::iterator entry) {
+    Order order = std::move(*entry);
+    orders_.erase(entry);
+    destroy_on_worker(std::move(order.mask));
+    if (order.on_done) {
+      order.on_done(
+          protocol::BundleHalf{context_.random.generate_seed(), order.role, std::move(*order.draft).release_chunks()});
+    }
+  }
+
+  TwoPartyContext context_;
+  size_t memory_bytes_;
+  bool is_bootstrapped_ = false;
+  // Between two OT jobs the source holds the bases, and during one the job does.
+  std::optional<OtBases> bases_;
+  std::shared_ptr<OtJob> ot_job_;
+  std::map<WeightMaskId, std::shared_ptr<Mask>> masks_;
+  std::list<Order> orders_;  // Incomplete, oldest first.
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+std::unique_ptr<BundleSource> create_two_party_source(TwoPartyContext context) {
+  return std::make_unique<TwoPartySource>(std::move(context));
+}
+
+}  // namespace twinfer::supply
