@@ -46,3 +46,22 @@ VM). Replacing glibc's `rep movsb` by vector copies changed nothing.
 A dealer still needs 0.135 to 0.14 s per bundle, against a target of 0.12 s. Half is arithmetic, 27 to 31% is the kernel's TCP
 and wake-ups, 11% encryption and 5% wiping. On loopback the sender also pays for the receiver's half of TCP, about 7%.
 CUBIC instead of this machine's BBR saved 6% earlier. It is not forced, because that choice belongs to the host's operator.
+
+## Replaced by `SSL_write_ex`
+
+The record writer and the AES-GCM provider over intel-ipsec-mb are gone; `e0e9441` is the last commit that has them. OpenSSL and
+the writer held one key, and three guards prevented a repeated nonce. The writer also ignored a requested key update
+(`UpdatesTheSendingKeyAtThePeersRequest`) and `max_fragment_length`.
+
+OpenSSL now writes its records to a BIO pair, from which the stream writes them to the socket. A buffer BIO over the socket was
+rejected without a trial: OpenSSL flushes a key update before it reads again, so two full directions would deadlock.
+
+Core-seconds per GB over both ends, from `transport_benchmark`, alternately on 8 otherwise idle Zen 5 cores:
+
+| Message | Own writer and provider | `SSL_write_ex` |
+|---|---|---|
+| 16 KiB | 1.48, 1.53, 1.47 | 2.37, 2.21, 2.48 |
+| 256 KiB | 0.92, 0.88, 0.81 | 1.74, 1.60, 1.67 |
+| 4 MiB | 0.87, 0.86, 0.89 | 1.86, 1.68, 1.74 |
+
+So the library costs about 0.85 core-seconds more per GB. For a scan of 52 MB each way, that is 0.04 core-seconds per server.

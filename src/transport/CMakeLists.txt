@@ -1,5 +1,5 @@
 find_package(Boost 1.81 CONFIG REQUIRED)
-twinfer_add_module(transport LIBRARIES twinfer_config twinfer_wire OpenSSL::SSL IPSec_MB
+twinfer_add_module(transport LIBRARIES twinfer_config twinfer_wire OpenSSL::SSL
                    TEST_LIBRARIES twinfer_base_testing twinfer_identity_testing)
 target_link_libraries(twinfer_transport PRIVATE Boost::headers)
 # Asio 1.22 detects aligned_alloc depending on the order of includes, so one file could free another's memory with the

@@ -5,8 +5,6 @@
 
 #include <system_error>
 
-#include "transport/aes_gcm_provider.h"
-
 namespace twinfer::transport {
 namespace {
 
@@ -48,17 +46,6 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
   return peer.is_ok() ? 1 : 0;
 }
 
-// `line` is a label, the client's nonce and a secret in hexadecimal. It is the only public interface to that secret.
-void store_sending_secret(const SSL* session, const char* line) {
-  const std::string_view text = line;
-  if (text.starts_with(SSL_is_server(session) == 1 ? "SERVER_TRAFFIC_SECRET_0 " : "CLIENT_TRAFFIC_SECRET_0 ")) {
-    const std::string_view digits = text.substr(text.rfind(' ') + 1);
-    Buffer secret(digits.size() / 2);
-    TWINFER_CHECK(OPENSSL_hexstr2buf_ex(secret.data(), secret.size(), nullptr, digits.data(), '\0') == 1);
-    static_cast<HandshakeState*>(SSL_get_app_data(session))->sending_secret = std::move(secret);
-  }
-}
-
 }  // namespace
 
 Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const identity::Credentials& credentials,
@@ -72,16 +59,14 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   const auto result = std::make_shared<TlsContext>();
   result->trust_store_ = trust_store;
   result->context_ =
-      identity::adopt_pointer(SSL_CTX_new_ex(nullptr, load_aes_gcm_provider(), TLS_method()), SSL_CTX_free);
+      identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = result->context_.get();
   TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
-  // A ticket would also be a record under the secret that only TlsRecordWriter may use.
   TWINFER_CHECK(SSL_CTX_set_num_tickets(context, 0) == 1);
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);  // openssl.cnf could give that secret to the kernel too.
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_KTLS);  // TlsStream writes encrypted records to the socket.
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);  // Messages carry their sizes, so truncation is detected.
-  SSL_CTX_set_keylog_callback(context, store_sending_secret);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, &result->trust_store_);
   result->versions_ = versions;

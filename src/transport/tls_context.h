@@ -17,7 +17,6 @@ struct HandshakeState {
   std::optional<identity::Identity> expected_peer;  // Set on the connecting side only.
   std::optional<Result<identity::Identity>> result;
   identity::CertificateChain chain;
-  Buffer sending_secret;  // The first application traffic secret of this side.
 };
 
 using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;

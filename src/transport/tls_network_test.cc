@@ -194,45 +194,6 @@ TEST(TlsNetworkTest, ClosesTheConnectionAtAChangedOrRepeatedRecord) {
   }
 }
 
-// Sends a record that OpenSSL would answer with an alert.
-void expect_close_without_alert(tcp::socket& socket) {
-  const std::array<uint8_t, 5 + 32> invalid_record = {SSL3_RT_APPLICATION_DATA, 3, 3, 0, 32};
-  socket.send(asio::buffer(invalid_record));
-  std::array<uint8_t, 64> response{};
-  std::error_code error;
-  EXPECT_EQ(socket.read_some(asio::buffer(response), error), 0);
-  EXPECT_EQ(error, asio::error::eof);
-}
-
-TEST(TlsNetworkTest, SendsNoAlertUnderANonceThatAMessageHasUsed) {
-  TlsFixture fixture;
-  DirectClient client(fixture);
-  const auto reason = watch_connection(*fixture.accepted[0]);
-  expect_close_without_alert(client.socket);
-  EXPECT_TRUE(fixture.run_until([&] { return reason->has_value(); }));
-}
-
-// The client's record writer starts at sequence number 0 after the acceptance byte.
-TEST(TlsNetworkTest, OpenSslSendsNoRecordWhileTheClientWaitsForTheAcceptanceByte) {
-  TlsFixture fixture;
-  asio::io_context context;
-  tcp::acceptor acceptor(context, {asio::ip::address_v4::loopback(), 0});
-  const auto client = fixture.create_client(fixture.hospital_authority);
-  std::optional<Error> reason;
-  client->connect_to({{"127.0.0.1", acceptor.local_endpoint().port()}, fixture.server_identity},
-                     [&](auto connection) { reason = connection.get_error(); });
-  tcp::socket socket = acceptor.accept();
-  const auto tls = *TlsContext::create_context(
-      fixture.operator_authority.issue_credentials(identity::Role::kServer, "server"), fixture.trust_store, {});
-  HandshakeState handshake;
-  const TlsSession session = tls->create_session(socket.native_handle(), handshake);
-  ASSERT_EQ(SSL_do_handshake(session.get()), 1);
-
-  expect_close_without_alert(socket);
-  ASSERT_TRUE(fixture.run_until([&] { return reason.has_value(); }));
-  EXPECT_THAT(reason.value_or(Error()).message, ::testing::HasSubstr("bad record mac"));
-}
-
 // Has the effect of `Options = <options>` in the system_default section of openssl.cnf.
 void configure_default_options(const std::string& options) {
   const std::string text =
@@ -276,16 +237,37 @@ TEST(TlsNetworkTest, DeliversMessagesThatEndAroundARecordBoundary) {
   }
 }
 
+void count_received_key_updates(SSL* session, size_t& update_count) {
+  SSL_set_msg_callback_arg(session, &update_count);
+  SSL_set_msg_callback(session, [](int is_sent, int, int type, const void* data, size_t, SSL*, void* count) {
+    if (is_sent == 0 && type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(data) == SSL3_MT_KEY_UPDATE) {
+      ++*static_cast<size_t*>(count);
+    }
+  });
+}
+
+TEST(TlsNetworkTest, UpdatesTheSendingKeyAtThePeersRequest) {
+  TlsFixture fixture;
+  DirectClient client(fixture);
+  size_t update_count = 0;
+  count_received_key_updates(client.session.get(), update_count);
+  bool is_received = false;
+  fixture.accepted[0]->start_receiving(
+      {}, {.on_message = [&](Message) { is_received = true; }, .on_closed = [](const Error&) {}});
+  ASSERT_EQ(SSL_key_update(client.session.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+  std::array<uint32_t, 2> sizes{};
+  ASSERT_EQ(SSL_write(client.session.get(), sizes.data(), sizeof(sizes)), sizeof(sizes));
+  ASSERT_TRUE(fixture.run_until([&] { return is_received; }));
+  fixture.accepted[0]->send_serialized({}, {});
+  ASSERT_EQ(SSL_read(client.session.get(), sizes.data(), sizeof(sizes)), sizeof(sizes));
+  EXPECT_EQ(update_count, 1);
+}
+
 TEST(TlsNetworkTest, UpdatesTheSendingKeyAtEachInterval) {
   TlsFixture fixture({.key_update_interval_bytes = 2000});
   DirectClient client(fixture);
   size_t update_count = 0;
-  SSL_set_msg_callback_arg(client.session.get(), &update_count);
-  SSL_set_msg_callback(client.session.get(), [](int, int, int type, const void* data, size_t, SSL*, void* count) {
-    if (type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(data) == SSL3_MT_KEY_UPDATE) {
-      ++*static_cast<size_t*>(count);
-    }
-  });
+  count_received_key_updates(client.session.get(), update_count);
   std::array<uint8_t, 1000> header{};
   for (int index = 0; index < 7; ++index) {
     fixture.accepted[0]->send_serialized(std::string(header.size(), 'x'), {});

@@ -19,6 +19,9 @@ constexpr size_t kPrefixBytes = 8;
 // The bytes that one connection transfers before other tasks get their turn.
 constexpr size_t kTurnBytes = 512 << 10;
 constexpr size_t kMaxReadThresholdBytes = 512 << 10;
+constexpr size_t kOutputBufferBytes = 256 << 10;
+// Holds one full record in the smallest fragments that a peer can request, and a key update.
+constexpr size_t kMinFreeOutputBytes = size_t{2} * SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr uint8_t kAcceptedByte = 1;
 
 void set_socket_options(int descriptor) {
@@ -128,9 +131,6 @@ void TlsStream::start_tls() {
 
 void TlsStream::continue_handshake() {
   int result = SSL_do_handshake(session_.get());
-  if (result == 1) {  // A later record from OpenSSL, such as an alert, would repeat a nonce of `writer_`.
-    SSL_set0_wbio(session_.get(), BIO_new(BIO_s_null()));
-  }
   if (result == 1 && handshake_.expected_peer) {
     uint8_t accepted_byte = 0;
     result = SSL_read(session_.get(), &accepted_byte, 1);
@@ -169,13 +169,17 @@ void TlsStream::finish_handshake() {
     close_socket(status.get_error());
     return;
   }
-  writer_ = std::make_unique<TlsRecordWriter>(std::move(handshake_.sending_secret), options_.key_update_interval_bytes);
+  BIO* session_end = nullptr;
+  BIO* socket_end = nullptr;
+  TWINFER_CHECK(BIO_new_bio_pair(&session_end, kOutputBufferBytes, &socket_end, 1) == 1);
+  SSL_set0_wbio(session_.get(), session_end);
+  output_ = identity::adopt_pointer(socket_end, BIO_free_all);
   phase_ = Phase::kOpen;
   protocol_version_ = *version;
   schedule_stall_check();
   std::exchange(on_handshake_, nullptr)(*this, peer);
   if (admit_peer_) {
-    writer_->append_record({&kAcceptedByte, 1}, {});
+    encrypt_record({&kAcceptedByte, 1});
     write_messages();
   }
 }
@@ -327,7 +331,7 @@ void TlsStream::queue_message(std::string header, Payload payload) {
 }
 
 void TlsStream::write_messages() {
-  for (size_t turn_bytes = 0; !has_write_failed_ && flush_output(); turn_bytes += writer_->get_output().size()) {
+  for (size_t turn_bytes = 0; !has_write_failed_ && flush_output(); turn_bytes += BIO_ctrl_pending(output_.get())) {
     // A message counts as queued until the kernel has it, so that the sender does not add another too early.
     if (std::exchange(unflushed_message_count_, 0) > 0) {
       mailbox_->remove_queued_bytes(std::exchange(unflushed_byte_count_, 0));
@@ -348,12 +352,15 @@ void TlsStream::write_messages() {
 }
 
 void TlsStream::encrypt_messages() {
-  while (!outgoing_.empty() && writer_->can_append_record()) {
+  while (!has_write_failed_ && !outgoing_.empty() &&
+         BIO_ctrl_get_write_guarantee(SSL_get_wbio(session_.get())) >= kMinFreeOutputBytes) {
     auto& [prefixed_header, payload, offset] = outgoing_.front();
     const Bytes header(reinterpret_cast<const uint8_t*>(prefixed_header.data()), prefixed_header.size());
-    const size_t header_offset = std::min(offset, header.size());
-    offset +=
-        writer_->append_record(header.subspan(header_offset), payload.get_bytes().subspan(offset - header_offset));
+    const Bytes rest =
+        offset < header.size() ? header.subspan(offset) : payload.get_bytes().subspan(offset - header.size());
+    const Bytes plaintext = rest.first(std::min<size_t>(rest.size(), SSL3_RT_MAX_PLAIN_LENGTH));
+    encrypt_record(plaintext);
+    offset += plaintext.size();
     if (offset == header.size() + payload.get_bytes().size()) {
       ++unflushed_message_count_;
       unflushed_byte_count_ += offset - kPrefixBytes;
@@ -362,22 +369,44 @@ void TlsStream::encrypt_messages() {
   }
 }
 
+void TlsStream::encrypt_record(Bytes plaintext) {
+  size_t byte_count = 0;
+  if (SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &byte_count) != 1) {
+    stop_writing();
+    return;
+  }
+  bytes_since_key_update_ += byte_count;
+  if (bytes_since_key_update_ >= options_.key_update_interval_bytes) {
+    bytes_since_key_update_ = 0;
+    if (SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1 || SSL_do_handshake(session_.get()) != 1) {
+      stop_writing();
+    }
+  }
+}
+
 bool TlsStream::flush_output() {
-  for (Bytes output = writer_->get_output(); !output.empty(); output = writer_->get_output()) {
-    const ssize_t byte_count = write(socket_.native_handle(), output.data(), output.size());
+  while (BIO_ctrl_pending(output_.get()) > 0) {
+    char* records = nullptr;
+    const int record_bytes = BIO_nread0(output_.get(), &records);
+    const ssize_t byte_count = write(socket_.native_handle(), records, record_bytes);
     if (byte_count >= 0) {
-      writer_->consume_output(byte_count);
+      BIO_nread(output_.get(), &records, static_cast<int>(byte_count));
     } else if (errno == EAGAIN || errno == EINTR) {
       wait_for_socket(tcp::socket::wait_write, &TlsStream::write_messages);
       return false;
-    } else {  // The reader reports the failure, after the messages that the peer sent before it closed.
-      has_write_failed_ = true;
-      outgoing_.clear();
-      shutdown(socket_.native_handle(), SHUT_RDWR);
+    } else {
+      stop_writing();
       return false;
     }
   }
   return true;
+}
+
+// The reader reports the failure, after the messages that the peer sent before it closed.
+void TlsStream::stop_writing() {
+  has_write_failed_ = true;
+  ERR_clear_error();
+  shutdown(socket_.native_handle(), SHUT_RDWR);
 }
 
 void TlsStream::close_gracefully() {

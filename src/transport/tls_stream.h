@@ -1,4 +1,5 @@
-// One TLS connection, confined to one strand. OpenSSL reads the non-blocking socket itself; Asio only waits.
+// One TLS connection, confined to one strand. OpenSSL reads the non-blocking socket itself; Asio only waits. It writes
+// its records to a buffer, so that several share a system call, and a key update never blocks a read.
 //
 // After the handshake the accepting side sends one byte, because a TLS 1.3 client otherwise finishes before its
 // certificate is checked. A message is its header size and payload size (4 bytes each, little-endian), the header and
@@ -17,7 +18,6 @@
 #include "transport/reactor_pool.h"
 #include "transport/tls_context.h"
 #include "transport/tls_network.h"
-#include "transport/tls_record_writer.h"
 
 namespace twinfer::transport {
 
@@ -102,8 +102,10 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool skip_payload();
   void write_messages();
   void encrypt_messages();
+  void encrypt_record(Bytes plaintext);
   // Returns whether the kernel has taken all records.
   bool flush_output();
+  void stop_writing();
   void discard_input();
 
   // Runs `step` when the socket is ready, or after the other I/O tasks. At most one step waits per direction.
@@ -141,7 +143,8 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   bool has_read_since_stall_check_ = false;
 
   std::deque<OutgoingMessage> outgoing_;
-  std::unique_ptr<TlsRecordWriter> writer_;
+  std::unique_ptr<BIO, void (*)(BIO*)> output_{nullptr, nullptr};  // The records that the kernel has not taken.
+  size_t bytes_since_key_update_ = 0;
   // The messages that have left `outgoing_` since the last complete flush, and their header and payload bytes.
   size_t unflushed_message_count_ = 0;
   size_t unflushed_byte_count_ = 0;
