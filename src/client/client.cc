@@ -22,6 +22,11 @@ bool is_capacity_error(ErrorCode code) {
          code == ErrorCode::kDeadlineExceeded;
 }
 
+// A pair has at most one open attempt of a request.
+AttemptSummary& get_last_summary(std::vector<AttemptSummary>& summaries, PairId pair_id) {
+  return *std::ranges::find(summaries.rbegin(), summaries.rend(), pair_id, &AttemptSummary::pair_id);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Client>> Client::create(EventLoop& loop, transport::Network& network, RandomSource& random,
@@ -134,6 +139,9 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
   const config::PairEntry& pair = attempt.get_channel().get_pair();
   const std::string& server = pair.servers[get_party_index(party)].identity.name;
   if (update.has_accepted() || update.has_failed()) {
+    if (!attempt.is_accepted()) {
+      get_last_summary(pending.summaries, pair.id).acceptance_time = loop_.get_time();
+    }
     attempt.mark_accepted();
     router_.record_acceptance(pending.index, pair.id, loop_.get_time());
   }
@@ -281,11 +289,14 @@ void Client::start_attempt(RequestIndex index, PairId pair_id, const admission::
   const auto& attempt = pending.attempts[pair_id] =
       std::make_unique<Attempt>(pool_.get_channel(pair_id), random_, *request.version, request.input, attempt_class);
   open_attempts_.emplace(attempt->get_id(), OpenAttempt{index, attempt.get()});
-  ++pending.attempt_count;
+  pending.summaries.push_back({.pair_id = pair_id, .start_time = loop_.get_time()});
   pending.last_pair_id = pair_id;
 }
 
-void Client::close_attempt(PendingRequest& pending, PairId pair_id) {
+void Client::close_attempt(PendingRequest& pending, PairId pair_id, Status status) {
+  AttemptSummary& summary = get_last_summary(pending.summaries, pair_id);
+  summary.end_time = loop_.get_time();
+  summary.status = std::move(status);
   const std::unique_ptr<Attempt> attempt = std::move(pending.attempts.extract(pair_id).mapped());
   pending.was_accepted |= attempt->is_accepted();
   open_attempts_.erase(attempt->get_id());
@@ -295,7 +306,7 @@ void Client::retry_request(PendingRequest& pending, PairId pair_id, const Error&
                            bool is_refused) {
   pending.earliest_retry_times[pair_id] = earliest_retry_time;
   pending.last_error = error;
-  close_attempt(pending, pair_id);
+  close_attempt(pending, pair_id, error);
   router_.end_attempt(pending.index, pair_id, is_refused, loop_.get_time());
   const size_t excluded_pair_count = std::ranges::count_if(
       pending.earliest_retry_times, [&](const auto& retry_time) { return retry_time.second >= pending.deadline; });
@@ -320,7 +331,11 @@ std::optional<Duration> Client::get_retry_delay(const PendingRequest& pending) c
 
 void Client::finish_request(PendingRequest& pending, Result<OutputShares> output) {
   while (!pending.attempts.empty()) {
-    close_attempt(pending, pending.attempts.begin()->first);
+    const PairId pair_id = pending.attempts.begin()->first;
+    close_attempt(pending, pair_id,
+                  !output.is_ok()                   ? output.get_error()
+                  : pair_id == pending.last_pair_id ? Status()
+                                                    : Error{ErrorCode::kUnavailable, "another attempt ended first"});
   }
   router_.remove_request(pending.index);
   const std::shared_ptr<const model::ModelVersion>& version = pending.request.version;
@@ -331,7 +346,8 @@ void Client::finish_request(PendingRequest& pending, Result<OutputShares> output
                        .version_id = version->id,
                        .status = RequestStatus::kSucceeded,
                        .result = AttemptResult(),
-                       .attempt_count = pending.attempt_count,
+                       .attempt_count = uint32_t(pending.summaries.size()),
+                       .attempts = std::move(pending.summaries),
                        .pair_id = pending.last_pair_id};
   if (!output.is_ok()) {
     response.is_version_deleted = is_version_deleted(pending);

@@ -48,13 +48,23 @@ enum class RequestStatus {
   kRefused,  // The service had no capacity, and accepted no attempt.
 };
 
+// An attempt ends before its output shares are added, so nothing here depends on a result.
+struct AttemptSummary {
+  PairId pair_id = 0;
+  TimePoint start_time;
+  std::optional<TimePoint> acceptance_time;
+  TimePoint end_time;
+  Status status;  // Success if its output shares are the request's result.
+};
+
 struct Response {
   RequestId request_id;
   ModelVersionId version_id;
   RequestStatus status = RequestStatus::kFailed;
   Result<AttemptResult> result;  // An error unless the status is kSucceeded.
   uint32_t attempt_count = 0;
-  std::optional<PairId> pair_id;  // Of the result, or else of the last attempt.
+  std::vector<AttemptSummary> attempts;  // In the order of their starts.
+  std::optional<PairId> pair_id;         // Of the result, or else of the last attempt.
   // Set if the error is temporary: the same request may succeed after this delay.
   std::optional<Duration> retry_delay;
   // The error is final: the vendor signed the version's retirement, and it is forced or every pair has deleted its
@@ -110,7 +120,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     TimePoint submission_time;
     TimePoint deadline;
     std::map<PairId, std::unique_ptr<Attempt>> attempts;  // The first result of any of them ends the request.
-    uint32_t attempt_count = 0;
+    std::vector<AttemptSummary> summaries;                // Of the open and the ended attempts.
     bool was_accepted = false;
     std::optional<PairId> last_pair_id;
     std::optional<Error> last_error;
@@ -144,7 +154,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void check_expiry(PendingRequest& pending);
   bool is_version_deleted(const PendingRequest& pending) const;
   Error explain_expiry(const PendingRequest& pending) const;
-  void close_attempt(PendingRequest& pending, PairId pair_id);
+  void close_attempt(PendingRequest& pending, PairId pair_id, Status status);
   // Ends the attempt, and excludes its pair until `earliest_retry_time`.
   void retry_request(PendingRequest& pending, PairId pair_id, const Error& error, TimePoint earliest_retry_time,
                      bool is_refused = false);
