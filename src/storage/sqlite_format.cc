@@ -7,14 +7,17 @@ namespace {
 
 Status create_or_check_schema(SqliteDatabase& database, const SqliteFormat& format) {
   TWINFER_ASSIGN_OR_RETURN(const uint64_t object_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
-  const bool needs_upgrade = !format.upgrade_script.empty() &&
-                             check_format(database, "main", {format.name, format.magic, format.version - 1}).is_ok();
-  if (object_count > 0 && !needs_upgrade) {
-    return check_format(database, "main", format);
+  const auto set_format = [&](std::string_view script) {
+    return database.run_script(
+        fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}", script, format.magic, format.version));
+  };
+  for (uint64_t version = format.oldest_version; !format.upgrade_script.empty() && version < format.version;
+       ++version) {
+    if (check_format(database, "main", {format.name, format.magic, version}).is_ok()) {
+      return set_format(version == format.oldest_version ? format.upgrade_script : "");
+    }
   }
-  return database.run_script(fmt::format("{} PRAGMA application_id = {}; PRAGMA user_version = {}",
-                                         needs_upgrade ? format.upgrade_script : format.schema, format.magic,
-                                         format.version));
+  return object_count > 0 ? check_format(database, "main", format) : set_format(format.schema);
 }
 
 // SQLite reports a failed change only in the result. With a rollback journal, FULL does not make a commit durable.

@@ -10,7 +10,10 @@ struct SqliteFormat {
   uint64_t magic = 0;     // Stored as SQLite's application_id.
   uint64_t version = 0;   // Stored as SQLite's user_version.
   std::string_view schema;
-  std::string_view upgrade_script;  // If not empty, converts a file of `version - 1` when it is opened for writing.
+  // If not empty, converts a file of `oldest_version` when it is opened for writing. A file of a version in between
+  // only gets the new version number, and the caller converts its tables.
+  std::string_view upgrade_script;
+  uint64_t oldest_version = version - 1;
 };
 
 // Checks the magic and the version of the attached database `schema_name`.

@@ -174,6 +174,21 @@ void start_retention(Transaction& transaction, const std::string& id) {
       {id, std::max<uint64_t>(transaction.get_clock_us(), 1)});  // A reader cannot tell 0 from NULL.
 }
 
+void delete_requests(Transaction& transaction, std::span<const std::string> ids) {
+  std::vector<SqlRows> record_sizes(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const std::string& id = ids[index];
+    transaction.send_query(record_sizes[index], "DELETE FROM requests WHERE id = ?1 RETURNING length(record)", {id});
+    transaction.execute_statement("DELETE FROM identifiers WHERE id = ?1", {id});
+  }
+  if (!ids.empty()) {
+    transaction.receive_rows();
+  }
+  for (const SqlRows& rows : record_sizes) {
+    transaction.add_used_bytes(rows.empty() ? 0 : -int64_t(rows[0][0].integer) - kRowOverheadBytes);
+  }
+}
+
 Result<wire::SpooledRequest> load_request(Transaction& transaction, const std::string& id) {
   const SqlRows rows = transaction.query_rows("SELECT record FROM requests WHERE id = ?1", {id});
   if (rows.empty()) {

@@ -61,6 +61,8 @@ struct Outcome {
 std::vector<RequestRecord> end_requests(Transaction& transaction, std::span<const Outcome> outcomes);
 // Lets an ended request expire.
 void start_retention(Transaction& transaction, const std::string& id);
+// Deletes every row of a request that has ended and has no undelivered report.
+void delete_requests(Transaction& transaction, std::span<const std::string> ids);
 
 // kNotFound if there is no such row, and kDataLoss if it is damaged.
 Result<wire::SpooledRequest> load_request(Transaction& transaction, const std::string& id);

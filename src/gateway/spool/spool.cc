@@ -269,12 +269,13 @@ void Spool::update_watermark_file() {
 
 SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
   if (const uint64_t retention_us = to_microseconds(options_.retention); transaction.get_clock_us() > retention_us) {
-    for (const SqlRow& row : transaction.update_rows(
-             "DELETE FROM requests WHERE id IN (SELECT id FROM requests WHERE retention_start_us < ?1 "
-             "ORDER BY retention_start_us LIMIT ?2) RETURNING length(record)",
+    std::vector<std::string> ids;
+    for (const SqlRow& row : transaction.query_rows(
+             "SELECT id FROM requests WHERE retention_start_us < ?1 ORDER BY retention_start_us LIMIT ?2",
              {transaction.get_clock_us() - retention_us, kMaxExpiredCountPerPurge})) {
-      transaction.add_used_bytes(-int64_t(row[0].integer) - kRowOverheadBytes);
+      ids.push_back(row[0].bytes);
     }
+    delete_requests(transaction, ids);
   }
   const wire::SpoolState& state = transaction.get_state();
   const auto to_size = [](int64_t count) { return size_t(std::max<int64_t>(count, 0)); };

@@ -97,7 +97,7 @@ Status SpoolDatabase::initialize_tables(Duration max_downtime) {
   wire::SpoolState& state = transaction_.state_;
   return commit_transaction([&] {
     if (!connection.has_table("spool")) {
-      for (const char* statement : get_spool_schema()) {
+      for (const char* statement : get_format2_schema()) {
         connection.execute_statement(statement);
       }
       state.set_spool_id(get_system_random().generate_uint64());
@@ -106,8 +106,15 @@ Status SpoolDatabase::initialize_tables(Duration max_downtime) {
       connection.execute_statement("INSERT INTO spool (format_version) VALUES (?1)", {kSpoolFormatVersion});
       store_state();
     }
+    const bool has_format2 = !connection.has_table("identifiers");
+    for (const char* statement : has_format2 ? get_format3_schema() : std::span<const char* const>()) {
+      connection.execute_statement(statement);
+    }
     if (!load_state()) {
       return;
+    }
+    if (!state.has_unindexed_event_count()) {
+      state.set_unindexed_event_count(state.event_count());
     }
     if (const std::string identity = connection.read_storage_identity("spool"); identity != state.storage_identity()) {
       mark_restored("its storage has changed");
@@ -269,9 +276,9 @@ bool SpoolDatabase::load_state() {
     return false;
   }
   // The state is authenticated together with its format version, so it also vouches for the other two columns.
-  const auto serialized = key.open_value("spool", std::to_string(kSpoolFormatVersion), rows[0][2].bytes);
+  const auto serialized = open_spool_state(key, rows[0][2].bytes);
   const bool is_intact = serialized && state.ParseFromString(*serialized);
-  if (!is_intact && rows[0][0].integer != kSpoolFormatVersion) {
+  if (!is_intact && (rows[0][0].integer < kOldestEncryptedFormatVersion || rows[0][0].integer > kSpoolFormatVersion)) {
     state_status_ = make_error(ErrorCode::kFailedPrecondition, "format version is {}, expected {}", rows[0][0].integer,
                                kSpoolFormatVersion);
     return false;

@@ -9,7 +9,7 @@ namespace twinfer::gateway {
 namespace {
 
 // Times are those of the spool's clock. Every query in steady operation reads a bounded range of one of these indexes.
-constexpr const char* kSchema[] = {
+constexpr const char* kFormat2Schema[] = {
     "CREATE TABLE spool (format_version BIGINT NOT NULL, key_check BYTEA, state BYTEA)",
     "CREATE TABLE versions (id BYTEA PRIMARY KEY, description BYTEA NOT NULL)",
 
@@ -41,6 +41,15 @@ constexpr const char* kSchema[] = {
     "CREATE TABLE documents (kind BYTEA, name BYTEA, contents BYTEA NOT NULL, PRIMARY KEY (kind, name))",
 };
 
+constexpr const char* kFormat3Schema[] = {
+    "CREATE TABLE identifiers (digest BYTEA, id BYTEA, PRIMARY KEY (digest, id))",
+    "CREATE INDEX identifiers_by_id ON identifiers (id)",
+    "CREATE TABLE exclusions (id BYTEA PRIMARY KEY, number BIGINT NOT NULL, time_us BIGINT NOT NULL, "
+    "record BYTEA NOT NULL)",
+    "CREATE INDEX exclusions_by_number ON exclusions (number)",
+    "CREATE INDEX exclusions_by_time ON exclusions (time_us)",
+};
+
 // spool_transfer.cc then moves the rows of these tables.
 constexpr const char* kUpgradeScript = R"(
   ALTER TABLE versions RENAME TO format1_versions;
@@ -51,7 +60,7 @@ constexpr const char* kUpgradeScript = R"(
 )";
 
 constexpr storage::SqliteFormat kFormat = {"twinfer spool", 0x54575350 /* "TWSP" */, kSpoolFormatVersion, "",
-                                           kUpgradeScript};
+                                           kUpgradeScript,  /*oldest_version=*/1};
 
 Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path) {
   using std::filesystem::perms;
@@ -75,7 +84,16 @@ Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path)
 
 }  // namespace
 
-std::span<const char* const> get_spool_schema() { return kSchema; }
+std::span<const char* const> get_format2_schema() { return kFormat2Schema; }
+std::span<const char* const> get_format3_schema() { return kFormat3Schema; }
+
+std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed) {
+  std::optional<std::string> state;
+  for (uint64_t version = kSpoolFormatVersion; !state && version >= kOldestEncryptedFormatVersion; --version) {
+    state = key.open_value("spool", std::to_string(version), sealed);
+  }
+  return state;
+}
 
 Error add_recovery_hint(Error error) {
   constexpr std::string_view kHint = "; stop the gateway, and run `twinfer spool recover --config FILE`";

@@ -4,11 +4,13 @@
 #include <filesystem>
 
 #include "base/event_loop.h"
+#include "gateway/spool/spool_key.h"
 #include "storage/sqlite_connection.h"
 
 namespace twinfer::gateway {
 
-constexpr uint64_t kSpoolFormatVersion = 2;
+constexpr uint64_t kSpoolFormatVersion = 3;
+constexpr uint64_t kOldestEncryptedFormatVersion = 2;
 constexpr size_t kSpoolPageBytes = 4096;
 constexpr const char* kSpoolFileName = "spool.sqlite";
 constexpr const char* kDefaultKeyFileName = "spool.key";
@@ -25,7 +27,12 @@ struct SpoolOptions {
   storage::UnixClock sqlite_clock;  // Empty: the system's clock.
 };
 
-std::span<const char* const> get_spool_schema();
+std::span<const char* const> get_format2_schema();
+// Format 3 only adds tables, so running these statements upgrades a spool of format 2.
+std::span<const char* const> get_format3_schema();
+
+// The serialized SpoolState in the table spool of any encrypted format. Absent if it is damaged.
+std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_view sealed);
 
 // For an error of a SQLite spool. Changes only one with kDataLoss.
 Error add_recovery_hint(Error error);

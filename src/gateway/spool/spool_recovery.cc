@@ -44,7 +44,7 @@ void add_request_row(const SqlRow& row, const std::string& serialized, SalvagedR
   }
 }
 
-// The column count narrows down a row's table, and the encrypted value proves it. See kSchema for the columns.
+// The column count narrows down a row's table, and the encrypted value proves it. See spool_format.cc.
 void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
   const std::string id = row[0].bytes;
   const auto open_column = [&](std::string_view table, size_t column_count, size_t index) {
@@ -64,7 +64,7 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     }
   } else if (row.size() == 3 && key.open_value("documents", id + row[1].bytes, row[2].bytes)) {
     spool.documents.push_back(std::move(row));
-  } else if (row.size() == 3 && key.open_value("spool", std::to_string(kSpoolFormatVersion), row[2].bytes)) {
+  } else if (row.size() == 3 && open_spool_state(key, row[2].bytes)) {
     spool.has_state = true;
   }
 }

@@ -147,9 +147,9 @@ TEST_F(SqliteSpoolTest, MissingKeyIsNamedAndNotReplaced) {
 TEST_F(SqliteSpoolTest, LaterFormatVersionIsRefused) {
   spool_.reset();
   ASSERT_TRUE(storage::SqliteDatabase::open_file(directory_ / kSpoolFileName, SQLITE_OPEN_READWRITE)
-                  ->run_script("PRAGMA user_version = 3")
+                  ->run_script("PRAGMA user_version = 4")
                   .is_ok());
-  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 3, expected 2"));
+  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 4, expected 3"));
 }
 
 }  // namespace

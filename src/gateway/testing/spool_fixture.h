@@ -1,7 +1,7 @@
 // A spool in a temporary directory, and requests for small models whose inputs follow from a seed.
 //
 // If TWINFER_TEST_DATABASE_URL is set, the spool is in a new schema of that PostgreSQL database instead.
-// tests/test_shared_spool.py runs the suites SpoolTest and HeldReportTest in that way.
+// tests/test_shared_spool.py runs several suites in that way.
 #pragma once
 
 #include <gmock/gmock.h>

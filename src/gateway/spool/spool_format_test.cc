@@ -1,0 +1,57 @@
+// The upgrade from format 2. tests/test_spool_upgrade.py covers format 1.
+#include <absl/strings/str_split.h>
+
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+class SpoolFormatTest : public testing::SpoolFixture {
+ protected:
+  void downgrade_to_format2() {
+    spool_.reset();
+    const SpoolKey key =
+        *SpoolKey::load_file(options_.key_file.empty() ? directory_ / kDefaultKeyFileName : options_.key_file);
+    const auto connection = *open_spool_connection(options_);
+    const Status status = connection->run_transaction([&] {
+      for (const char* statement : get_format3_schema()) {
+        if (const std::vector<std::string> words = absl::StrSplit(statement, ' '); words[1] == "TABLE") {
+          connection->execute_statement("DROP TABLE " + words[2]);
+        }
+      }
+      wire::SpoolState state;
+      state.ParseFromString(
+          open_spool_state(key, connection->query_rows("SELECT state FROM spool").at(0)[0].bytes).value());
+      state.clear_unindexed_event_count();
+      connection->execute_statement("UPDATE spool SET format_version = 2, state = ?1",
+                                    {key.seal_value("spool", "2", state.SerializeAsString())});
+      if (!connection->is_shared()) {
+        connection->execute_statement("PRAGMA user_version = 2");
+      }
+    });
+    ASSERT_TRUE(status.is_ok()) << status.get_error().message;
+  }
+};
+
+TEST_F(SpoolFormatTest, Format2KeepsResultsKeysInputsReportsAndCounters) {
+  const RequestOptions upload = {.identity = {"key"}, .input_seed = 1};
+  const RequestRecord ended = add_request(upload);
+  send_image("first", 2);
+  end_pending_requests();
+  send_image("second", 3);
+  const size_t used_bytes = spool_->run_maintenance()->used_bytes;
+  downgrade_to_format2();
+
+  reopen_spool();
+  EXPECT_EQ(spool_->run_maintenance()->used_bytes, used_bytes);
+  EXPECT_EQ(add_request(upload).logits_fixed_point, compute_reference(ended));
+  send_image("third", 4);
+  advance_clock(kAcceptorPreference);
+  EXPECT_THAT(deliver_reports(), ::testing::UnorderedElementsAre("first", "second", "third"));
+  run_in_transaction([](Transaction& transaction) {
+    EXPECT_EQ(transaction.query_rows("SELECT format_version FROM spool").at(0)[0].integer, kSpoolFormatVersion);
+  });
+}
+
+}  // namespace
+}  // namespace twinfer::gateway
