@@ -50,7 +50,7 @@ seconds, so they stay off.
 
 ## The peak after a pause
 
-`bench/faults.py pause` measured 1.28 times the fault-free peak after an 8 s pause, against a target of 1.25. We suspected
+`bench/faults/run_scenarios.py pause` measured 1.28 times the fault-free peak after an 8 s pause, against a target of 1.25. We suspected
 the ended session's blocks in the cache. That was wrong, as the leader's metrics showed, in MiB:
 
 | | Resident | Allocated | Cached | Other | Running scans; their limit | Pool |

@@ -30,7 +30,7 @@ thirds of a server's time. Surplus worker threads on a contended machine cost 60
 
 ## The link
 
-The first version let a saturated link carry payload all the time. `bench/check_plan.py`, predicted / measured:
+The first version let a saturated link carry payload all the time. `bench/pair/check_plan.py`, predicted / measured:
 
 | | p99 at the planned rate | Capacity |
 |---|---|---|
@@ -79,7 +79,7 @@ to the delays. We took half of the bytes from the protocol's widths, without a f
 
 The last row got worse. The old error had partly cancelled those machines' flights of up to 21 ms instead of 15 ms.
 
-## `bench/check_plan.py` on a Zen 5
+## `bench/pair/check_plan.py` on a Zen 5
 
 One run each with 2 cores per server and 120 s of load, as predicted / measured:
 

@@ -9,7 +9,7 @@ time and 20 scans/s on 4 cores, both on a Zen 3, and the p99 on a contended host
 ## Method
 
 ```
-bench/run.py --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'target/*'
+bench/pair/run.py --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'target/*'
 ```
 
 Each table names its rows, and `ROW@RATE` sets the offered scans/s. `--help` lists all rows, and `--binary` measures
@@ -72,7 +72,7 @@ On 10 Gbit/s, bursts empty the pool briefly.
 
 ![p50 and p99 against the offered load](latency_against_load.png)
 
-One pair's p99 reaches 3 s just below 5 scans/s: it is 3.16 s at 4.97, and 4.10 s at 5.35. `bench/plot_latency.py` draws
+One pair's p99 reaches 3 s just below 5 scans/s: it is 3.16 s at 4.97, and 4.10 s at 5.35. `bench/pair/plot_latency.py` draws
 this from seed 1 of `target/one_pair` at 4.3, 5 and 5.4 scans/s,
 and of `load@2`, `load@3`, `load@6` and `tile/32768` (40 to 60 s each). At 9.4 offered scans/s
 (`overload`), a pair serves 6.54 scans/s, and 5.35 within 3 s.
@@ -114,7 +114,7 @@ latency, and `early_send` alone gains nothing measurable.
 
 ![Four scans on a sequential and on a pipelined pair](timelines.png)
 
-`bench/draw_timelines.py` draws this from real traces, here of an older build on a busy machine. To see a server's own,
+`bench/pair/draw_timelines.py` draws this from real traces, here of an older build on a busy machine. To see a server's own,
 open this file in [Perfetto](https://ui.perfetto.dev):
 
 ```

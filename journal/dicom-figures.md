@@ -3,7 +3,7 @@
 These figures are for release 0.1.0, with dealers. The spool, the scheduling and the delivery of reports have changed since,
 and this benchmark was not run again.
 
-`bench/gateway_dicom.py` sends 2500x2500 16-bit images by C-STORE with Poisson arrivals, and checks every report against
+`bench/gateway/dicom_syntaxes.py` sends 2500x2500 16-bit images by C-STORE with Poisson arrivals, and checks every report against
 the reference. Its model is one linear layer on an unshaped link. The time to the response is the gateway's alone:
 receiving, decoding and syncing. The time to the report adds the pair's evaluation and the delivery, so it is an upper
 bound on what the gateway adds.

@@ -20,7 +20,7 @@ series, instance and patient ID. New pixels under all the same identifiers still
 Our first version converted every report to UTF-8. `dsrdump` warned about it, and a PACS that compares names byte by byte
 would see a new patient, so the source's character set is now kept unless a label needs more.
 
-**Speed.** Uncompressed, 20 scans/s, `bench/gateway_dicom.py`. The machine's load was about 100 on 32 cores, and equal
+**Speed.** Uncompressed, 20 scans/s, `bench/gateway/dicom_syntaxes.py`. The machine's load was about 100 on 32 cores, and equal
 runs differed by up to 2x, so only large effects count. Runs of 8 s, with all processes on the same 4 cores:
 
 | Change | Response p50 (ms) | Report p50, p99 (ms) | CPU per scan (ms) |

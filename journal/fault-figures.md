@@ -12,7 +12,7 @@ Recovery takes 0.3 s of simulated time in the median, 1.5 s at p99 and at most 6
 ## Real processes
 
 ```
-bench/faults.py supply pause overload cut recovery random --onnx chest_resnet18.onnx --calibration SCANS \
+bench/faults/run_scenarios.py supply pause overload cut recovery random --onnx chest_resnet18.onnx --calibration SCANS \
     --output-directory faults --capacity 5       # for K = 1: --scans-per-weight-mask 1 --capacity 1.5
 ```
 
@@ -47,7 +47,7 @@ once, and the taps decrypt and encrypt every byte again, which probably exhauste
 
 ## Through gateways, with power loss
 
-`bench/promise_record.py` records what HTTP and DICOM clients send to gateways and get back, and `bench/promise_check.py`
+`bench/faults/promise_record.py` records what HTTP and DICOM clients send to gateways and get back, and `bench/faults/promise_check.py`
 checks that record. 12 pairs, 12 dealers and 3 gateways ran on separate machines at 19.8 scans/s for 282 s, through power
 losses, a partition, a rollout, a rollback and a replaced machine. All 5,574 scans got their correct result, and no bundle was
 reused. The first result came 5.1 s after a power loss of all servers and gateways ended, and 3.9 s after the partition did.

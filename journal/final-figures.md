@@ -55,7 +55,7 @@ wait. The next experiment is both builds under the same injected pauses, with th
   pair near saturation, and `target/one_pair@5.4` 0.181 s beside two light rows.
 - The saturated rows set `latency_target_s=60`. With interleaving they ran 52 scans at once and emptied the pool, while
   the link stayed full. `overload`, with the default target, serves as much with 16 running scans and a full pool.
-- Not run for lack of time: second seeds of the rows at 20 scans/s, and `bench/check_plan.py`.
+- Not run for lack of time: second seeds of the rows at 20 scans/s, and `bench/pair/check_plan.py`.
 
 ## The final code
 

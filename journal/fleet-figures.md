@@ -120,7 +120,7 @@ probably explains its error with one mask per scan.
 
 ## Cost per node as the fleet grows
 
-`bench/scale.py` runs `models/chest_small.onnx` on one 32-core machine for 20 s, at 0.2 scans/s per pair and with one
+`bench/pair/scale.py` runs `models/chest_small.onnx` on one 32-core machine for 20 s, at 0.2 scans/s per pair and with one
 dealer per two pairs. Other work overloaded the machine. Values are means over the nodes.
 
 | Pairs | Succeeded | p99, s | Server: CPU ms/s; MiB; descriptors | Dealer: CPU ms/s; MiB; descriptors |

@@ -6,7 +6,7 @@ machines fail.
 
 ## The promises
 
-| Promise | Source | Check in `bench/promise_check.py` or `bench/promise_failover.py` |
+| Promise | Source | Check in `bench/faults/promise_check.py` or `tests/harness/promises/failover.py` |
 |---|---|---|
 | Every confirmed scan gets its exact result, without a resend | Requirement | `answered`, `exact` |
 | Every confirmed DICOM scan gets its report, in its own study and patient | Requirement | `answered`, `report_study` |
@@ -33,9 +33,9 @@ server and 10 ms added to each server's packets, and one machine for the clients
 takes 0.5 to 0.8 s. HTTPS and the database's connections use TLS. The machines have no systemd, so `pg_ctlcluster` stood in for it.
 
 ```sh
-bench/promise_record.py --record record load --shared-spool --rate 8 --duration-s 215 --timeout-s 90 --seed 2 \
+bench/faults/promise_record.py --record record load --shared-spool --rate 8 --duration-s 215 --timeout-s 90 --seed 2 \
     --pacs-delay-s 0.3 --lost-gateway 1 ...
-bench/promise_check.py --record record --pairs 2 --gateway-fault TIME --database-outage START END ...
+bench/faults/promise_check.py --record record --pairs 2 --gateway-fault TIME --database-outage START END ...
 ```
 
 Scans arrive by C-STORE, STOW-RS, both kinds of upload and V2, each with its own noise and so its own result. A fifth are urgent,

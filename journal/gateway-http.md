@@ -18,7 +18,7 @@ Boost.Beast has all of these, but would have been a second HTTP library.
 
 ## Timing each interface
 
-`bench/gateway_interfaces.py`, 20 scans/s, three alternating runs of each build. The machine's load average was about
+`bench/gateway/http_interfaces.py`, 20 scans/s, three alternating runs of each build. The machine's load average was about
 100 on 32 cores, so wall times scatter by a factor of two, and the gateway's CPU time per scan is the usable figure.
 
 | Case | Before, CPU ms | After | Change |

@@ -31,7 +31,7 @@ It has no query parser and no decompression, so those are ours: 30 lines, and on
 
 ## Cost
 
-A 12.5 MB upload costs the gateway's process 21 to 22 ms of CPU time, against 17 ms in 0.1.0 (`bench/gateway_interfaces.py`, two
+A 12.5 MB upload costs the gateway's process 21 to 22 ms of CPU time, against 17 ms in 0.1.0 (`bench/gateway/http_interfaces.py`, two
 alternating runs on a loaded machine). That includes the new spool's encryption and leases, which were not timed apart. Beast reads
 at most 64 KiB at once, half of what the old stream did.
 

@@ -21,7 +21,7 @@ Figures are from `twinfer model inspect`, in MB each way per scan.
 | Largest error: test scans; perturbed copies; 1,000 with devices | 0.0034; 0.0047; 0.0034 | 0.0032; 0.0063; 0.0038 | 0.0038; 0.0064; 0.0050 | 0.0030; 0.0097; 0.0084 |
 | Predicted miss rate | 3e-6 | 3.5e-6 | 9e-6 | 9.4e-6 |
 
-The errors are from `bench/accuracy.py --seed 8`. No scan missed the tolerance of 0.01 or was clamped. Errors on the test scans
+The errors are from `bench/scan/accuracy.py --seed 8`. No scan missed the tolerance of 0.01 or was clamped. Errors on the test scans
 are equal or lower, but the largest errors on the copies are higher in all four sets, and so is the chest model's RMS error
 there. The fine-tuned model's worst copy is the same image both times. One compilation per side cannot tell a loss from another
 draw of the weights' rounding, and no second one was made.

@@ -55,7 +55,7 @@ One version gave both 0 and 95, so the host's speed decides more than these chan
 
 ## Real processes
 
-`bench/faults.py cut` on two pairs, on a machine with a load average of 30 to 100. No run violated a promise, and none met both
+`bench/faults/run_scenarios.py cut` on two pairs, on a machine with a load average of 30 to 100. No run violated a promise, and none met both
 targets.
 
 | Code; cores | Scans/s | Refused | p99 from 15 s after the cut, s |

@@ -93,7 +93,7 @@ One mask at a time failed because most of a mask has often arrived already. The 
 connection carries, which the simulator does not show. The reserve alone improved 2 of 8 Poisson floods, by 0.4 and 1.3 s,
 and worsened 2 of 16 shorter ones, by up to 0.7 s. Through the shaper at 10 Gbit/s and 6 scans/s, p99 was 1.63 s (before: 1.51 s, one run each).
 
-`bench/faults.py overload` then gave the others a p99 of 2.35 s at K = 1, and 2.72 s at the default. In the simulator, 8 of 12
+`bench/faults/run_scenarios.py overload` then gave the others a p99 of 2.35 s at K = 1, and 2.72 s at the default. In the simulator, 8 of 12
 Poisson floods still exceed 3 s, at up to 4.3 s. The two that we traced began with a burst of 15 scans, which wait behind F in
 the unscaled send queues. A real burst of 12 scans gave 2.09 s.
 
@@ -107,7 +107,7 @@ on a half-empty pair also lowered the limit, so such a batch now counts only abo
 
 ## Real processes
 
-`bench/faults.py overload`, one run each, before the limiter's suspension, the 5% rule, the previous section's changes and the rule that a
+`bench/faults/run_scenarios.py overload`, one run each, before the limiter's suspension, the 5% rule, the previous section's changes and the rule that a
 hospital which sends most of the attempts is overtaken even without a queue:
 
 | | Within 3 s, flood; all | Others' p99, s | Refusals' p90, s | Resident peak, first; second half, MiB |

@@ -2,7 +2,7 @@
 
 The earlier fault runs used `twinfer load`, so no record covered the spool, idempotency or DICOM reports while a fleet
 failed under load, and the gateway had met only a simulated power loss. A reader who wrote none of the product listed the
-promises from the documents, and wrote `bench/promise_record.py` and `bench/promise_check.py`.
+promises from the documents, and wrote `bench/faults/promise_record.py` and `bench/faults/promise_check.py`.
 
 ## The promises
 
@@ -42,9 +42,9 @@ their own tests and reviews.
 | Question | Options | Choice |
 |---|---|---|
 | Distinct results | 32 marked pixels on one image, as in `tests/faults`; seeded noise of 3 gray levels on 310 real scans | Noise. There is no tap that needs equal inputs, and the checker regenerates each file from its index |
-| DICOM peers | The raw sender of `bench/gateway_dicom.py`; Orthanc; DCMTK's `storescu` and `storescp` | DCMTK. The raw sender cannot report a refusal, and Orthanc merges copies of a report, which hides a changed one |
+| DICOM peers | The raw sender of `bench/gateway/dicom_syntaxes.py`; Orthanc; DCMTK's `storescu` and `storescp` | DCMTK. The raw sender cannot report a refusal, and Orthanc merges copies of a report, which hides a changed one |
 | Showing a lost scan | Retry until a result arrives; poll by id | Poll. A retry under the same key recreates a lost request and so hides the loss. Every scan is repeated only after all outcomes are in |
-| The outages' times | Copy them from the fault injector; derive them from the nodes | Derive. They were once omitted, and an injector's step can take seconds. `bench/promise_node.py` samples each node twice a second, and probes its partner. An outage is a time in which every pair has a gap, and a run without one fails `coverage` |
+| The outages' times | Copy them from the fault injector; derive them from the nodes | Derive. They were once omitted, and an injector's step can take seconds. `bench/faults/promise_node.py` samples each node twice a second, and probes its partner. An outage is a time in which every pair has a gap, and a run without one fails `coverage` |
 | The recorder's timeout | One for each exchange; one deadline for the run | One deadline. The timeouts added up, so an overloaded fleet had no bound on the run's length |
 
 `tests/test_promise_check.py` records a local run with two crashes and a rollout, and plants 32 violations in it.
@@ -181,8 +181,8 @@ Four pairs of 4-core AMD EPYC virtual machines ran in two sites, 30 ms apart, wi
 speeds vary, and their network tunnels use their cores. The two versions were the chest ResNet-18 with `--input-range 0,1` and `0,0.9`.
 
 ```sh
-bench/promise_record.py --record record load --shared-spool --lost-gateway 0 --rate 1.2 --duration-s 450 --seed 1 --pacs-delay-s 0.3 ...
-bench/promise_check.py --record record --pairs 4 --gateway-fault TIME ...
+bench/faults/promise_record.py --record record load --shared-spool --lost-gateway 0 --rate 1.2 --duration-s 450 --seed 1 --pacs-delay-s 0.3 ...
+bench/faults/promise_check.py --record record --pairs 4 --gateway-fault TIME ...
 ```
 
 | Time, s | Faults, in order |

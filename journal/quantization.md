@@ -183,7 +183,7 @@ from block to block. Its rings are all full, so wider ranges cost weight residua
 
 The second row meets the cost target, and the accuracy target as it was stated. It was rejected, because tubes and wires
 are the most common unusual content of a chest radiograph. The perturbations that decided (seeds 0, 1 and 7 of
-`bench/accuracy.py`) are not those of the last row (seed 8), but the devices are of the same kinds.
+`bench/scan/accuracy.py`) are not those of the last row (seed 8), but the devices are of the same kinds.
 
 Ranges were compared without compiling, from the float peaks of 2,800 perturbed scans, and over 6 to 8 draws of the copies:
 

@@ -39,7 +39,7 @@ has a shorter timeout than a retry. A copy that the PACS stores late is harmless
 
 ## Latency under a backlog
 
-`bench/gateway_backlog.py`, on an otherwise idle 32-vCPU AMD EPYC virtual machine with one disk. The p99 of three runs, in ms:
+`bench/gateway/backlog.py`, on an otherwise idle 32-vCPU AMD EPYC virtual machine with one disk. The p99 of three runs, in ms:
 
 | Spool, commit | C-STORE alone | Upload alone | C-STORE, backlog | Upload, backlog |
 |---|---|---|---|---|

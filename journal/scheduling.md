@@ -114,7 +114,7 @@ a test keeps its limits. **Bold** marks a check that is weaker, because the beha
 
 | Old test or check | Replacement |
 |---|---|
-| `ThreeTimesCapacity...`: 90% of refusals within 1.5 s | **All refusals within the deadline and 0.2 s.** Requests now wait. The same holds for the `overload` scenario of `bench/faults.py` |
+| `ThreeTimesCapacity...`: 90% of refusals within 1.5 s | **All refusals within the deadline and 0.2 s.** Requests now wait. The same holds for the `overload` scenario of `bench/faults/run_scenarios.py` |
 | The same: the limit is at most 18, which allowed 31 running scans | At most 21 running scans |
 | `FluctuatingBandwidth...KeepsTheLimitBounded`: the limit is at most 36 | `...KeepsTheRunningScansBounded`: at most 36 scans |
 | `LimitAdaptsToALongerRoundTrip` | `LongerRoundTripCausesNoRefusals`, unchanged |

@@ -87,7 +87,7 @@ tenth upload still succeeded. Readiness now stayed off throughout, and returned 
 
 ## Round trips
 
-`bench/gateway_backlog.py --spool postgresql --duration-s 10`, with a timer around each transaction. The machine had 32 cores and
+`bench/gateway/backlog.py --spool postgresql --duration-s 10`, with a timer around each transaction. The machine had 32 cores and
 a load average of 45 to 55, so commits were slow, and the latencies say little about the target.
 
 | | Round trips per DICOM scan inside transactions (counted) | Median time in statements per transaction |

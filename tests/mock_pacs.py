@@ -6,8 +6,8 @@ import threading
 import numpy as np
 import pynetdicom
 from conftest import wait_until
-from dicom_files import create_image_dataset
 from gateway_client import Gateway
+from harness.dicom_files import create_image_dataset
 from pydicom import uid
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 

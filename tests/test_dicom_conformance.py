@@ -7,7 +7,7 @@ from xml.etree import ElementTree
 import pydicom
 import pynetdicom
 import pytest
-from dicom_files import write_dataset
+from harness.dicom_files import write_dataset
 from mock_pacs import CANNOT_UNDERSTAND, SUCCESS, create_scan, start_reporting_gateway
 
 JSON_TYPE, XML_TYPE = "application/dicom+json", "application/dicom+xml"

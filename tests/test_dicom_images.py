@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pydicom
 import pytest
-from dicom_files import (
+from harness.dicom_files import (
     convert_with_dcmtk,
     create_image_dataset,
     read_compressed_frame,

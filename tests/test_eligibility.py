@@ -6,7 +6,7 @@ import re
 import numpy as np
 import pytest
 from conftest import fetch_text, wait_until
-from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
+from harness.dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
 from image_fixtures import IdentityModel, create_samples
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, start_reporting_gateway
 from PIL import Image

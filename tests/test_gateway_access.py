@@ -8,8 +8,9 @@ import time
 
 import pytest
 from conftest import reserve_address, wait_until
-from dicom_peers import run_server
 from gateway_client import Gateway, create_certificate, send_http_request
+from harness.dicom_peers import run_server
+from harness.metrics import select_samples
 
 TOKEN = "0123456789abcdef-token"
 TLS_KEYS = "certificate = 'server.crt'\nprivate_key = 'server.key'\n"
@@ -152,8 +153,8 @@ def test_expired_certificate_fails_the_checks_and_shows_in_a_metric(twinfer_bina
             response = send_http_request(address, "/readyz")
             assert (response.status, b"http.certificate expired at" in response.body) == (503, True)
             metrics = send_http_request(address, "/metrics").body.decode()
-    expiry_time = float(re.search(r'expiry_timestamp_seconds\{key="http.certificate"\} (\S+)', metrics)[1])
-    assert abs(time.time() - 86400 - expiry_time) < 3600
+    (expiry,) = select_samples(metrics, 'twinfer_gateway_certificate_expiry_timestamp_seconds{key="http.certificate"}')
+    assert abs(time.time() - 86400 - expiry.value) < 3600
 
 
 def test_second_gateway_on_one_spool_is_refused(run_twinfer, directory):

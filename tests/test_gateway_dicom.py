@@ -13,8 +13,6 @@ import struct
 import numpy as np
 import pytest
 from conftest import fetch_text, wait_until
-from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset, write_with_unknown_representations
-from dicom_peers import Orthanc, parse_report, reserve_port, run_dcmtk, run_server
 from gateway_client import (
     Gateway,
     compile_chest_model,
@@ -22,6 +20,13 @@ from gateway_client import (
     create_certificate,
     select_result,
 )
+from harness.dicom_files import (
+    convert_with_dcmtk,
+    create_image_dataset,
+    write_dataset,
+    write_with_unknown_representations,
+)
+from harness.dicom_peers import Orthanc, parse_report, reserve_port, run_dcmtk, run_server
 from PIL import Image
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 
@@ -52,8 +57,7 @@ class DicomGateway(Gateway):
         return fetch_text(self.cluster.get_node("gateway0")["metrics_url"])
 
     def get_count(self, metric, outcome):
-        match = re.search(rf'_dicom_{metric}_total{{outcome="{outcome}"}} (\d+)', self.read_metrics())
-        return int(match[1]) if match else 0
+        return self.cluster.get_metric("gateway0", f"twinfer_gateway_dicom_{metric}_total", f'outcome="{outcome}"')
 
     def kill_and_restart(self):
         self.cluster.kill_node("gateway0")

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import wait_until
 from gateway_client import Gateway, compile_chest_model, compute_references, select_result
-from postgres import query_database
+from harness.postgres import query_database
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
 KILL_COUNT = 20

@@ -8,7 +8,6 @@ import re
 import socket
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import pytest
@@ -22,6 +21,7 @@ from gateway_client import (
     compute_references,
     select_result,
 )
+from harness.processes import list_child_pids, read_status_integer
 from openapi_schema_validator import OAS30Validator
 from openapi_spec_validator import validate
 from PIL import Image
@@ -392,14 +392,7 @@ def test_file_name_and_key_reach_no_log_metric_or_spool(cluster, gateway, scan):
 
 
 def test_every_decoder_runs_with_a_seccomp_filter_before_the_first_upload(start_cluster):
-    def read_status_integer(process_id, key):
-        return int(re.search(rf"^{key}:\s+(\d+)", Path(f"/proc/{process_id}/status").read_text(), re.MULTILINE)[1])
-
     with start_cluster(gateways=1, round_trip_ms=0, gateway_set="decoder_process_count=3") as cluster:
         gateway_id = cluster.get_node("gateway0")["pid"]
-        filter_counts = []
-        for path in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):  # An unrelated process may have ended.
-                if read_status_integer(path.name, "PPid") == gateway_id:
-                    filter_counts.append(read_status_integer(path.name, "Seccomp_filters"))
+        filter_counts = [read_status_integer(pid, "Seccomp_filters") for pid in list_child_pids(gateway_id)]
         assert filter_counts == [read_status_integer(gateway_id, "Seccomp_filters") + 1] * 3

@@ -9,8 +9,8 @@ import threading
 
 import pytest
 from conftest import wait_until
-from dicom_files import create_image_dataset, write_dataset
 from gateway_client import Gateway, compile_chest_model, compute_references
+from harness.dicom_files import create_image_dataset, write_dataset
 from image_fixtures import create_samples
 from mock_pacs import CANNOT_UNDERSTAND, HIGH_PRIORITY, create_scan, start_reporting_gateway
 from selenium import webdriver

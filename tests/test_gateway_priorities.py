@@ -8,7 +8,7 @@ import select
 
 import pytest
 from conftest import wait_until
-from dicom_files import write_dataset
+from harness.dicom_files import write_dataset
 from mock_pacs import (
     BACKFILL_TITLE,
     HIGH_PRIORITY,

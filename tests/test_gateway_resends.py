@@ -9,9 +9,9 @@ import time
 
 import pytest
 from conftest import wait_until
-from dicom_files import write_dataset
+from harness.dicom_files import write_dataset
+from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
-from postgres import query_database, start_postgres
 from pydicom import uid
 
 INELIGIBLE, UNREADABLE = 0xB006, 0xC000

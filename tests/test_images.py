@@ -9,7 +9,7 @@ import zlib
 
 import numpy as np
 import pytest
-from dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame
+from harness.dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame
 from PIL import Image, ImageOps
 from small_models import ACCEPT_EVERY_IMAGE, IMAGE_SIZE, compile_linear_model, generate_image
 

@@ -9,7 +9,6 @@ import subprocess
 import sys
 import time
 import tomllib
-from pathlib import Path
 
 import pytest
 from conftest import REPOSITORY, fetch_text, parse_logits, wait_until
@@ -184,7 +183,7 @@ def test_an_input_whose_share_no_server_accepts_is_refused_at_compilation(run_tw
         [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, 2048, 2049])],
         [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 1])],
     )
-    with pytest.raises(AssertionError, match="input has 16785408 bytes, and servers accept at most 16777216"):
+    with pytest.raises(RuntimeError, match="input has 16785408 bytes, and servers accept at most 16777216"):
         compile_graph(run_twinfer, tmp_path, graph, 0)
 
 
@@ -278,8 +277,7 @@ def test_a_small_model_with_a_huge_plan_is_refused_within_the_memory_limit(
     model = compile_graph(run_twinfer, tmp_path, graph, 0)
     with start_cluster(dealers=dealer_count, round_trip_ms=0, server_set="memory_limit_mib=256") as cluster:
         result = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--activate", check=False)
-        status = Path(f"/proc/{cluster.get_node('pair0-party0')['pid']}/status").read_text()
-        assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 256 << 10
+        assert cluster.read_memory_mib("pair0-party0", "VmHWM") < 256
         assert "above the 32 MiB that are an eighth of memory_limit_mib" in result.stderr
 
 

@@ -8,7 +8,7 @@ import subprocess
 import numpy as np
 import pytest
 from conftest import REPOSITORY
-from dicom_files import create_image_dataset, write_dataset
+from harness.dicom_files import create_image_dataset, write_dataset
 from pydicom.uid import ImplicitVRLittleEndian
 from small_models import compile_linear_model
 

@@ -6,7 +6,7 @@ import numpy as np
 import onnx
 import onnxruntime
 import pytest
-from dicom_files import create_image_dataset, write_dataset
+from harness.dicom_files import create_image_dataset, write_dataset
 from onnx import TensorProto, helper, numpy_helper
 from PIL import Image
 from small_models import ACCEPT_EVERY_IMAGE, generate_image, write_scans

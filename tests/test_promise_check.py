@@ -10,17 +10,14 @@ import time
 
 import pytest
 from conftest import REPOSITORY, wait_until
-from dicom_peers import reserve_port
-
-sys.path += [str(REPOSITORY / "bench"), str(REPOSITORY / "tests/faults")]
-
-from evidence import prepare_inputs
-from postgres import start_postgres
-from promise_check import create_checker
-from promise_evidence import read_lines
-from promise_failover import RECOVERY_TIMEOUT_S
-from promise_identifiers import get_study_attributes
-from promise_timeline import MAX_SAMPLE_GAP_S, Timeline
+from harness.dicom_peers import reserve_port
+from harness.faults.evidence import prepare_inputs
+from harness.postgres import start_postgres
+from harness.promises.checker import create_checker
+from harness.promises.evidence import read_lines
+from harness.promises.failover import RECOVERY_TIMEOUT_S
+from harness.promises.identifiers import get_study_attributes
+from harness.promises.timeline import MAX_SAMPLE_GAP_S, Timeline
 
 SYNCHRONOUS_INDEX, ASYNCHRONOUS_INDEX, DICOM_INDEX, OTHER_DICOM_INDEX = 0, 1, 2, 5
 BACKFILL_INDEX, STOW_INDEX, TENSOR_INDEX = 9, 10, 11
@@ -28,12 +25,12 @@ CORRECTED_INDEX, RAISED_INDEX = 8, 21
 
 
 class RecordedCluster:
-    """A local cluster whose nodes run under bench/promise_node.py."""
+    """A local cluster whose nodes run under bench/faults/promise_node.py."""
 
     def __init__(self, binary, directory, cluster, gateway_count):
         self.binary, self.directory, self.cluster = binary, directory, cluster
         self.record, self.outputs = directory / "record", directory / "outputs"
-        self.recorder = [sys.executable, REPOSITORY / "bench/promise_record.py", "--record", self.record]
+        self.recorder = [sys.executable, REPOSITORY / "bench/faults/promise_record.py", "--record", self.record]
         self.gateways = {f"gateway{index}": cluster.get_node(f"gateway{index}") for index in range(gateway_count)}
         self.roles = {"pair0-party0": "server", "pair0-party1": "server"} | dict.fromkeys(self.gateways, "gateway")
         self.processes = {}
@@ -43,7 +40,7 @@ class RecordedCluster:
         subprocess.run([*self.recorder, "publish", *arguments], check=True)
 
     def create_node_command(self, action, name):
-        command = [sys.executable, REPOSITORY / "bench/promise_node.py", action, self.roles[name]]
+        command = [sys.executable, REPOSITORY / "bench/faults/promise_node.py", action, self.roles[name]]
         command += ["--config", self.cluster.directory / "nodes" / name / "node.toml"]
         return [*command, "--output-directory", self.outputs, "--binary", self.binary]
 
@@ -66,10 +63,16 @@ class RecordedCluster:
         target_count = len(read_lines(self.record / file_name)) + line_count
         wait_until(lambda: len(read_lines(self.record / file_name)) >= target_count, 60)
 
-    def create_checker(self, *arguments):
-        options = {"record": self.record, "node-outputs": self.outputs, "pairs": 1, "binary": self.binary}
-        options |= {"scans": self.directory / "scans", "model-directory": self.directory / "models"}
-        return create_checker([*(f"--{name}={value}" for name, value in options.items()), *map(str, arguments)])
+    def create_checker(self, **faults):
+        return create_checker(
+            binary=self.binary,
+            record_directory=self.record,
+            scan_directory=self.directory / "scans",
+            model_directory=self.directory / "models",
+            node_output_directory=self.outputs,
+            pair_count=1,
+            **faults,
+        )
 
 
 @contextlib.contextmanager
@@ -144,7 +147,7 @@ def failover_checker(twinfer_binary, start_cluster, tmp_path_factory):
         time.sleep(3)
         end_time_s = time.time()
         primary.standby.promote_server()
-    return run.create_checker("--gateway-fault", fault_time_s, "--database-outage", start_time_s, end_time_s)
+    return run.create_checker(gateway_fault_times_s=[fault_time_s], database_outages=[(start_time_s, end_time_s)])
 
 
 def test_a_lost_gateway_and_a_promotion_keep_the_promises(failover_checker):

@@ -16,10 +16,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pynetdicom
 import pytest
 from conftest import wait_until
-from dicom_files import encode_dataset
 from gateway_client import Gateway, compute_references, select_result
+from harness.dicom_files import encode_dataset
+from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, MockPacs, create_scan
-from postgres import query_database, start_postgres
 from pydicom import uid
 from small_models import compile_linear_model, write_scans
 
@@ -171,7 +171,7 @@ def connect_sender(hospital, interface):
 @pytest.mark.parametrize("interface", ["stow", "c_store"])
 def test_submission_that_waited_in_a_paused_gateway_does_not_undo_a_correction(hospital, interface):
     def count_instances(outcome):
-        return hospital.cluster.get_metric("gateway0", "twinfer_gateway_dicom_instances_total", outcome)
+        return hospital.cluster.get_metric("gateway0", "twinfer_gateway_dicom_instances_total", f'outcome="{outcome}"')
 
     original = create_scan(PatientID="WRONG")
     correction = copy.deepcopy(original)

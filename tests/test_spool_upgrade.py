@@ -12,8 +12,8 @@ import sqlite3
 
 import pytest
 from conftest import REPOSITORY, parse_json_lines, wait_until
-from dicom_files import write_dataset
 from gateway_client import compute_references, select_result
+from harness.dicom_files import write_dataset
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/spool_format1"

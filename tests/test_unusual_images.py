@@ -8,7 +8,7 @@ import numpy as np
 import pydicom
 import pytest
 import tifffile
-from dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
+from harness.dicom_files import convert_with_dcmtk, create_image_dataset, write_dataset
 from image_fixtures import IdentityModel, create_samples, stretch_to_gray_levels
 from PIL import Image, ImageOps
 from pydicom import Dataset, uid

@@ -5,26 +5,24 @@ Usage: write_release_data.py OLD_BINARY OUTPUT_DIRECTORY
 
 import json
 import shutil
-import subprocess
 import sys
 import tempfile
 from pathlib import Path
 
-from conftest import Cluster
 from gateway_client import Gateway
+from harness.cluster import Cluster
+from harness.programs import Program
 from small_models import IMAGE_SIZE, compile_deep_model, generate_image
 
 
 def write_data(binary, work_directory, output_directory):
-    def run_twinfer(*arguments):
-        return subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True, check=True)
-
+    run_twinfer = Program(binary).run_process
     output_directory.mkdir()
     scan = output_directory / "scan.png"
     generate_image(IMAGE_SIZE, IMAGE_SIZE, seed=100).save(scan)
     model = shutil.copy(compile_deep_model(run_twinfer, work_directory, "chest", 2), output_directory / "chest.twm")
     retired_model = shutil.copy(model, work_directory / "retired.twm")
-    cluster = Cluster(run_twinfer, work_directory / "cluster")
+    cluster = Cluster(Program(binary), work_directory / "cluster")
     cluster.run_command("up", "--gateways", 1, "--dealers", 2, "--round-trip-ms", 0)
     try:
         retired_version = cluster.publish_model(retired_model)

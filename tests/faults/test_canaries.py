@@ -1,12 +1,15 @@
 """Gateways stop using a pair with a flipped bit in F. A tap on the pair's link flips it."""
 
-import re
 import signal
 
 import pytest
-from conftest import Cluster, fetch_text, parse_logits, wait_until
-from fault_cluster import get_server_names, start_fault_cluster
+from conftest import parse_logits
 from gateway_client import Gateway
+from harness.cluster import get_server_names
+from harness.faults.cluster import start_fault_cluster
+from harness.loopback import fetch_text
+from harness.metrics import select_samples
+from harness.polling import wait_until
 from small_models import compile_linear_model, write_scans
 
 FAULTY_PAIR = 1
@@ -21,11 +24,10 @@ def test_a_gateway_drops_a_pair_with_a_flipped_bit_until_a_person_readmits_it(
     flags = ["--dealers", 2, "--gateways", 2, "--round-trip-ms", 2]
     if shares_spool:
         flags += ["--gateway-set", f"database_url={request.getfixturevalue('replicated_postgres').create_database()}"]
-    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 3, flags, tap_arguments=None) as faults:
-        cluster = Cluster(run_twinfer, faults.directory)
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 3, flags, tap_arguments=None) as cluster:
         gateway, other_gateway = Gateway(cluster), Gateway(cluster, "gateway1")
         server_names = get_server_names(FAULTY_PAIR)
-        node_files = [faults.get_node_directory(name) / "node.toml" for name in server_names]
+        node_files = [cluster.get_node_directory(name) / "node.toml" for name in server_names]
         original_texts = [path.read_text() for path in node_files]
 
         def count_wrong_results(scan_count):
@@ -36,32 +38,31 @@ def test_a_gateway_drops_a_pair_with_a_flipped_bit_until_a_person_readmits_it(
             return cluster.get_metric(server_names[0], "twinfer_accepted_attempts_total")
 
         def list_alert_series(name="gateway0"):
-            return re.findall(
-                r"(?m)^twinfer_gateway_canary_verdict.*", fetch_text(cluster.get_node(name)["metrics_url"])
-            )
+            samples = select_samples(fetch_text(cluster.get_page_url(name)), "twinfer_gateway_canary_verdict")
+            return [(sample.labels, sample.value) for sample in samples]
 
         assert count_wrong_results(10) == 0
-        faults.stop_nodes(server_names, signal.SIGKILL)
-        faults.insert_tap(FAULTY_PAIR, ["--flip-masked-weight-bit"])
-        faults.restart_nodes(server_names)
-        wait_until(lambda: faults.can_serve(FAULTY_PAIR))
+        cluster.stop_nodes(server_names, signal.SIGKILL)
+        cluster.insert_tap(FAULTY_PAIR, ["--flip-masked-weight-bit"])
+        cluster.restart_nodes(server_names)
+        wait_until(lambda: cluster.can_serve(FAULTY_PAIR))
         count_wrong_results(150)
         assert count_wrong_results(30) == 0
 
-        (version,) = faults.model_files
+        (version,) = cluster.model_files
         verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
-        series = [f'twinfer_gateway_canary_verdict{{pair="{FAULTY_PAIR}",verdict="dropped",version="{version}"}} 1']
+        series = [({"pair": str(FAULTY_PAIR), "verdict": "dropped", "version": version}, 1)]
         assert list_alert_series() == series
         assert other_gateway.send_request("/v1/status").json["canary_verdicts"] == (verdicts if shares_spool else [])
         wait_until(lambda: list_alert_series("gateway1") == (series if shares_spool else []))
         wait_until(lambda: other_gateway.send_request("/v1/status").json["fleet_size"] == (2 if shares_spool else 3))
 
         # Neither a repair nor a restart readmits the pair.
-        faults.stop_nodes([*server_names, "gateway0"], signal.SIGKILL)
+        cluster.stop_nodes([*server_names, "gateway0"], signal.SIGKILL)
         for path, text in zip(node_files, original_texts, strict=True):
             path.write_text(text)
-        faults.restart_nodes([*server_names, "gateway0"])
+        cluster.restart_nodes([*server_names, "gateway0"])
         assert count_wrong_results(30) == 0
         assert count_attempts() == 0
         assert list_alert_series() == series

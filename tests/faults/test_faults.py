@@ -1,20 +1,22 @@
-"""Short fault runs on real processes, and planted violations that the checker must find. bench/faults.py has the long
-runs and the timing targets."""
+"""Short fault runs on real processes, and planted violations that the checker must find.
+
+bench/faults/run_scenarios.py has the long runs and the timing targets.
+"""
 
 import copy
 import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 import pytest
-from checker import find_violations
-from evidence import LoadRun, generate_trace, prepare_inputs
-from fault_cluster import run_program, start_fault_cluster, wait_until
-from injection import FAULT_KINDS, PAIR_FAULT_KINDS, Injector
+from harness.faults.checker import find_violations
+from harness.faults.cluster import start_fault_cluster
+from harness.faults.evidence import LoadRun, generate_trace, prepare_inputs
+from harness.faults.injection import FAULT_KINDS, PAIR_FAULT_KINDS, Injector
+from harness.polling import wait_until
+from harness.programs import REPOSITORY, run_program
 
-REPOSITORY = Path(__file__).resolve().parents[2]
 SESSION_TIMEOUT_S = 2
 SMALL_POOL = ["--server-set", "pool_bundle_count=2"]
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 import onnx
-from dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame, write_dataset
+from harness.dicom_files import convert_with_dcmtk, create_image_dataset, read_compressed_frame, write_dataset
 from onnx import TensorProto, helper, numpy_helper
 from PIL import Image
 from pydicom.dataset import Dataset

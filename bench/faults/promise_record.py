@@ -1,0 +1,171 @@
+"""Sends scans through gateways and records every exchange, for bench/faults/promise_check.py. Inject faults meanwhile.
+
+`publish` publishes and activates a model; an earlier model file rolls back. `load` sends Poisson arrivals by each of
+the gateway's interfaces in turn, and acts as the PACS. Each client retries until it has an outcome, at its
+gateway or, with --shared-spool, at the next one. Some scans are resent, raised in priority or corrected.
+After the load, each scan is requested and submitted again.
+
+Example:
+  scripts/bench faults/promise_record.py --record record publish first.twm --cluster fleet/cluster.toml
+  scripts/bench faults/promise_record.py --record record load --scans scans --pacs-host 0.0.0.0 --pacs-port 11112 \\
+      --gateway https://g0:14000 14002 --ca-certificate fleet/https.crt --token-file fleet/token
+"""
+
+import argparse
+import contextlib
+import json
+import ssl
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pynetdicom
+from harness.dicom_peers import parse_report
+from harness.faults.evidence import MODEL_NAME, generate_trace
+from harness.json_lines import Json, append_line
+from harness.programs import DEFAULT_BINARY, run_program
+from harness.promises.evidence import read_lines
+from harness.promises.identifiers import get_study_attributes
+from harness.promises.scans import DICOM_INTERFACES, ScanSource
+from promise_client import ScanClient
+
+PUBLISH_ATTEMPT_COUNT = 3
+REPORT_POLL_INTERVAL_S = 0.5
+REPETITION_THREAD_COUNT = 16
+MAX_PACS_ASSOCIATION_COUNT = 256
+
+
+def read_report(contents: bytes) -> Json:
+    """Returns one received copy, with a `body` like an HTTP response."""
+    dataset, items = parse_report(contents)
+    body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
+    body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
+    body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
+    body["predecessor_uids"] = [
+        str(instance.ReferencedSOPInstanceUID)
+        for study in dataset.get("PredecessorDocumentsSequence", [])
+        for series in study.ReferencedSeriesSequence
+        for instance in series.ReferencedSOPSequence
+    ]
+    study = {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
+    return {"source_uid": str(items["Source of Measurement"]), "study": study, "body": body, "end_time_s": time.time()}
+
+
+@contextlib.contextmanager
+def run_pacs(options: argparse.Namespace) -> Iterator[dict[str, str]]:
+    """Adds each received report to the record. Yields the growing map from a patient's name to the request id."""
+    request_ids: dict[str, str] = {}
+
+    def handle_store(event: pynetdicom.events.Event) -> int:
+        append_line(options.record / "reports.jsonl", report := read_report(event.encoded_dataset()))
+        request_ids[report["study"]["PatientName"]] = report["body"]["request_id"]
+        time.sleep(options.pacs_delay_s)
+        return 0
+
+    entity = pynetdicom.AE("PACS")
+    entity.maximum_associations = MAX_PACS_ASSOCIATION_COUNT
+    entity.supported_contexts = pynetdicom.StoragePresentationContexts
+    address = (options.pacs_host, options.pacs_port)
+    entity.start_server(address, block=False, evt_handlers=[(pynetdicom.evt.EVT_C_STORE, handle_store)])
+    try:
+        yield request_ids
+    finally:
+        entity.shutdown()
+
+
+def send_arrivals(options: argparse.Namespace, source: ScanSource) -> list[ScanClient]:
+    """Returns once each client has its outcome or has reached the deadline."""
+    trace = generate_trace(options.rate, options.duration_s, options.seed, hospitals=range(len(options.gateway)))
+    clients, futures, start_time_s = [], [], time.time()
+    with ThreadPoolExecutor(len(trace)) as executor:
+        for scan_index, request in enumerate(trace):
+            time_s = start_time_s + request["time_s"]
+            time.sleep(max(0, time_s - time.time()))
+            if options.stop_file and options.stop_file.exists() and options.stop_file.stat().st_mtime < time_s:
+                break
+            clients.append(ScanClient(options, source, scan_index, request["hospital"]))
+            clients[-1].record_arrival(time_s)
+            futures.append(executor.submit(clients[-1].run_request))
+    for future in futures:
+        future.result()
+    return clients
+
+
+def record_load(options: argparse.Namespace) -> None:
+    if not (activations := read_lines(options.record / "activations.jsonl")):
+        raise SystemExit(f"{options.record} has no activation; run `publish` first")
+    options.pinned_version = activations[0]["version"]
+    options.tls_context = ssl.create_default_context(cafile=options.ca_certificate)
+    options.token = options.token_file and options.token_file.read_text().strip()
+    options.deadline_time_s = time.time() + options.duration_s + options.timeout_s
+    options.gateway_indices = list(range(len(options.gateway)))
+    with run_pacs(options) as request_ids:
+        clients = [client for client in send_arrivals(options, ScanSource(options.scans)) if client.acknowledgement]
+        dicom_clients = [client.correction or client for client in clients if client.interface in DICOM_INTERFACES]
+        expected_names = {client.get_patient_name() for client in dicom_clients}
+        while not expected_names <= request_ids.keys() and time.time() < options.deadline_time_s:
+            time.sleep(REPORT_POLL_INTERVAL_S)
+        time.sleep(options.report_wait_s)
+        # A repeated submission would hide the loss of a scan, so each outcome must precede this time.
+        append_line(options.record / "repetition.jsonl", {"start_time_s": time.time()})
+        options.deadline_time_s += options.repetition_timeout_s
+        options.gateway_indices = [index for index in options.gateway_indices if index not in options.lost_gateway]
+        with ThreadPoolExecutor(REPETITION_THREAD_COUNT) as executor:
+            list(executor.map(lambda client: client.repeat_request(request_ids), clients))
+        time.sleep(options.report_wait_s)
+
+
+def record_activation(options: argparse.Namespace) -> None:
+    """An unconfirmed publish may have reached some servers, so `start_time_s` is that of the first attempt."""
+    activation: Json = {"model_file": options.model.name, "start_time_s": time.time(), "errors": []}
+    command = [options.binary, "model", "publish", options.model, "--cluster", options.cluster, "--activate", "--json"]
+    for _ in range(PUBLISH_ATTEMPT_COUNT):
+        try:
+            activation["version"] = json.loads(run_program(*command))["model_version"]
+        except RuntimeError as error:
+            activation["errors"].append(str(error))
+        else:
+            append_line(options.record / "activations.jsonl", activation | {"end_time_s": time.time()})
+            return
+    raise SystemExit("\n".join(activation["errors"]))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--record", type=Path, required=True, help="the output directory")
+    commands = parser.add_subparsers(required=True)
+    publish = commands.add_parser("publish")
+    publish.set_defaults(run_command=record_activation)
+    publish.add_argument(
+        "model", type=Path, help=f"compiled with --name {MODEL_NAME}; the first with --input-range 0,1"
+    )
+    publish.add_argument("--cluster", type=Path, required=True)
+    publish.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    load = commands.add_parser("load", description="The gateways' spools must hold no scan of an earlier run.")
+    load.set_defaults(run_command=record_load)
+    load.add_argument("--gateway", nargs=2, action="append", required=True, metavar=("URL", "DICOM_PORT"))
+    load.add_argument("--scans", type=Path, required=True, help="a directory of PNG files of the model's input size")
+    load.add_argument("--pacs-port", type=int, required=True, help="the port in the gateways' dicom.reports.address")
+    load.add_argument("--pacs-host", default="127.0.0.1", help="the address on which the PACS listens")
+    load.add_argument("--pacs-delay-s", type=float, default=0, help="keeps reports in delivery when a fault strikes")
+    load.add_argument("--shared-spool", action="store_true", help="the gateways have one database_url")
+    load.add_argument(
+        "--lost-gateway", type=int, action="append", default=[], help="an index that the repetition omits"
+    )
+    load.add_argument("--ca-certificate", type=Path)
+    load.add_argument("--token-file", type=Path)
+    load.add_argument("--rate", type=float, default=20, help="scans per second; gateway i has the weight 1 / (i + 1)")
+    load.add_argument("--duration-s", type=float, default=300)
+    load.add_argument("--stop-file", type=Path, help="its creation ends the arrivals before --duration-s")
+    load.add_argument("--timeout-s", type=float, default=120, help="for all outcomes and reports, after --duration-s")
+    load.add_argument("--repetition-timeout-s", type=float, default=120, help="extends --timeout-s for the repetition")
+    load.add_argument("--report-wait-s", type=float, default=5, help="for late reports, around the repetition")
+    load.add_argument("--seed", type=int, default=0)
+    options = parser.parse_args()
+    options.record.mkdir(parents=True, exist_ok=True)
+    options.run_command(options)
+
+
+if __name__ == "__main__":
+    main()

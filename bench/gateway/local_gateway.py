@@ -1,0 +1,71 @@
+"""The model, the images and the local gateway of the gateway benchmarks."""
+
+import contextlib
+import struct
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+import numpy as np
+import onnx
+from harness.cluster import Cluster
+from harness.programs import Program
+from onnx import TensorProto, helper, numpy_helper
+from PIL import Image
+
+INPUT_SIZE = 224
+LARGE_SIZE = 2500
+
+
+def encode_dicom(pixels: np.ndarray) -> bytes:
+    """Returns a 16-bit image as implicit little-endian DICOM."""
+    height, width = pixels.shape
+    numbers = {0x0002: 1, 0x0010: height, 0x0011: width, 0x0100: 16, 0x0101: 16, 0x0102: 15, 0x0103: 0}
+    elements = {(0x0028, element): struct.pack("<H", value) for element, value in numbers.items()}
+    elements[0x0008, 0x0016] = b"1.2.840.10008.5.1.4.1.1.1\0"
+    elements[0x0008, 0x0060], elements[0x0018, 0x0015] = b"CR", b"CHEST "
+    elements[0x0028, 0x0004] = b"MONOCHROME2 "
+    elements[0x7FE0, 0x0010] = pixels.astype("<u2").tobytes()
+    return b"".join(struct.pack("<HHI", *tag, len(value)) + value for tag, value in sorted(elements.items()))
+
+
+def compile_model(binary: Path, directory: Path) -> None:
+    generator = np.random.default_rng(1)
+    weights = generator.uniform(-0.1, 0.1, ((INPUT_SIZE // 8) ** 2, 3)).astype(np.float32)
+    graph = helper.make_graph(
+        [
+            helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8]),
+            helper.make_node("Flatten", ["pooled"], ["flat"]),
+            helper.make_node("Gemm", ["flat", "weights"], ["logits"]),
+        ],
+        "linear",
+        [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, INPUT_SIZE, INPUT_SIZE])],
+        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 3])],
+        [numpy_helper.from_array(weights, "weights")],
+    )
+    onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), directory / "linear.onnx")
+    (directory / "calibration").mkdir()
+    for index in range(16):
+        pixels = generator.integers(0, 256, (INPUT_SIZE, INPUT_SIZE), dtype=np.uint8)
+        Image.fromarray(pixels).save(directory / f"calibration/{index}.png")
+    flags = ["--name", "linear", "--calibration", directory / "calibration", "--output", directory / "linear.twm"]
+    flags += ["--input-range", "0,1", "--output-activation", "softmax", "--labels", "normal,bacterial,viral"]
+    Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags)
+
+
+@contextlib.contextmanager
+def start_gateway(
+    binary: Path, directory: Path, core_count: int, settings: Sequence[str] = (), pair_scans_per_s: float = 0
+) -> Iterator[Cluster]:
+    """Yields a cluster whose gateway0 serves the model in `directory`.
+
+    Dealers supply the pair, at `pair_scans_per_s` unless that is 0.
+    """
+    cluster = Cluster(Program(binary), directory / "cluster")
+    flags = ["--gateways", 1, "--gateway-cores", core_count, "--round-trip-ms", 0, "--bandwidth-mbit-s", 0]
+    summary = Program(binary).run_json_command("model", "inspect", directory / "linear.twm")
+    # The limit is per server, and the two servers alternate in receiving a bundle's large half.
+    flags += ["--dealers", 2, "--dealer-bandwidth-mbit-s", pair_scans_per_s * summary["dealer_bytes_per_scan"] * 4e-6]
+    flags += [f"--gateway-set={setting}" for setting in settings]
+    with cluster.run_nodes(*flags):
+        cluster.publish_model(directory / "linear.twm")
+        yield cluster

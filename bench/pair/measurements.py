@@ -1,0 +1,131 @@
+"""Measures one row on a local cluster of its own."""
+
+import itertools
+import json
+import statistics
+import subprocess
+import time
+from pathlib import Path
+
+from harness.programs import Program
+from rows import Row
+from sampled_cluster import MODEL_NAME, Sample, SampledCluster, start_cluster
+
+Figures = dict[str, float | None]
+
+LATENCY_TARGET_S = 3
+IDLE_SCAN_COUNT = 5
+SAMPLE_INTERVAL_S = 0.5
+# The share of a run in which queues fill. Rates, CPU time and bytes are taken after it.
+WARM_UP_SHARE = 0.2
+
+
+def measure_idle_latency(cluster: SampledCluster, scans: list[Path]) -> Figures:
+    first_latency_s = cluster.classify_scan(scans[0])
+    cluster.wait_until_idle()
+    latencies_s = []
+    for index in range(IDLE_SCAN_COUNT):
+        latencies_s.append(cluster.classify_scan(scans[(index + 1) % len(scans)]))
+        time.sleep(0.5)
+    return {
+        "first_scan_s": first_latency_s,
+        "idle_s": statistics.median(latencies_s),
+        "idle_max_s": max(latencies_s),
+        "reference_s": cluster.program.time_command("reference", cluster.model, scans[0]),
+    }
+
+
+def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
+    def get_increase(first: Sample, last: Sample, group: str, name: str) -> float:
+        return last.sum_counter(group, name) - first.sum_counter(group, name)
+
+    def count_scans(first: Sample, last: Sample) -> float:
+        return get_increase(first, last, "leader", "succeeded_attempts_total")
+
+    def sum_other_idle_time_s(sample: Sample) -> float:
+        return sum(sample.core_idle_times_s[-row.other_core_count :])
+
+    # The last sample follows the last result, so per-scan figures cover whole scans.
+    start, *running, end = samples
+    scan_count = count_scans(start, end)
+    steady = running[int(WARM_UP_SHARE * len(running)) :]
+    # From one completion to another, so that a window holds whole batches.
+    completions = [last for first, last in itertools.pairwise(steady) if count_scans(first, last) > 0]
+    first, last = completions[0], completions[-1]
+    elapsed_s = last.time_s - first.time_s
+    server_cpu_s = max(get_increase(first, last, group, "cpu_s") for group in ("leader", "follower"))
+    link_bits = 8 * get_increase(first, last, "leader", "peer_sent_bytes_total")
+    pool_levels = [sample.sum_counter("leader", "pool_bundle_count") / row.pair_count for sample in steady]
+    half_count = len(pool_levels) // 2
+    servers = end.groups["leader"] + end.groups["follower"]
+
+    def get_mean(name: str) -> float:
+        return statistics.mean(sample.sum_counter("leader", name) for sample in steady) / row.pair_count
+
+    return {
+        "served_per_s": count_scans(first, last) / elapsed_s,
+        "leader_cpu_s": get_increase(start, end, "leader", "cpu_s") / scan_count,
+        "follower_cpu_s": get_increase(start, end, "follower", "cpu_s") / scan_count,
+        "dealer_cpu_s": get_increase(start, end, "dealer", "cpu_s") / scan_count,
+        "peer_mb": get_increase(start, end, "follower", "written_bytes") / scan_count / 1e6,
+        "dealer_mb": get_increase(start, end, "dealer", "written_bytes") / scan_count / 1e6,
+        "cpu_idle": 1 - server_cpu_s / (elapsed_s * row.pair_count * row.server_core_count),
+        "other_cpu_idle": (sum_other_idle_time_s(last) - sum_other_idle_time_s(first))
+        / (elapsed_s * row.other_core_count),
+        "link_idle": 1 - link_bits / (elapsed_s * row.pair_count * row.bandwidth_mbit_s * 1e6),
+        "running_scans": get_mean("running_scan_count"),
+        "queued_scans": get_mean("queued_scan_count"),
+        "reserved_gib": get_mean("reserved_memory_bytes") / 2**30,
+        "pool_min": min(pool_levels),
+        "pool_early": statistics.mean(pool_levels[:half_count]),
+        "pool_late": statistics.mean(pool_levels[half_count:]),
+        "peak_gib": max(server["peak_resident_bytes"] for server in servers) / 2**30,
+    }
+
+
+def measure_load(cluster: SampledCluster, row: Row, scan_directory: Path, seed: int) -> Figures:
+    history_path = cluster.directory / "history.jsonl"
+    command = cluster.program.build_command(
+        *("load", "--cluster", cluster.file, "--scans", scan_directory, "--verify", cluster.model, "--json"),
+        *("--model", MODEL_NAME, "--rate", row.rate_scans_per_s, "--duration-s", row.duration_s, "--seed", seed),
+        *("--history", history_path, *row.load_flags),
+    )
+    cluster.wait_until_idle()
+    samples = [cluster.take_sample()]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as load:
+        assert load.stderr is not None
+        any(line.startswith("submitting") for line in load.stderr)
+        end_time_s = time.monotonic() + row.duration_s
+        while time.monotonic() < end_time_s and load.poll() is None:
+            samples.append(cluster.take_sample())
+            time.sleep(SAMPLE_INTERVAL_S)
+        output, errors = load.communicate()
+    # The command fails on a result that differs from the reference, and on a request without an answer.
+    if load.returncode != 0:
+        raise RuntimeError(f"twinfer load failed: {errors[-500:]}")
+    cluster.wait_until_idle()
+    samples.append(cluster.take_sample())
+
+    summary = json.loads(output)
+    records = map(json.loads, history_path.read_text().splitlines())
+    latencies_s = [record["latency_s"] for record in records if record["status"] == "succeeded"]
+    return {
+        "offered_per_s": summary["submitted_count"] / row.duration_s,
+        "p50_s": summary["latency_p50_s"],
+        "p99_s": summary["latency_p99_s"],
+        "miss_count": summary["submitted_count"] - len(latencies_s),
+        "result_p50_s": statistics.median(latencies_s),
+        "result_max_s": max(latencies_s),
+        "timely_per_s": sum(latency_s <= LATENCY_TARGET_S for latency_s in latencies_s) / row.duration_s,
+    } | summarize_samples(row, samples)
+
+
+def measure_row(program: Program, row: Row, model: Path, scan_directory: Path, seed: int) -> Figures:
+    start_time_s = time.monotonic()
+    with start_cluster(program, row.build_cluster_flags()) as cluster:
+        figures: Figures = {"start_s": time.monotonic() - start_time_s, "publish_s": cluster.time_publication(model)}
+        if row.measures_idle_latency:
+            figures |= measure_idle_latency(cluster, sorted(scan_directory.rglob("*.png")))
+        if row.rate_scans_per_s > 0:
+            figures |= measure_load(cluster, row, scan_directory, seed)
+    return figures

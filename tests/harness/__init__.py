@@ -1,0 +1,1 @@
+"""What tests and benchmarks share: local clusters, their metrics, their peers, and faults."""
