@@ -127,6 +127,8 @@ def create_https_credentials(options: argparse.Namespace) -> None:
 
 
 def get_gateway_keys(options: argparse.Namespace, gateway: Node) -> dict[str, object]:
+    if options.loopback_gateways:
+        return {"default_model": "chest", "listen_address": f"127.0.0.1:{gateway.port}"}
     return {
         "default_model": "chest",
         "http.certificate": "../../https.crt",
@@ -199,6 +201,7 @@ def parse_arguments() -> argparse.Namespace:
         parser.add_argument(f"--party{party}-hosts", type=parse_hosts, required=True, help="used in turn")
         parser.add_argument(f"--party{party}-dealer-hosts", type=parse_hosts, default=[], help="in that party's region")
     parser.add_argument("--gateway-hosts", type=parse_hosts, default=[], help="one gateway on each")
+    parser.add_argument("--loopback-gateways", action="store_true", help="plain HTTP, for `load --gateway-url`")
     parser.add_argument("--pairs", type=parse_count, help="default: one per host of party 0")
     parser.add_argument("--dealers", type=parse_count, help="default: one per dealer host")
     parser.add_argument("--hospitals", type=parse_count, default=40)
@@ -229,7 +232,7 @@ def main() -> None:
         list(executor.map(lambda name: create_authority(options, name), {member.organisation for member in members}))
         list(executor.map(lambda member: create_credentials(options, member), members))
         (options.output / "cluster.toml").write_text(format_cluster_file(options.output, servers, dealers, clients))
-        if options.gateway_hosts:
+        if options.gateway_hosts and not options.loopback_gateways:
             create_https_credentials(options)
         list(executor.map(lambda node: write_node_file(options, node), nodes))
     (options.output / "nodes.json").write_text(json.dumps(list(map(dataclasses.asdict, nodes)), indent=2))

@@ -1,7 +1,7 @@
 """Runs one host's node of a fleet from tools/create_fleet.py, and injects that node's part of a seeded fault schedule.
 
 Every host derives the same schedule, so start all with equal arguments and synchronized clocks.
-Example: bench/fleet_faults.py --fleet fleet --host a0 --start-time 1800000000 --duration-s 600
+Example: scripts/bench fleet/inject_faults.py --fleet fleet --host a0 --start-time 1800000000 --duration-s 600
 """
 
 import argparse
