@@ -15,6 +15,7 @@ namespace twinfer {
 namespace {
 
 constexpr std::align_val_t kAlignment{64};
+constexpr size_t kHugePageBytes = 2 << 20;
 constexpr size_t kSizeClassesPerDoubling = 16;
 
 size_t round_up_to_size_class(size_t byte_count) {
@@ -22,13 +23,16 @@ size_t round_up_to_size_class(size_t byte_count) {
   return std::max(byte_count, (byte_count + step - 1) / step * step);  // The sum can overflow.
 }
 
+void advise_whole_pages(void* data, size_t byte_count, int advice) {
+  static const auto kPageBytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
+  if (std::align(kPageBytes, kPageBytes, data, byte_count) != nullptr) {
+    madvise(data, byte_count / kPageBytes * kPageBytes, advice);
+  }
+}
+
 // The address range returns to malloc, so the number of mappings does not grow with the number of blocks.
 void free_pages_and_block(void* data, size_t capacity) {
-  static const auto kPageBytes = static_cast<size_t>(sysconf(_SC_PAGESIZE));
-  void* first_page = data;
-  if (std::align(kPageBytes, kPageBytes, first_page, capacity) != nullptr) {
-    madvise(first_page, capacity / kPageBytes * kPageBytes, MADV_DONTNEED);
-  }
+  advise_whole_pages(data, capacity, MADV_DONTNEED);
   ::operator delete(data, kAlignment);
 }
 
@@ -107,6 +111,12 @@ void BufferCache::evict_blocks(std::unique_lock<std::mutex>& lock, uint64_t min_
     lock.unlock();
     free_pages_and_block(block.data, capacity);
     lock.lock();
+  }
+}
+
+void request_huge_pages(std::span<uint8_t> bytes) {
+  if (bytes.size() >= kHugePageBytes) {
+    advise_whole_pages(bytes.data(), bytes.size(), MADV_HUGEPAGE);
   }
 }
 

@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <span>
 
 namespace twinfer {
 
@@ -55,6 +56,9 @@ class BufferCache {
   uint64_t next_sequence_number_ = 0;
   uint64_t idle_sequence_number_ = 0;  // `next_sequence_number_` at the last evict_idle_blocks().
 };
+
+// Advises the kernel to use huge pages for the untouched part of `bytes`. For long-lived tables with random accesses.
+void request_huge_pages(std::span<uint8_t> bytes);
 
 // The cache behind every SecretArray.
 BufferCache& get_buffer_cache();

@@ -16,6 +16,7 @@ struct Base {
   Block matrix_key{};
   uint64_t iteration_number = 0;  // Of the iteration that will consume the base.
   BlockArray cots;                // Empty after a move.
+  BlockArray next_cots;           // The memory for the next base. It holds nothing between two extensions.
 };
 
 struct SenderBase : Base {

@@ -36,7 +36,7 @@ TEST_F(BaseOtTest, TheProductionParametersUseRistretto255) {
   // The generator's encoding in RFC 9496, appendix A.1.
   EXPECT_EQ(fmt::format(
                 "{:02x}",
-                fmt::join(get_bytes(get_ferret_b11_parameters().base_ot_group->multiply_generator({Block{1, 0}})), "")),
+                fmt::join(get_bytes(get_ferret_b12_parameters().base_ot_group->multiply_generator({Block{1, 0}})), "")),
             "e2f2ae0a6abc4e71a884a961c500515f58e30b6aa582dd8db6a65945e08d2d76");
 }
 

@@ -38,6 +38,10 @@ struct BlockVector {
   BlockVector operator+(BlockVector other) const {
     return {{value.low + other.value.low, value.high + other.value.high}};
   }
+  template <int kBitCount>
+  BlockVector shift_left() const {
+    return {{value.low << kBitCount, value.high << kBitCount}};
+  }
   BlockVector swap_halves() const { return {{value.high, value.low}}; }
   BlockVector get_choice_masks() const { return {Block{UINT64_MAX, UINT64_MAX}.multiply_by_bit(value.low & 1)}; }
   BlockVector keep_if_equal(BlockVector left, BlockVector right) const {
@@ -98,6 +102,11 @@ struct BlockVector {
   HWY_INLINE BlockVector operator&(BlockVector other) const { return {hn::And(value, other.value)}; }
   // Adds the low halves and the high halves, without a carry between them.
   HWY_INLINE BlockVector operator+(BlockVector other) const { return {hn::Add(value, other.value)}; }
+  // Shifts each half.
+  template <int kBitCount>
+  HWY_INLINE BlockVector shift_left() const {
+    return {hn::ShiftLeft<kBitCount>(value)};
+  }
   HWY_INLINE BlockVector swap_halves() const { return {hn::Shuffle01(value)}; }
   // Copies bit 0 to all bits.
   HWY_INLINE BlockVector get_choice_masks() const {

@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include "base/buffer_cache.h"
 #include "ot/kernels.h"
 #include "ot/message.h"
 
@@ -22,7 +23,11 @@ void expand_seed(const Context& context, const Seed& seed, uint64_t stream_index
 void initialize_base(const Parameters& parameters, const Context& context, Base& base) {
   base.parameters = &parameters;
   base.context = context;
-  base.cots = BlockArray(parameters.get_base_size());
+  // With small pages, TLB misses in the LPN table double the time of an extension.
+  for (BlockArray* cots : {&base.cots, &base.next_cots}) {
+    *cots = BlockArray(parameters.get_base_size());
+    request_huge_pages(get_array_bytes(*cots));
+  }
 }
 
 BaseOt get_base_ot(const Base& base, size_t ot_index) {

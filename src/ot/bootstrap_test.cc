@@ -19,7 +19,7 @@ using testing::run_bootstrap;
 const Parameters& kParameters = testing::get_test_parameters();
 
 TEST(BootstrapTest, GivesDistinctCorrelatedOtsWithUniformChoices) {
-  for (const Parameters* parameters : {&kParameters, &get_ferret_b11_parameters()}) {
+  for (const Parameters* parameters : {&kParameters, &get_ferret_b12_parameters()}) {
     const BasePair bases = *run_bootstrap(1, testing::keep_message, *parameters);
     const Block delta = bases.sender.delta[0];
     EXPECT_EQ(delta.get_bit(0), 1U);

@@ -50,8 +50,8 @@ Extension::Extension(Base base, BlockArray delta, size_t batch_count)
       batch_count_(batch_count),
       base_(std::move(base)),
       public_key_(base_.context.hash_fields(Label::kPublicKey)[0]),
-      cots_{std::move(base_.cots), BlockArray(parameters_.get_base_size())} {
-  TWINFER_CHECK(cots_[0].size() == parameters_.get_base_size());
+      cots_{std::move(base_.cots), std::move(base_.next_cots)} {
+  TWINFER_CHECK(cots_[0].size() == parameters_.get_base_size() && cots_[1].size() == cots_[0].size());
   for (const size_t segment_count : get_segment_counts(parameters_, batch_count)) {
     iterations_.emplace_back(segment_count);
   }
@@ -67,10 +67,8 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
   const BlockArray& base_cots = cots_[iteration_index % 2];
   const size_t group_size = parameters_.get_group_size();
   const size_t correction_count = parameters_.get_corrections_per_group();
-  const size_t matrix_blocks_per_group =
-      group_size / parameters_.instance_count * kTapCount * sizeof(uint32_t) / sizeof(Block);
+  const size_t matrix_blocks_per_group = group_size / kTreesPerGroup * kTapCount * sizeof(uint32_t) / sizeof(Block);
   BlockArray output_cots(group_size);
-  SecretArray<PadBatch> batch(1);
 
   Digest transcript = base_.context.hash_fields(Label::kSegment, iteration_number, uint64_t{segment_index});
   Secret<CheckSums> sums{sum_masks(&base_cots[parameters_.get_mask_offset(segment_index)])};
@@ -96,40 +94,39 @@ void Extension::expand_segment(size_t iteration_index, size_t segment_index, std
     transcript = hash_parts({get_bytes(transcript), correction_bytes});
     const KeyStream matrix{base_.matrix_key,
                            create_counter(Domain::kMatrix, iteration_number, group_index * matrix_blocks_per_group)};
-    const Secret<CheckSums> group_sums{kernels.encode_rows(parameters_, matrix, base_cots.data(), transcript[0], cots)};
+    const RowGroup rows{parameters_.log_dimension, matrix, base_cots.data(), transcript[0], cots};
+    const Secret<CheckSums> group_sums{encode_group(iteration_index, group_index, rows, sink)};
     sums.value.cot_sum ^= group_sums.value.cot_sum;
     sums.value.choice_sum ^= group_sums.value.choice_sum;
-
-    if (!is_refill) {
-      const size_t first_batch_index =
-          iteration_index * get_batches_per_iteration(parameters_) +
-          (group_index - parameters_.get_base_group_count()) * parameters_.get_batches_per_group();
-      store_pads(iteration_number, first_batch_index, group_index, cots.data(), batch[0], sink);
-    }
   }
   iteration.cot_sums[segment_index] = sums.value.cot_sum;
   iteration.choice_sums[segment_index] = sums.value.choice_sum;
   if (iteration.segments.complete_unit() && &iteration == &iterations_.back()) {
-    cots_[iteration_index % 2] = {};  // Wiped here, so that take_next_base() is cheap.
+    // Wiped here, so that take_next_base() is cheap.
+    explicit_bzero(cots_[iteration_index % 2].data(), base_cots.size() * sizeof(Block));
   }
 }
 
-void Extension::store_pads(uint64_t iteration_number, size_t first_batch_index, size_t group_index, const Block* cots,
-                           PadBatch& batch, const PadSink& sink) const {
+CheckSums Extension::encode_group(size_t iteration_index, size_t group_index, const RowGroup& rows,
+                                  const PadSink& sink) const {
   const Kernels& kernels = get_kernels();
+  if (group_index < parameters_.get_base_group_count()) {
+    return kernels.encode_rows(rows, nullptr);
+  }
   std::vector<Block> keys(parameters_.get_batches_per_group());
+  const uint64_t iteration_number = base_.iteration_number + iteration_index;
   kernels.generate_blocks({public_key_, create_counter(Domain::kPadKey, iteration_number, group_index * keys.size())},
                           keys);
-  for (size_t index = 0; index < keys.size() && first_batch_index + index < batch_count_; ++index) {
-    const Block* batch_cots = cots + index * kBatchOtCount;
-    kernels.hash_batch(keys[index], batch_cots, {}, batch.pads[0]);
-    if (delta_.empty()) {
-      kernels.extract_choices(batch_cots, batch.choices);
-    } else {
-      kernels.hash_batch(keys[index], batch_cots, delta_[0], batch.pads[1]);
+  const size_t first_batch_index = iteration_index * get_batches_per_iteration(parameters_) +
+                                   (group_index - parameters_.get_base_group_count()) * keys.size();
+  Secret<PadBatch> batch;
+  const auto store_batch = [&](size_t index) {
+    if (first_batch_index + index < batch_count_) {
+      sink(first_batch_index + index, batch.value);
     }
-    sink(first_batch_index + index, batch);
-  }
+  };
+  const PadOutput pads{keys.data(), delta_.empty() ? nullptr : delta_.data(), &batch.value, store_batch};
+  return kernels.encode_rows(rows, &pads);
 }
 
 Digest Extension::hash_cot_sums(size_t iteration_index) {
@@ -142,6 +139,7 @@ Base Extension::take_next_base() {
   TWINFER_CHECK(
       std::ranges::all_of(iterations_, [](const Iteration& iteration) { return iteration.check.is_complete(); }));
   base_.cots = std::move(cots_[iterations_.size() % 2]);
+  base_.next_cots = std::move(cots_[1 - iterations_.size() % 2]);
   TWINFER_CHECK(!base_.cots.empty());
   base_.iteration_number += iterations_.size();
   return std::move(base_);

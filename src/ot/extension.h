@@ -31,13 +31,6 @@
 
 namespace twinfer::ot {
 
-// kBatchOtCount random OTs.
-struct alignas(64) PadBatch {
-  // The sender's pads for the choices 0 and 1. The receiver has only pads[0], which is the chosen one.
-  std::array<BatchWords, 2> pads;
-  BatchWords choices;  // 0 or 1, at the receiver.
-};
-
 // Stores the OTs of one extension. They are unchecked, and nothing may read them, until the receiver has verified every
 // iteration. Called concurrently, once per batch.
 using PadSink = std::function<void(size_t batch_index, const PadBatch& batch)>;
@@ -76,8 +69,8 @@ class Extension {
   std::deque<Iteration> iterations_;
 
  private:
-  void store_pads(uint64_t iteration_number, size_t first_batch_index, size_t group_index, const Block* cots,
-                  PadBatch& batch, const PadSink& sink) const;
+  // Leaves the COTs of the next base in `rows.cots`, and stores the pads of any other group.
+  CheckSums encode_group(size_t iteration_index, size_t group_index, const RowGroup& rows, const PadSink& sink) const;
 
   size_t batch_count_;
   Base base_;  // Without its COTs.

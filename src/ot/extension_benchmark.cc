@@ -1,6 +1,7 @@
 // Set TWINFER_INSTRUCTION_SET to measure another instruction set.
 #include <benchmark/benchmark.h>
 
+#include "base/buffer_cache.h"
 #include "ot/known_answer.h"
 #include "ot/testing/parameters.h"
 #include "ring/instruction_set.h"
@@ -8,7 +9,7 @@
 namespace twinfer::ot {
 namespace {
 
-const Parameters& kParameters = get_ferret_b11_parameters();
+const Parameters& kParameters = get_ferret_b12_parameters();
 
 BasePair create_bases(const Parameters& parameters) {
   return *run_local_bootstrap(parameters, {}, {{1}}, {{2}}, [](MessageKind, size_t, Bytes) {});
@@ -54,17 +55,20 @@ void measure_extension(benchmark::State& state) {
   report_time_per_ot(state, 2 * kBatchCount * kBatchOtCount);
 }
 
-enum class Kernel { kSenderTrees, kReceiverTrees, kEncoding, kHash };
+enum class Kernel { kSenderTrees, kReceiverTrees, kEncoding };
 
 // One group.
 void measure_kernel(benchmark::State& state, Kernel kernel) {
   const Kernels& kernels = get_kernels();
   BlockArray base(kParameters.get_base_size());
   BlockArray cots = BlockArray::create_zeroed(kParameters.get_group_size());
+  request_huge_pages(get_array_bytes(base));
   kernels.generate_blocks({}, base);
   std::vector<Block> corrections(kParameters.get_corrections_per_group());
   const TreeGroup trees{kParameters.tree_depth, {}, base.data(), corrections.data(), cots.data()};
   PadBatch batch;
+  const auto ignore_batch = [](size_t) {};
+  const PadOutput pads{base.data(), nullptr, &batch, ignore_batch};
   while (state.KeepRunning()) {
     switch (kernel) {
       case Kernel::kSenderTrees:
@@ -74,12 +78,9 @@ void measure_kernel(benchmark::State& state, Kernel kernel) {
         kernels.expand_receiver_trees(trees);
         break;
       case Kernel::kEncoding:
-        kernels.encode_rows(kParameters, {{static_cast<uint64_t>(state.iterations()), 0}}, base.data(), {}, cots);
-        break;
-      case Kernel::kHash:
-        for (size_t first = 0; first < cots.size(); first += kBatchOtCount) {
-          kernels.hash_batch({}, &cots[first], {}, batch.pads[0]);
-        }
+        kernels.encode_rows(
+            {kParameters.log_dimension, {{static_cast<uint64_t>(state.iterations()), 0}}, base.data(), {}, cots},
+            &pads);
     }
   }
   report_time_per_ot(state, cots.size());
@@ -90,13 +91,12 @@ const bool kIsRestricted = [] {
   return true;
 }();
 
-BENCHMARK_CAPTURE(measure_bootstrap, ferret_b11, kParameters)->Unit(benchmark::kMillisecond);
+BENCHMARK_CAPTURE(measure_bootstrap, ferret_b12, kParameters)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(measure_bootstrap, test_parameters, testing::get_test_parameters())->Unit(benchmark::kMillisecond);
 BENCHMARK(measure_extension)->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(measure_kernel, sender_trees, Kernel::kSenderTrees);
 BENCHMARK_CAPTURE(measure_kernel, receiver_trees, Kernel::kReceiverTrees);
-BENCHMARK_CAPTURE(measure_kernel, encoding_and_check, Kernel::kEncoding);
-BENCHMARK_CAPTURE(measure_kernel, hash, Kernel::kHash);
+BENCHMARK_CAPTURE(measure_kernel, receiver_encoding, Kernel::kEncoding);
 
 }  // namespace
 }  // namespace twinfer::ot

@@ -35,20 +35,19 @@ Result<BasePair> run_extension(BasePair bases, RecordedPads& pads, const Message
 // One segment of two small groups per iteration, for tests with many trials.
 Parameters create_minimal_parameters() {
   Parameters parameters = kParameters;
-  parameters.log_dimension = 6;
+  parameters.log_dimension = 5;
   parameters.tree_depth = 7;
   parameters.groups_per_segment = 2;
   parameters.max_segment_count = 1;
   return parameters;
 }
 
-TEST(ExtensionTest, FerretB11HasThePublishedSizes) {
-  const Parameters& parameters = get_ferret_b11_parameters();
-  const size_t tree_count =
-      parameters.max_segment_count * parameters.groups_per_segment * kTreesPerGroup / parameters.instance_count;
-  EXPECT_EQ(tree_count, 3800U);
-  EXPECT_EQ(tree_count << parameters.tree_depth, 7782400U);
-  EXPECT_EQ(parameters.log_dimension, 18U);
+TEST(ExtensionTest, FerretB12HasThePublishedSizes) {
+  const Parameters& parameters = get_ferret_b12_parameters();
+  const size_t tree_count = parameters.max_segment_count * parameters.groups_per_segment;
+  EXPECT_EQ(tree_count, 4100U);
+  EXPECT_EQ(tree_count << parameters.tree_depth, 16793600U);
+  EXPECT_EQ(parameters.log_dimension, 19U);
 }
 
 TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
@@ -57,7 +56,7 @@ TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {
   EXPECT_THAT(get_segment_counts(kParameters, 29), ElementsAre(2));
   EXPECT_THAT(get_segment_counts(kParameters, kBatchesPerIteration), ElementsAre(4));
   EXPECT_THAT(get_segment_counts(kParameters, 2 * kBatchesPerIteration + 1), ElementsAre(4, 4, 1));
-  EXPECT_THAT(get_segment_counts(get_ferret_b11_parameters(), 1), ElementsAre(8));
+  EXPECT_THAT(get_segment_counts(get_ferret_b12_parameters(), 1), ElementsAre(30));
 }
 
 // Compares every message and pad of consecutive extensions with the reference, which uses nothing twice.
@@ -95,20 +94,17 @@ TEST(ExtensionTest, EqualsTheReferenceOverSeveralBundles) {
   expect_reference_values(kParameters, {kBatchesPerIteration + 1, 30});
 }
 
-TEST(ExtensionTest, EqualsTheReferenceOnEveryTargetWithTwoAndFourInstances) {
-  for (const size_t instance_count : {2, 4}) {
-    Parameters parameters = create_minimal_parameters();
-    parameters.instance_count = instance_count;
-    parameters.max_segment_count = 3;
-    ring::testing::for_each_target([&] { expect_reference_values(parameters, {7, 1}); });
-  }
+TEST(ExtensionTest, EqualsTheReferenceOnEveryTarget) {
+  Parameters parameters = create_minimal_parameters();
+  parameters.max_segment_count = 3;
+  ring::testing::for_each_target([&] { expect_reference_values(parameters, {7, 1}); });
 }
 
 // A change of these digests makes servers of different releases refuse each other.
 TEST(ExtensionTest, EveryTargetHasTheKnownAnswer) {
   ring::testing::for_each_target([] {
-    EXPECT_EQ(fmt::format("{:02x}", fmt::join(get_bytes(compute_known_answer(get_ferret_b11_parameters())), "")),
-              "23c9c7792783cd1a8b7840e4037fc98af9680d809e693ba40a09f96c2e9fc242");
+    EXPECT_EQ(fmt::format("{:02x}", fmt::join(get_bytes(compute_known_answer(get_ferret_b12_parameters())), "")),
+              "15bd392deacd27c16caa7c28f7924cd7bd59e1cb61b74e727f856accd19f80ae");
   });
   Parameters larger = kParameters;
   ++larger.log_dimension;
@@ -139,7 +135,7 @@ TEST(ExtensionTest, EachTreeHasOneIndependentNoiseBit) {
           bit_counts[bit] += (positions[tree][0] >> bit) & 1;
         }
       }
-      // Trees 0 and 1 are the two instances of the same rows, and so are trees 2 and 3.
+      // The trees are different instances of the same rows.
       coincidence_count += (positions[0] == positions[1]) + (positions[2] == positions[3]);
       pair_count += 2;
     }

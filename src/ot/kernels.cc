@@ -118,32 +118,6 @@ Block sum_products(std::span<const Block> left, std::span<const Block> right) {
   return sum.reduce_sum() ^ remainder.reduce_sum();
 }
 
-// The sums of the check, over consecutive COTs.
-template <typename Vector>
-class CotSum {
- public:
-  HWY_INLINE explicit CotSum(const Block& key) : reader_({.key = key}), choice_sum_(Vector::broadcast_block({})) {}
-
-  template <size_t kCotCount>
-  HWY_INLINE void add_cots(const Block* cots) {
-    Vector coefficients[kCotCount / Vector::kLaneCount];
-    reader_.read_vectors(coefficients);
-    for (const Vector& coefficient : coefficients) {
-      const Vector values = Vector::load_blocks(cots);
-      cot_sum_.add_products(coefficient, values);
-      choice_sum_ = choice_sum_ ^ (coefficient & values.get_choice_masks());
-      cots += Vector::kLaneCount;
-    }
-  }
-
-  HWY_INLINE CheckSums reduce_sums() const { return {cot_sum_.reduce_sum(), sum_lanes(choice_sum_)}; }
-
- private:
-  StreamReader<Vector> reader_;
-  ProductSum<Vector> cot_sum_;
-  Vector choice_sum_;
-};
-
 // Replaces each x by AES(s(x)) ^ s(x), which is circular correlation robust.
 template <typename Vector, size_t kCount>
 HWY_INLINE void hash_vectors(const Cipher<Vector>& cipher, Vector (&vectors)[kCount]) {
@@ -174,15 +148,15 @@ class TreeExpansion {
 
   // The receiver passes zero for `delta`.
   HWY_INLINE void expand_trees(size_t depth, const Block& delta) {
-    const Vector without_choice = Vector::broadcast_block({~uint64_t{1}, UINT64_MAX});
-    const Vector root = load_value(cots_, 0) ^ (load_value(corrections_, 0) & without_choice);
+    const Vector root = load_value(cots_, 0) ^ clear_choices(load_value(corrections_, 0));
     store_value(root, nodes_, 0);
     store_value(root ^ Vector::broadcast_block(delta), nodes_, 1);
     descend_path(root, 1);
     for (size_t level = 1; level < depth; ++level) {
       const size_t node_count = size_t{1} << level;
-      const Vector left_sum =
-          node_count < kUnrollCount * 2 ? expand_level<2>(node_count) : expand_level<kUnrollCount>(node_count);
+      const Vector left_sum = node_count < kUnrollCount * 2     ? expand_level<2>(node_count)
+                              : kIsSender && level + 1 == depth ? expand_level<kUnrollCount, true>(node_count)
+                                                                : expand_level<kUnrollCount>(node_count);
       const Vector cot = load_value(cots_, level);
       if constexpr (kIsSender) {
         store_value(left_sum ^ cot, corrections_, level);
@@ -191,21 +165,15 @@ class TreeExpansion {
         descend_path(cot, node_count);
       }
     }
-
-    const size_t leaf_count = size_t{1} << depth;
-    const Vector noise_bit = Vector::broadcast_block({1, 0});
-    Vector indices = broadcast_index(0);
-    for (size_t index = 0; index < leaf_count; ++index) {
-      Vector leaf = load_node(index, indices, broadcast_index(leaf_count / 2 - 1)) & without_choice;
-      if constexpr (!kIsSender) {
-        leaf = leaf ^ noise_bit.keep_if_equal(indices, punctured_indices_);
-      }
-      store_value(leaf, nodes_, index);
-      indices = indices + broadcast_index(1);
+    if constexpr (!kIsSender) {
+      add_noise(size_t{1} << depth);
     }
   }
 
  private:
+  static HWY_INLINE Vector clear_choices(Vector value) {
+    return value & Vector::broadcast_block({~uint64_t{1}, UINT64_MAX});
+  }
   static HWY_INLINE Vector broadcast_index(uint64_t index) { return Vector::broadcast_block({index, index}); }
   static HWY_INLINE Vector load_value(const Block* values, size_t index) {
     return Vector::load_blocks(values + index * kTreesPerGroup);
@@ -227,8 +195,18 @@ class TreeExpansion {
     return kIsSender ? node : node ^ error_.keep_if_equal(indices & parent_mask, parent_indices_);
   }
 
+  HWY_INLINE void add_noise(size_t leaf_count) const {
+    const Vector noise_bit = Vector::broadcast_block({1, 0});
+    Vector indices = broadcast_index(0);
+    for (size_t index = 0; index < leaf_count; ++index) {
+      const Vector leaf = clear_choices(load_node(index, indices, broadcast_index(leaf_count / 2 - 1)));
+      store_value(leaf ^ noise_bit.keep_if_equal(indices, punctured_indices_), nodes_, index);
+      indices = indices + broadcast_index(1);
+    }
+  }
+
   // Returns the sum of the left children.
-  template <size_t kCount>
+  template <size_t kCount, bool kClearsChoices = false>
   HWY_INLINE Vector expand_level(size_t node_count) const {
     const Vector parent_mask = broadcast_index(node_count / 2 - 1);
     Vector indices = broadcast_index(0);
@@ -242,8 +220,9 @@ class TreeExpansion {
       }
       hash_vectors(cipher_, children);
       for (size_t index = 0; index < kCount; ++index) {
-        store_value(children[index], nodes_, first + index);
-        store_value(children[index] ^ parents[index], nodes_, node_count + first + index);
+        const Vector right = children[index] ^ parents[index];
+        store_value(kClearsChoices ? clear_choices(children[index]) : children[index], nodes_, first + index);
+        store_value(kClearsChoices ? clear_choices(right) : right, nodes_, node_count + first + index);
         left_sum = left_sum ^ children[index];
       }
     }
@@ -271,109 +250,150 @@ void expand_receiver_trees(const TreeGroup& trees) {
   expand_trees<Vector, false>(trees, {});
 }
 
-constexpr size_t kStepRowCount = 64;
-constexpr size_t kStepTapCount = kStepRowCount * kTapCount;
-
+// Applies the LPN code to consecutive rows, and prefetches the table's entries for later ones.
 template <typename Vector>
-HWY_INLINE void read_step_taps(StreamReader<Vector>& reader, size_t log_dimension, uint32_t* taps) {
-  constexpr size_t kTapsPerVector = 4 * Vector::kLaneCount;
-  const uint64_t mask = ((uint64_t{1} << log_dimension) - 1) * 0x0000000100000001;
-  for (size_t first = 0; first < kStepTapCount; first += kUnrollCount * kTapsPerVector) {
-    Vector vectors[kUnrollCount];
-    reader.read_vectors(vectors);
-    for (size_t index = 0; index < kUnrollCount; ++index) {
-      const Vector masked = vectors[index] & Vector::broadcast_block({mask, mask});
-      std::memcpy(&taps[first + index * kTapsPerVector], &masked, sizeof(masked));
-    }
-  }
-}
+class RowEncoder {
+ public:
+  // The COTs of one call of encode_unit().
+  static constexpr size_t kUnitSize = kUnrollCount * Vector::kLaneCount;
 
-// Also prefetches for a later row, whose taps follow in `taps`.
-template <size_t kInstanceCount>
-HWY_INLINE void encode_row(const Block* table, const uint32_t* taps, Block* row) {
-  constexpr size_t kPrefetchTapCount = 120;
-  constexpr size_t kHalfCount = 2 * kInstanceCount;
-  for (size_t tap = 0; tap < kTapCount; ++tap) {
-    __builtin_prefetch(table + taps[kPrefetchTapCount + tap] * kInstanceCount);
+  HWY_INLINE explicit RowEncoder(const RowGroup& rows)
+      : reader_(rows.matrix), table_(&rows.table->low), leaves_(&rows.cots.data()->low) {
+    const uint64_t mask = ((uint64_t{1} << rows.log_dimension) - 1) * 0x0000000100000001;
+    tap_mask_ = Vector::broadcast_block({mask, mask});
+    generate_offsets();
   }
-  const hn::CappedTag<uint64_t, kHalfCount> tag;
-  const auto* table_halves = reinterpret_cast<const uint64_t*>(table);
-  auto* row_halves = reinterpret_cast<uint64_t*>(row);
-  for (size_t half = 0; half < kHalfCount; half += hn::Lanes(tag)) {
-    auto sum = hn::LoadU(tag, row_halves + half);
-    for (size_t tap = 0; tap < kTapCount; ++tap) {
-      sum = hn::Xor(sum, hn::LoadU(tag, table_halves + taps[tap] * kHalfCount + half));
-    }
-    hn::StoreU(sum, tag, row_halves + half);
-  }
-}
 
-// The table exceeds the L2 cache, so the rows wait for loads. The check's arithmetic runs between them, on the COTs of
-// the previous step, and so takes almost no time. See journal/ot-kernels.md.
-template <typename Vector, size_t kInstanceCount>
-CheckSums encode_instances(size_t log_dimension, const KeyStream& matrix, const Block* table, const Block& check_key,
-                           std::span<Block> cots) {
-  constexpr size_t kStepSize = kStepRowCount * kInstanceCount;
-  constexpr size_t kUnitSize = std::max(Vector::kLaneCount, kInstanceCount);
-  TWINFER_CHECK(!cots.empty() && cots.size() % kStepSize == 0);
-  StreamReader<Vector> reader(matrix);
-  CotSum<Vector> sum(check_key);
-  // The taps of this step and of the next, so that prefetching continues across steps.
-  HWY_ALIGN uint32_t taps[2 * kStepTapCount];
-  read_step_taps(reader, log_dimension, taps + kStepTapCount);
-  for (size_t first = 0; first < cots.size(); first += kStepSize) {
-    std::copy_n(taps + kStepTapCount, kStepTapCount, taps);
-    read_step_taps(reader, log_dimension, taps + kStepTapCount);
-    const uint32_t* row_taps = taps;
-    for (size_t index = first; index < first + kStepSize; index += kUnitSize) {
-      for (size_t offset = 0; offset < kUnitSize; offset += kInstanceCount, row_taps += kTapCount) {
-        encode_row<kInstanceCount>(table, row_taps, &cots[index + offset]);
+  // `first_index` is 0 in the first call, and rises by kUnitSize.
+  HWY_INLINE void encode_unit(size_t first_index, Block* cots) {
+    if (first_index % kStepSize == 0) {
+      for (size_t index = 0; index < kStepTapCount; index += kTapsPerVector) {
+        hwy::CopyBytes<sizeof(Vector)>(&offsets_[kStepTapCount + index], &offsets_[index]);
       }
-      if (first > 0) {
-        sum.template add_cots<kUnitSize>(&cots[index - kStepSize]);
+      generate_offsets();
+    }
+    const hn::CappedTag<uint64_t, kRowWordCount> tag;
+    const uint32_t* offsets = &offsets_[first_index % kStepSize / kTreesPerGroup * kTapCount];
+#pragma GCC unroll 8
+    for (size_t first_word = 0; first_word < 2 * kUnitSize; first_word += kRowWordCount, offsets += kTapCount) {
+      for (size_t tap = 0; tap < kTapCount; ++tap) {
+        __builtin_prefetch(table_ + offsets[kStepTapCount + tap]);
+      }
+      for (size_t word = 0; word < kRowWordCount; word += hn::Lanes(tag)) {
+        auto sum = hn::LoadU(tag, leaves_ + 2 * first_index + first_word + word);
+        for (size_t tap = 0; tap < kTapCount; ++tap) {
+          sum = hn::Xor(sum, hn::LoadU(tag, table_ + offsets[tap] + word));
+        }
+        hn::StoreU(sum, tag, &cots->low + first_word + word);
       }
     }
   }
-  for (size_t index = cots.size() - kStepSize; index < cots.size(); index += kUnitSize) {
-    sum.template add_cots<kUnitSize>(&cots[index]);
+
+ private:
+  static constexpr size_t kRowWordCount = 2 * kTreesPerGroup;
+  // A step's taps are generated together. Its size is also the prefetch distance.
+  static constexpr size_t kStepRowCount = 16;
+  static constexpr size_t kStepSize = kStepRowCount * kTreesPerGroup;
+  static constexpr size_t kStepTapCount = kStepRowCount * kTapCount;
+  static constexpr size_t kTapsPerVector = sizeof(Vector) / sizeof(uint32_t);
+
+  HWY_INLINE void generate_offsets() {
+    for (size_t first = 0; first < kStepTapCount; first += kTapCount * kTapsPerVector) {
+      Vector vectors[kTapCount];
+      reader_.read_vectors(vectors);
+      for (size_t index = 0; index < kTapCount; ++index) {
+        const Vector offsets = (vectors[index] & tap_mask_).template shift_left<std::countr_zero(kRowWordCount)>();
+        std::memcpy(&offsets_[kStepTapCount + first + index * kTapsPerVector], &offsets, sizeof(offsets));
+      }
+    }
   }
-  return sum.reduce_sums();
+
+  // The taps of this step and of the next, in 64-bit words of the table.
+  HWY_ALIGN uint32_t offsets_[2 * kStepTapCount];
+  StreamReader<Vector> reader_;
+  Vector tap_mask_;
+  const uint64_t* table_;
+  const uint64_t* leaves_;
+};
+
+enum class Output { kCots, kSenderPads, kReceiverPads };
+
+template <typename Vector>
+HWY_INLINE void store_low_words(const Vector (&vectors)[kUnrollCount], uint32_t* words) {
+  for (size_t index = 0; index < kUnrollCount; index += 4) {
+    Vector::store_low_words(&vectors[index], words + index * Vector::kLaneCount);
+  }
+}
+
+// Writes the OTs from `first_index` on of the batch, and overwrites `cots`.
+template <typename Vector, bool kIsSender>
+HWY_INLINE void hash_cots(const Cipher<Vector>& cipher, Vector (&cots)[kUnrollCount], const PadOutput& output,
+                          size_t first_index) {
+  Vector others[kUnrollCount];
+  for (size_t index = 0; index < kUnrollCount; ++index) {
+    others[index] = kIsSender ? cots[index] ^ Vector::broadcast_block(*output.delta)
+                              : cots[index] & Vector::broadcast_block({1, 0});
+  }
+  hash_vectors(cipher, cots);
+  store_low_words(cots, &output.batch->pads[0][first_index]);
+  if constexpr (kIsSender) {
+    hash_vectors(cipher, others);
+  }
+  store_low_words(others, &(kIsSender ? output.batch->pads[1] : output.batch->choices)[first_index]);
+}
+
+// The table exceeds the L2 cache, so the rows wait for loads. The check and the hash run between them, on the COTs of
+// the previous unit. See journal/ot-kernels.md.
+template <typename Vector, Output kOutput>
+HWY_FLATTEN CheckSums encode_to_output(const RowGroup& rows, const PadOutput* pads) {
+  constexpr size_t kUnitSize = RowEncoder<Vector>::kUnitSize;
+  RowEncoder<Vector> encoder(rows);
+  StreamReader<Vector> coefficient_reader({.key = rows.check_key});
+  ProductSum<Vector> cot_sum;
+  Vector choice_sum = Vector::broadcast_block({});
+  HWY_ALIGN Secret<Block[kUnitSize]> unit;
+  encoder.encode_unit(0, unit.value);
+  for (size_t batch_index = 0; batch_index < rows.cots.size() / kBatchOtCount; ++batch_index) {
+    const Cipher<Vector> cipher(Vector::broadcast_block(kOutput == Output::kCots ? Block{} : pads->keys[batch_index]));
+    for (size_t offset = 0; offset < kBatchOtCount; offset += kUnitSize) {
+      const size_t first_index = batch_index * kBatchOtCount + offset;
+      Vector cots[kUnrollCount];
+      for (size_t index = 0; index < kUnrollCount; ++index) {
+        cots[index] = Vector::load_blocks(unit.value + index * Vector::kLaneCount);
+      }
+      if (first_index + kUnitSize < rows.cots.size()) {
+        encoder.encode_unit(first_index + kUnitSize, unit.value);
+      }
+      Vector coefficients[kUnrollCount];
+      coefficient_reader.read_vectors(coefficients);
+      for (size_t index = 0; index < kUnrollCount; ++index) {
+        cot_sum.add_products(coefficients[index], cots[index]);
+        if constexpr (kOutput != Output::kSenderPads) {
+          choice_sum = choice_sum ^ (coefficients[index] & cots[index].get_choice_masks());
+        }
+        if constexpr (kOutput == Output::kCots) {
+          cots[index].store_blocks(&rows.cots[first_index + index * Vector::kLaneCount]);
+        }
+      }
+      if constexpr (kOutput != Output::kCots) {
+        hash_cots<Vector, kOutput == Output::kSenderPads>(cipher, cots, *pads, offset);
+      }
+    }
+    if constexpr (kOutput != Output::kCots) {
+      pads->store_batch(batch_index);
+    }
+  }
+  return {cot_sum.reduce_sum(), sum_lanes(choice_sum)};
 }
 
 template <typename Vector>
-CheckSums encode_rows(const Parameters& parameters, const KeyStream& matrix, const Block* table, const Block& check_key,
-                      std::span<Block> cots) {
-  TWINFER_CHECK(parameters.instance_count == 2 || parameters.instance_count == 4);
-  const auto encode = parameters.instance_count == 2 ? encode_instances<Vector, 2> : encode_instances<Vector, 4>;
-  return encode(parameters.log_dimension, matrix, table, check_key, cots);
-}
-
-template <typename Vector>
-void hash_batch(const Block& key, const Block* cots, const Block& offset, BatchWords& pads) {
-  const Cipher<Vector> cipher(Vector::broadcast_block(key));
-  const Vector offsets = Vector::broadcast_block(offset);
-  for (size_t first = 0; first < kBatchOtCount; first += kUnrollCount * Vector::kLaneCount) {
-    Vector vectors[kUnrollCount];
-    for (size_t index = 0; index < kUnrollCount; ++index) {
-      vectors[index] = Vector::load_blocks(cots + first + index * Vector::kLaneCount) ^ offsets;
-    }
-    hash_vectors(cipher, vectors);
-    for (size_t index = 0; index < kUnrollCount; index += 4) {
-      Vector::store_low_words(&vectors[index], &pads[first + index * Vector::kLaneCount]);
-    }
+CheckSums encode_rows(const RowGroup& rows, const PadOutput* pads) {
+  TWINFER_CHECK(!rows.cots.empty() && rows.cots.size() % kBatchOtCount == 0);
+  if (pads == nullptr) {
+    return encode_to_output<Vector, Output::kCots>(rows, pads);
   }
-}
-
-template <typename Vector>
-void extract_choices(const Block* cots, BatchWords& choices) {
-  const Vector choice_bits = Vector::broadcast_block({1, 0});
-  for (size_t first = 0; first < kBatchOtCount; first += 4 * Vector::kLaneCount) {
-    Vector vectors[4];
-    for (size_t index = 0; index < 4; ++index) {
-      vectors[index] = Vector::load_blocks(cots + first + index * Vector::kLaneCount) & choice_bits;
-    }
-    Vector::store_low_words(vectors, &choices[first]);
-  }
+  return pads->delta != nullptr ? encode_to_output<Vector, Output::kSenderPads>(rows, pads)
+                                : encode_to_output<Vector, Output::kReceiverPads>(rows, pads);
 }
 
 template <size_t kLaneCount, typename Vector = BlockVector<kLaneCount>>
@@ -381,9 +401,7 @@ constexpr Kernels kKernels{.generate_blocks = generate_blocks<Vector>,
                            .sum_products = sum_products<Vector>,
                            .expand_sender_trees = expand_trees<Vector, true>,
                            .expand_receiver_trees = expand_receiver_trees<Vector>,
-                           .encode_rows = encode_rows<Vector>,
-                           .hash_batch = hash_batch<Vector>,
-                           .extract_choices = extract_choices<Vector>};
+                           .encode_rows = encode_rows<Vector>};
 
 const Kernels* select_kernels() {
 #if HWY_TARGET == HWY_AVX3_DL

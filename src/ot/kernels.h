@@ -2,6 +2,8 @@
 // key, a COT or a choice bit; the addresses in the LPN table depend only on the public matrix.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <span>
 
@@ -24,6 +26,13 @@ struct CheckSums {
 // One 32-bit word per OT of a batch. No gate needs more bits of a pad.
 using BatchWords = std::array<uint32_t, kBatchOtCount>;
 
+// kBatchOtCount random OTs.
+struct alignas(64) PadBatch {
+  // The sender's pads for the choices 0 and 1. The receiver has only pads[0], which is the chosen one.
+  std::array<BatchWords, 2> pads;
+  BatchWords choices;  // 0 or 1, at the receiver.
+};
+
 // A group's trees are interleaved: keys, COTs, corrections and leaves hold value j of tree i at j * kTreesPerGroup + i.
 // Level l of a tree takes COT l and correction l. The caller draws the corrections of level 0.
 struct TreeGroup {
@@ -32,6 +41,25 @@ struct TreeGroup {
   const Block* cots = nullptr;
   Block* corrections = nullptr;
   Block* leaves = nullptr;
+};
+
+// A group's rows of the LPN code. A row has one COT per tree, and so has an entry of `table`. Tap j of row i is the
+// low `log_dimension` bits of 32-bit word i * kTapCount + j of `matrix`.
+struct RowGroup {
+  size_t log_dimension = 0;
+  KeyStream matrix;
+  const Block* table = nullptr;
+  Block check_key{};      // Its stream gives the check's coefficients.
+  std::span<Block> cots;  // The trees' leaves. Whole batches.
+};
+
+// A pad is the low word of AES_key(s(x)) ^ s(x), where s(high, low) = (high ^ low, high).
+struct PadOutput {
+  const Block* keys = nullptr;   // One per batch.
+  const Block* delta = nullptr;  // Null at the receiver.
+  PadBatch* batch = nullptr;
+  // Called each time that `batch` is full.
+  absl::FunctionRef<void(size_t batch_index)> store_batch;
 };
 
 struct Kernels {
@@ -43,17 +71,9 @@ struct Kernels {
   void (*expand_sender_trees)(const TreeGroup& trees, const Block& delta);
   // Writes the sender's leaves, except that one leaf per tree differs by delta and so has bit 0 set.
   void (*expand_receiver_trees)(const TreeGroup& trees);
-  // Adds kTapCount rows of `table` to each row of `cots`. A row has one COT per instance. Tap j of row i is the low
-  // bits of 32-bit word i * kTapCount + j of `matrix`. Returns the sums over the resulting COTs, whose coefficients are
-  // the stream of `check_key`.
-  CheckSums (*encode_rows)(const Parameters& parameters, const KeyStream& matrix, const Block* table,
-                           const Block& check_key, std::span<Block> cots);
-
-  // Writes the low word of AES_key(s(x)) ^ s(x) for each x = cots[i] ^ offset of one batch, where
-  // s(high, low) = (high ^ low, high).
-  void (*hash_batch)(const Block& key, const Block* cots, const Block& offset, BatchWords& pads);
-  // Writes bit 0 of each COT of one batch.
-  void (*extract_choices)(const Block* cots, BatchWords& choices);
+  // Adds kTapCount entries of the table to each row, and returns the check's sums over the resulting COTs. Hashes the
+  // COTs into `pads`, or writes them to `rows.cots` if that is null. The sender must ignore `choice_sum`.
+  CheckSums (*encode_rows)(const RowGroup& rows, const PadOutput* pads);
 };
 
 // For the active instruction set (ring/instruction_set.h).

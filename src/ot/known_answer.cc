@@ -78,7 +78,7 @@ Result<BasePair> run_local_extension(BasePair bases, size_t batch_count, const S
 
 Digest compute_known_answer(const Parameters& parameters) {
   Parameters reduced = parameters;
-  reduced.log_dimension = 6;
+  reduced.log_dimension = 5;
   reduced.groups_per_segment = 2;
   reduced.max_segment_count = 2;
   Digest digest = compute_parameter_id(parameters);

@@ -2,21 +2,20 @@
 
 namespace twinfer::ot {
 
-const Parameters& get_ferret_b11_parameters() {
+const Parameters& get_ferret_b12_parameters() {
   static const Parameters kParameters{.base_ot_group = &get_ristretto255(),
-                                      .instance_count = 2,
-                                      .log_dimension = 18,
-                                      .tree_depth = 11,
-                                      .groups_per_segment = 10,
-                                      .max_segment_count = 190};
+                                      .log_dimension = 19,
+                                      .tree_depth = 12,
+                                      .groups_per_segment = 5,
+                                      .max_segment_count = 820};
   return kParameters;
 }
 
 Digest compute_parameter_id(const Parameters& parameters) {
-  const std::array<uint64_t, 8> sizes = {kTreesPerGroup,
+  const std::array<uint64_t, 7> sizes = {kTreesPerGroup,
                                          kTapCount,
                                          kBatchOtCount,
-                                         parameters.instance_count,
+
                                          parameters.log_dimension,
                                          parameters.tree_depth,
                                          parameters.groups_per_segment,

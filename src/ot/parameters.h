@@ -8,6 +8,8 @@
 
 namespace twinfer::ot {
 
+// Each tree of a group is the noise of another LPN instance. The instances have independent secrets and share one
+// matrix, so that a tap reads one whole cache line.
 inline constexpr size_t kTreesPerGroup = 4;
 inline constexpr size_t kTapCount = 10;       // The weight of a row of the LPN matrix.
 inline constexpr size_t kBatchOtCount = 512;  // OTs whose pads share one hash key.
@@ -15,8 +17,6 @@ inline constexpr size_t kBatchOtCount = 512;  // OTs whose pads share one hash k
 // Sizes count correlated OTs (COTs). An iteration consists of segments, a segment of groups, and a group of trees.
 struct Parameters {
   const Group* base_ot_group = nullptr;
-  // LPN instances, with independent secrets and noise, that share one matrix: 2 or 4.
-  size_t instance_count = 0;
   size_t log_dimension = 0;  // Of an instance's secret. At most 24.
   size_t tree_depth = 0;     // At least 7, so that a group holds whole batches.
   size_t groups_per_segment = 0;
@@ -28,7 +28,7 @@ struct Parameters {
   size_t get_corrections_per_segment() const { return groups_per_segment * get_corrections_per_group(); }
 
   // A base holds, in order: the LPN table, one COT per correction, and kBlockBits mask COTs per segment.
-  size_t get_table_size() const { return instance_count << log_dimension; }
+  size_t get_table_size() const { return kTreesPerGroup << log_dimension; }
   size_t get_tree_offset(size_t segment_index) const {
     return get_table_size() + segment_index * get_corrections_per_segment();
   }
@@ -41,8 +41,8 @@ struct Parameters {
   size_t get_base_size() const { return get_base_group_count() * get_group_size(); }
 };
 
-// emp-ot's ferret_b11 twice: per instance, 7,782,400 samples of dimension 2^18 with 3,800 noise bits.
-const Parameters& get_ferret_b11_parameters();
+// emp-ot's ferret_b12: per instance, 16,793,600 samples of dimension 2^19 with 4,100 noise bits.
+const Parameters& get_ferret_b12_parameters();
 
 // Covers every field.
 Digest compute_parameter_id(const Parameters& parameters);

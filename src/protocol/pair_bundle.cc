@@ -98,7 +98,6 @@ struct BundleDraft::State {
       const size_t count = count_record_ot_blocks(record, receiver_role);
       direction.is_stored.resize(direction.is_stored.size() + count);
       direction.ranges.push_back({direction.is_stored.size(), &record, &store});
-      missing_block_count += count;
     }
   }
 
@@ -115,7 +114,6 @@ struct BundleDraft::State {
     const size_t block_index = index / slot_indexes.size();
     store(record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]],
           range.chunks->get_piece(record.pads, {block_index, block_index + 1}));
-    --missing_block_count;
   }
 
   void add_to_product(const ProductRecord& product, size_t first_block_index, std::span<uint32_t> addend) {
@@ -135,7 +133,7 @@ struct BundleDraft::State {
   ChunkStore guard_chunks;
   ByRole<Direction> directions;  // By receiver.
   std::vector<Guard> guards;
-  std::atomic<size_t> missing_block_count = 0;
+  std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
   std::atomic<bool> has_checked_pads = false;
   std::atomic<size_t> guarded_block_count = 0;
 };
@@ -161,7 +159,12 @@ void BundleDraft::store_receiver_pads(size_t ot_block_index, OtBlockWords choice
   });
 }
 
-void BundleDraft::accept_pads() { state_->has_checked_pads = true; }
+void BundleDraft::accept_pads() {
+  for (const State::Direction& direction : state_->directions) {
+    TWINFER_CHECK(std::ranges::count(direction.is_stored, 0) == 0);
+  }
+  state_->has_checked_pads = true;
+}
 
 void BundleDraft::store_mask(size_t opening_index, size_t first_element_index, std::span<const uint32_t> mask) {
   const OpeningRecord& opening = get_layout().openings[opening_index];

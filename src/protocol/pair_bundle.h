@@ -97,7 +97,7 @@ class BundleDraft {
   // OT's hash. The receiver's pad equals pads_0 or pads_1, as bit 0 of its word in `choices` selects.
   void store_sender_pads(size_t ot_block_index, OtBlockWords pads_0, OtBlockWords pads_1);
   void store_receiver_pads(size_t ot_block_index, OtBlockWords choices, OtBlockWords pads);
-  // Declares that the stored OTs have passed their checks. Until then nothing reads them.
+  // Declares that all OTs are stored and have passed their checks. Until then nothing reads them.
   void accept_pads();
 
   // Both take the elements of a channels-last tensor from `first_element_index` on, which is a multiple of

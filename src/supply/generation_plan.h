@@ -12,7 +12,7 @@ namespace twinfer::supply {
 
 // No configuration selects other values than these defaults. The pointers' targets are static.
 struct GenerationParameters {
-  const ot::Parameters* ot = &ot::get_ferret_b11_parameters();
+  const ot::Parameters* ot = &ot::get_ferret_b12_parameters();
   const lattice::Parameters* lattice = &lattice::kStandardParameters;
 };
 

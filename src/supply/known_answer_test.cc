@@ -17,7 +17,7 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 2);
 constexpr const char* kDealerAnswer = "a028cdfab158adf0ecd1902f0fee698b";
-constexpr const char* kPairAnswer = "b568d31748308104ebbf696876fa926f";
+constexpr const char* kPairAnswer = "62f2d25e4eca84f01147cff8a6590910";
 constexpr const char* kRandomPlansDigest = "69e41378a86e8c5fe65501f79d2a5d38";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {

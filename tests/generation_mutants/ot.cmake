@@ -15,8 +15,9 @@ add_test_mutant(matrix_from_context ot TheSenderCannotChoose ot/bootstrap.cc "kM
 # The check of an iteration.
 add_test_mutant(no_iteration_check ot CorruptedTrees ot/extension.cc "sizeof(Digest)) != 0" "0) != 0")
 # A table of zeros gives the sums over the leaves.
-set(encode "kernels.encode_rows(parameters_, matrix, base_cots.data(), transcript[0], cots)")
-string(REPLACE "base_cots" "BlockArray::create_zeroed(base_cots.size())" sum_leaves "${encode}")
+set(encode "encode_group(iteration_index, group_index, rows, sink)")
+set(sum_leaves "kernels.encode_rows({rows.log_dimension, matrix, BlockArray::create_zeroed(base_cots.size()).data(), \
+rows.check_key, cots}, nullptr)")
 add_test_mutant(check_of_leaves ot OneFlippedBitOfTheBase ot/extension.cc
                 "${encode}" "std::pair{${sum_leaves}, ${encode}}.first")
 add_test_mutant(fixed_coefficients ot OneFlippedBitOfAnyCorrection ot/extension.cc "transcript[0]" "public_key_")

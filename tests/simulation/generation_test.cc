@@ -40,7 +40,7 @@ class GenerationTest : public SimulationTest {
   // The bootstrap's planes, and the trees' corrections.
   static uint32_t get_edited_stage(JobKind kind) {
     const std::vector<std::string> names =
-        supply::describe_ot_bootstrap_job(ot::get_ferret_b11_parameters()).stage_names;
+        supply::describe_ot_bootstrap_job(ot::get_ferret_b12_parameters()).stage_names;
     return kind == JobKind::kPads ? 0 : std::ranges::find(names, "write_chunk") - names.begin();
   }
 };

@@ -35,12 +35,8 @@ class InsecureGroup final : public Group {
 
 const Parameters& get_test_parameters() {
   static const InsecureGroup kGroup;
-  static const Parameters kParameters{.base_ot_group = &kGroup,
-                                      .instance_count = 2,
-                                      .log_dimension = 7,
-                                      .tree_depth = 9,
-                                      .groups_per_segment = 8,
-                                      .max_segment_count = 4};
+  static const Parameters kParameters{
+      .base_ot_group = &kGroup, .log_dimension = 6, .tree_depth = 9, .groups_per_segment = 8, .max_segment_count = 4};
   return kParameters;
 }
 

@@ -90,7 +90,6 @@ std::vector<Block> ReferenceSender::expand_tree(size_t tree_index, std::span<Blo
 
 ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corrections, size_t guess_count) {
   const size_t group_size = parameters_.get_group_size();
-  const size_t instance_count = parameters_.instance_count;
   Block cot_sum{};
   Digest transcript = context_.hash_fields(Label::kSegment, iteration_number_, segment_index_);
   for (size_t group_offset = 0; group_offset < parameters_.groups_per_segment; ++group_offset) {
@@ -107,15 +106,15 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
       }
     }
 
-    const size_t tap_count = group_size / instance_count * kTapCount;
+    const size_t tap_count = group_size / kTreesPerGroup * kTapCount;
     std::array<uint32_t, 4> words{};
     for (size_t tap = 0; tap < tap_count; ++tap) {
       if (tap % 4 == 0) {
         words = std::bit_cast<decltype(words)>(derive_block(matrix_key_, kMatrix, (group_index * tap_count + tap) / 4));
       }
       const size_t table_row = words[tap % 4] % (size_t{1} << parameters_.log_dimension);
-      for (size_t instance = 0; instance < instance_count; ++instance) {
-        cots[tap / kTapCount * instance_count + instance] ^= base_[table_row * instance_count + instance];
+      for (size_t instance = 0; instance < kTreesPerGroup; ++instance) {
+        cots[tap / kTapCount * kTreesPerGroup + instance] ^= base_[table_row * kTreesPerGroup + instance];
       }
     }
 

@@ -68,7 +68,9 @@ void store_ideal_pads(ByRole<BundleDraft*> drafts, RandomSource& random) {
       drafts[get_other_role(receiver_role)]->store_sender_pads(block_index, OtBlockWords(pads[0]),
                                                                OtBlockWords(pads[1]));
     }
-    drafts[receiver_role]->accept_pads();
+  }
+  for (BundleDraft* draft : drafts) {
+    draft->accept_pads();
   }
 }
 

@@ -36,7 +36,7 @@ ring::Range get_base_ots(size_t unit_index) {
 }  // namespace
 
 size_t get_ot_bases_bytes(const ot::Parameters& parameters) {
-  return 2 * parameters.get_base_size() * sizeof(ot::Block);
+  return 4 * parameters.get_base_size() * sizeof(ot::Block);
 }
 
 pipeline::JobDescription describe_ot_bootstrap_job(const ot::Parameters& parameters) {

@@ -87,23 +87,23 @@ TEST(OtJobsTest, BundlesHaveValidAndDistinctOtsInAnyTaskOrderAndWithSwappedRoles
   }
 }
 
-TEST(OtJobsTest, FerretB11GivesValidOts) {
+TEST(OtJobsTest, FerretB12GivesValidOts) {
   SeededRandom random(1);
-  PadPair pair(create_bases(random, 1, ot::get_ferret_b11_parameters()), {200, 1}, random);
+  PadPair pair(create_bases(random, 1, ot::get_ferret_b12_parameters()), {200, 1}, random);
   ASSERT_TRUE(have_succeeded(pair.run_jobs(1)));
   EXPECT_EQ(pair.directions[0].count_invalid_ots() + pair.directions[1].count_invalid_ots(), 0U);
 }
 
 TEST(OtJobsTest, AResNet18BundleHasSmallFramesAndTheDocumentedCost) {
-  const ot::Parameters& parameters = ot::get_ferret_b11_parameters();
+  const ot::Parameters& parameters = ot::get_ferret_b12_parameters();
   const PadPlan plan(parameters, {124000, 124000});
   const pipeline::JobDescription bootstrap = describe_ot_bootstrap_job(parameters);
-  EXPECT_NEAR(count_message_bytes(plan.description)[0], 5.7e6, 0.05e6);
-  EXPECT_NEAR(count_message_bytes(bootstrap)[0], 10.2e6, 0.05e6);
-  EXPECT_NEAR(get_ot_bases_bytes(parameters), 20.4e6, 0.05e6);
+  EXPECT_NEAR(count_message_bytes(plan.description)[0], 3.1e6, 0.05e6);
+  EXPECT_NEAR(count_message_bytes(bootstrap)[0], 38.25e6, 0.05e6);
+  EXPECT_NEAR(get_ot_bases_bytes(parameters), 154.1e6, 0.05e6);
   for (const pipeline::JobDescription* description : {&plan.description, &bootstrap}) {
     for (const JobTask& task : description->tasks) {
-      EXPECT_LE(std::max(task.message_bytes[0], task.message_bytes[1]), 128U << 10);
+      EXPECT_LE(std::max(task.message_bytes[0], task.message_bytes[1]), 256U << 10);
     }
   }
 }
@@ -168,7 +168,7 @@ TEST(OtJobsTest, AChangedBootstrapMessageEndsBothJobs) {
 
 TEST(OtJobsTest, AnInvalidPointIsAnErrorButNoFailedCheck) {
   SeededRandom random(1);
-  BootstrapPair pair(random, ot::get_ferret_b11_parameters());
+  BootstrapPair pair(random, ot::get_ferret_b12_parameters());
   const ByRole<Status> statuses = pair.run_jobs(0, [&](Role sender, const JobTask& task, MutableBytes message) {
     if (sender == 0 && get_stage_name(pair.jobs[0], task) == "write_offer") {
       std::ranges::fill(message, 0);
@@ -215,7 +215,7 @@ TEST(OtJobsDeathTest, AnUnfinishedOrFailedJobYieldsNoBases) {
 
 // The longest chain of messages, which bounds the bundles per second on a link with latency.
 TEST(OtJobsTest, AnIterationAddsOneRoundTrip) {
-  const PadPlan plan(ot::get_ferret_b11_parameters(), {124000, 124000});
+  const PadPlan plan(ot::get_ferret_b12_parameters(), {400000, 400000});
   std::vector<size_t> flight_counts;
   for (const JobTask& task : plan.description.tasks) {
     size_t flight_count = task.received_task ? flight_counts[*task.received_task] + 1 : 0;

@@ -87,7 +87,7 @@ PadPlan::PadPlan(const ot::Parameters& parameters, const ByRole<size_t>& sender_
 size_t PadPlan::get_working_bytes(size_t worker_count) const {
   const size_t task_bytes = parameters.get_group_size() * sizeof(ot::Block) +
                             ot::get_segment_message_bytes(parameters) + sizeof(ot::PadBatch);
-  return get_ot_bases_bytes(parameters) + worker_count * task_bytes;
+  return worker_count * task_bytes;
 }
 
 PadJob::PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, Role role, PadSinks sinks, RandomSource& random)

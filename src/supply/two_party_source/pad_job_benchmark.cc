@@ -15,7 +15,7 @@ void measure_pad_job(benchmark::State& state) {
   pipeline::testing::EnginePair engines(
       model,
       {.link = {.delay = 15ms}, .thread_count = static_cast<size_t>(state.range(0)), .mode = protocol::Mode::kPair});
-  testing::OtSession session(engines, ot::get_ferret_b11_parameters(), get_system_random());
+  testing::OtSession session(engines, ot::get_ferret_b12_parameters(), get_system_random());
   const pipeline::Counters before = engines.get_engine(0).get_counters();
   while (state.KeepRunning()) {
     session.generate_pads(state.iterations() % 2);
