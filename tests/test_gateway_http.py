@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 import tritonclient.http as triton
-from conftest import fetch_text
+from conftest import fetch_text, wait_until
 from gateway_client import (
     INPUT_SIZE,
     LABELS,
@@ -352,7 +352,7 @@ def test_location_follows_the_prefix_of_a_proxy(gateway, scan):
 
 
 def test_model_readiness_names_the_model(gateway):
-    assert gateway.send_request("/v2/models/chest/ready").json == {"name": "chest", "ready": True}
+    wait_until(lambda: gateway.send_request("/v2/models/chest/ready").json == {"name": "chest", "ready": True})
 
 
 def test_range_header_is_ignored(gateway):

@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from conftest import edit_file, parse_logits, wait_until
 from gateway_client import Gateway
+from local_organisations import add_vendor, issue_certificate, revoke_certificate
 from small_models import compile_linear_model, write_scans
 
 SIGNATURE_MAGIC = b"twinfer signature 1\n"
@@ -54,37 +55,6 @@ def get_model_directory(cluster, server_name):
 
 def list_share_files(cluster, version):
     return list(cluster.directory.glob(f"nodes/*/**/{version}.share"))
-
-
-def issue_vendor_certificate(cluster, organisation, name):
-    """Returns the flags that select the new credentials."""
-    prefix, authority = (cluster.directory / "credentials" / stem for stem in (name, f"{organisation}-ca"))
-    subject = ["--role", "vendor", "--name", name]
-    cluster.run_twinfer(
-        "certificate", "request", *subject, "--private-key", f"{prefix}.key", "--output", f"{prefix}.csr"
-    )
-    issuer = ["--ca-certificate", f"{authority}.crt", "--ca-private-key", f"{authority}.key"]
-    cluster.run_twinfer("certificate", "issue", f"{prefix}.csr", *subject, *issuer, "--output", f"{prefix}.crt")
-    return ["--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
-
-
-def add_vendor(cluster, organisation):
-    authority = cluster.directory / f"credentials/{organisation}-ca.crt"
-    files = ["--certificate", authority, "--private-key", authority.with_suffix(".key")]
-    cluster.run_twinfer("certificate", "create-authority", "--organisation", organisation, *files)
-    table = f"name = '{organisation}'\nroles = ['vendor']\nca_certificate = '''{authority.read_text()}'''"
-    cluster.file.write_text(f"{cluster.file.read_text()}\n[[organisations]]\n{table}\n")
-    cluster.run_command("reload")
-    return issue_vendor_certificate(cluster, organisation, organisation)
-
-
-def revoke_certificate(cluster, name, organisation):
-    certificate = cluster.directory / f"credentials/{name}.crt"
-    serial_number = json.loads(cluster.run_twinfer("certificate", "show", certificate, "--json").stdout)[
-        "serial_number"
-    ]
-    edit_file(cluster.file, f"name = '{organisation}'", rf"\g<0>\nrevoked_serial_numbers = ['{serial_number}']")
-    cluster.run_command("reload")
 
 
 def install_activation(cluster, model_name, version, sequence):
@@ -176,7 +146,7 @@ def test_a_rollback_takes_effect_after_the_revocation_of_a_record_from_the_futur
         assert infer_through_gateway(cluster, scan)["logits_fixed_point"] == logits[1]
         stale_file = cluster.directory / "stale.toml"
         stale_file.write_text(cluster.file.read_text())
-        credentials = issue_vendor_certificate(cluster, "vendor", "renewed")
+        credentials = issue_certificate(cluster, "vendor", "renewed")
         revoke_certificate(cluster, "vendor", "vendor")
         vendor_file = stale_file if has_stale_file else cluster.file
         output = run_twinfer("model", "activate", good_version, "--cluster", vendor_file, *credentials).stdout
@@ -197,7 +167,7 @@ def test_a_record_with_a_huge_sequence_blocks_no_name(start_cluster, models, sca
 def test_a_renewal_after_a_revocation_reports_the_outage_and_can_end_it(start_cluster, models, scan, logits):
     with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
         version = cluster.publish_model(models[0])
-        credentials = issue_vendor_certificate(cluster, "vendor", "renewed")
+        credentials = issue_certificate(cluster, "vendor", "renewed")
         revoke_certificate(cluster, "vendor", "vendor")
         result = run_model_command(cluster, "renew-records", *credentials, check=False)
         assert result.returncode == 1

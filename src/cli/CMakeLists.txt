@@ -1,5 +1,5 @@
 twinfer_add_module(cli LIBRARIES twinfer_client twinfer_compiler twinfer_dealer twinfer_gateway twinfer_local_cluster twinfer_server
-                   absl::strings nlohmann_json::nlohmann_json TEST_LIBRARIES twinfer_model_testing)
+                   absl::strings absl::time nlohmann_json::nlohmann_json TEST_LIBRARIES twinfer_model_testing)
 find_package(simdjson REQUIRED)
 target_link_libraries(twinfer_cli PRIVATE simdjson::simdjson)
 add_executable(twinfer main.cc)

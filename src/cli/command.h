@@ -29,6 +29,7 @@ void add_config_command(CLI::App& parent);
 void add_plan_command(CLI::App& parent);
 void add_version_command(CLI::App& parent);
 void add_status_command(CLI::App& parent);
+void add_usage_command(CLI::App& parent);
 void add_cluster_command(CLI::App& parent);
 void add_server_command(CLI::App& parent);
 void add_dealer_command(CLI::App& parent);

@@ -1,10 +1,12 @@
 // twinfer config check: loads a file as its node would, without opening a port or the data directory.
 // twinfer config reload: makes a running node reread it, and reports the outcome.
+// twinfer config sign-pairs: adds an operator's signature of the pairs to a cluster file.
 #include <map>
 
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "config/node_config.h"
+#include "config/pair_update.h"
 #include "gateway/deployment_checks.h"
 #include "node/node_http_client.h"
 
@@ -14,6 +16,7 @@ namespace {
 struct ConfigOptions {
   std::string kind;
   std::filesystem::path path;
+  identity::CredentialFiles authority;
   int pid = 0;
   bool prints_json = false;
   bool allows_unknown_keys = false;
@@ -28,10 +31,13 @@ Status report_cluster(nlohmann::ordered_json fields, const config::ClusterConfig
     }
     return Error{ErrorCode::kInvalidArgument, message};
   }
+  const Status& validity = cluster.pair_update.validity;
   fields.update({{"pair_count", cluster.pairs.size()},
                  {"draining_pair_count", std::ranges::count_if(cluster.pairs, &config::PairEntry::is_draining)},
                  {"dealer_count", cluster.dealers.size()},
                  {"draining_dealer_count", std::ranges::count_if(cluster.dealers, &config::DealerEntry::is_draining)},
+                 {"pairs_serial_number", cluster.pair_update.serial_number},
+                 {"pair_update", validity.is_ok() ? "signed by both operators" : validity.get_error().message},
                  {"cluster_file_digest", cluster.digest}});
   print_fields(fields, options.prints_json);
   return {};
@@ -70,12 +76,20 @@ Status run_reload(const ConfigOptions& options) {
   return node::reload_node(node.identity.name, options.pid, node.metrics_address);
 }
 
+Status run_signing(ConfigOptions options) {
+  TWINFER_ASSIGN_OR_RETURN(const auto authority, identity::Credentials::load_files(options.authority));
+  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::sign_pairs(options.path, authority));
+  options.allows_unknown_keys = true;
+  return report_cluster(nlohmann::ordered_json::object(), cluster, options);
+}
+
 }  // namespace
 
 void add_config_command(CLI::App& parent) {
   const char* example = "Example:\n  twinfer config check server /etc/twinfer/server.toml";
-  CLI::App& group =
-      *parent.add_subcommand("config", "Check and reload configuration files")->require_subcommand(1)->footer(example);
+  CLI::App& group = *parent.add_subcommand("config", "Check, sign and reload configuration files")
+                         ->require_subcommand(1)
+                         ->footer(example);
   const auto options = std::make_shared<ConfigOptions>();
 
   CLI::App& check = *group.add_subcommand("check", "Check a file, and the cluster file and credentials that it names");
@@ -95,6 +109,16 @@ void add_config_command(CLI::App& parent) {
   reload.add_option("--pid", options->pid, "The node's process id")->required()->check(CLI::PositiveNumber);
   reload.footer("Example:\n  twinfer config reload server /etc/twinfer/server.toml --pid 4211");
   set_action(reload, [options] { return run_reload(*options); });
+
+  CLI::App& sign = *group.add_subcommand(
+      "sign-pairs",
+      "Sign a cluster file's pairs as one operator. With both signatures, the servers forward the pairs to hospitals");
+  sign.add_option("file", options->path, "The cluster file, whose table pair_update is rewritten")->required();
+  sign.add_option("--ca-certificate", options->authority.certificate, "The operator's PEM CA certificate")->required();
+  sign.add_option("--ca-private-key", options->authority.private_key, "Its PEM key")->required();
+  sign.add_flag("--json", options->prints_json, "Print one JSON object");
+  sign.footer("Example:\n  twinfer config sign-pairs cluster.toml --ca-certificate ca.crt --ca-private-key ca.key");
+  set_action(sign, [options] { return run_signing(*options); });
 }
 
 }  // namespace twinfer::cli

@@ -31,9 +31,9 @@ Status run_gateway(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
   return node::run_node_process(
       config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
-        TWINFER_ASSIGN_OR_RETURN(
-            auto gateway, gateway::Gateway::start_gateway(config, resources.loop, resources.disk_executor,
-                                                          resources.network, resources.verifier, resources.metrics));
+        TWINFER_ASSIGN_OR_RETURN(auto gateway, gateway::Gateway::start_gateway(
+                                                   config, resources.loop, resources.disk_executor, resources.network,
+                                                   resources.verifier, resources.cluster_owner, resources.metrics));
         return std::unique_ptr<node::NodeService>(std::make_unique<GatewayService>(std::move(gateway)));
       });
 }

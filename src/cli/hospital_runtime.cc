@@ -12,7 +12,9 @@ Result<client::Client*> HospitalRuntime::add_client(const identity::CredentialFi
                            transport::create_tls_network(loop_, io_threads_, credentials, cluster_.trust_store));
   TWINFER_ASSIGN_OR_RETURN(auto client, client::Client::create(loop_, *network, get_system_random(),
                                                                cluster_.trust_store, cluster_.pairs, options));
-  return hospitals_.emplace_back(Hospital{credential_files, std::move(network), std::move(client)}).client.get();
+  client->follow_pair_updates(*this);
+  return hospitals_.emplace_back(Hospital{credential_files, credentials, std::move(network), std::move(client)})
+      .client.get();
 }
 
 Status HospitalRuntime::reload_cluster(const std::filesystem::path& cluster_path) {
@@ -25,10 +27,22 @@ Status HospitalRuntime::reload_cluster(const std::filesystem::path& cluster_path
     }
     all_credentials.push_back(std::move(credentials));
   }
-  cluster_ = std::move(cluster);
   for (size_t index = 0; index < hospitals_.size(); ++index) {
-    const Hospital& hospital = hospitals_[index];
-    TWINFER_RETURN_IF_ERROR(hospital.network->replace_credentials(all_credentials[index], cluster_.trust_store));
+    hospitals_[index].credentials = all_credentials[index];
+  }
+  auto updated = config::apply_pair_update(cluster, cluster_.pair_update.signed_update);
+  return set_cluster(updated.is_ok() ? *std::move(updated) : std::move(cluster));
+}
+
+Status HospitalRuntime::apply_pair_update(const std::string& signed_update) {
+  TWINFER_ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::apply_pair_update(cluster_, signed_update));
+  return set_cluster(std::move(cluster));
+}
+
+Status HospitalRuntime::set_cluster(config::ClusterConfig cluster) {
+  cluster_ = std::move(cluster);
+  for (const Hospital& hospital : hospitals_) {
+    TWINFER_RETURN_IF_ERROR(hospital.network->replace_credentials(hospital.credentials, cluster_.trust_store));
     TWINFER_RETURN_IF_ERROR(hospital.client->set_pairs(cluster_.pairs));
   }
   return {};

@@ -14,12 +14,13 @@
 
 namespace twinfer::cli {
 
-class HospitalRuntime {
+class HospitalRuntime final : public config::ClusterOwner {
  public:
   HospitalRuntime(config::ClusterConfig cluster, size_t io_thread_count)
       : cluster_(std::move(cluster)), io_threads_(io_thread_count) {}
 
-  const config::ClusterConfig& get_cluster() const { return cluster_; }
+  const config::ClusterConfig& get_cluster() const override { return cluster_; }
+  Status apply_pair_update(const std::string& signed_update) override;
   SystemEventLoop& get_loop() { return loop_; }
 
   // The client lives as long as the runtime.
@@ -31,9 +32,12 @@ class HospitalRuntime {
  private:
   struct Hospital {
     identity::CredentialFiles credential_files;
+    identity::Credentials credentials;
     std::unique_ptr<transport::TlsNetwork> network;
     std::unique_ptr<client::Client> client;
   };
+
+  Status set_cluster(config::ClusterConfig cluster);
 
   config::ClusterConfig cluster_;
   SystemEventLoop loop_;

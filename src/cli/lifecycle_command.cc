@@ -1,4 +1,4 @@
-// twinfer model publish, list, activate, retire and renew-records.
+// twinfer model publish, list, activate, retire, restrict and renew-records.
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "cli/vendor_runtime.h"
@@ -20,6 +20,12 @@ struct ChangeOptions : VendorOptions {
   model::RecordKind kind = model::RecordKind::kActivation;
   std::string version;
   bool is_forced = false;
+};
+
+struct RestrictionOptions : VendorOptions {
+  std::string model_name;
+  std::vector<std::string> hospital_names;
+  bool admits_all = false;
 };
 
 struct RenewalOptions : VendorOptions {
@@ -71,15 +77,20 @@ Status run_list(const VendorOptions& options) {
   for (const auto& [version_id, status] : listing.versions) {
     const char* state = status.is_retired ? "retired" : (status.is_active ? "active" : "published");
     const std::optional<std::string> owner = listing.records.find_owner(status.model_name);
+    const auto* restriction = listing.records.find_restriction(status.model_name);
+    const bool is_restricted = restriction != nullptr && !restriction->hospital_names.empty();
     versions.push_back({{"name", status.model_name},
                         {"owner", owner ? Json(*owner) : Json()},
                         {"model_version", version_id.to_hex()},
                         {"state", state},
+                        {"hospitals", is_restricted ? Json(restriction->hospital_names) : Json()},
                         {"ready_pair_count", status.ready_pair_ids.size()},
                         {"ready_pair_ids", status.ready_pair_ids},
                         {"server_counts", status.server_counts}});
-    table += fmt::format("{}  {:<9}  {:>11}  {:<16}  {}\n", version_id.to_hex(), state, status.ready_pair_ids.size(),
-                         owner.value_or("-"), status.model_name);
+    table +=
+        fmt::format("{}  {:<9}  {:>11}  {:<16}  {}{}\n", version_id.to_hex(), state, status.ready_pair_ids.size(),
+                    owner.value_or("-"), status.model_name,
+                    is_restricted ? fmt::format(" (only for {})", fmt::join(restriction->hospital_names, ", ")) : "");
   }
   for (const auto& [key, record] : listing.records.get_records()) {
     if (record.signer.is_revoked) {
@@ -113,6 +124,33 @@ Status run_change(const ChangeOptions& options) {
   }
   print_outcome(options, listing.versions.at(version_id).model_name, version_id, retires ? "retired" : "active",
                 report);
+  return {};
+}
+
+Status run_restriction(const RestrictionOptions& options) {
+  const std::set<std::string> names(options.hospital_names.begin(), options.hospital_names.end());
+  if (names.empty() != options.admits_all) {
+    return make_error(ErrorCode::kInvalidArgument, "expected either --hospitals with a name, or --all-hospitals");
+  }
+  TWINFER_RETURN_IF_ERROR(model::validate_model_name(options.model_name));
+  TWINFER_RETURN_IF_ERROR(model::validate_hospital_names(names));
+  TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
+  for (const std::string& name : names) {
+    if (!runtime->get_cluster().trust_store.get_roles(name).contains(identity::Role::kHospital)) {
+      return make_error(ErrorCode::kInvalidArgument, "the cluster file has no organisation {} with the hospital role",
+                        name);
+    }
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
+  if (!listing.records.find_owner(options.model_name)) {
+    fmt::print(stderr, "warning: no version of model {} is published yet\n", options.model_name);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->change_version(listing, {.kind = model::RecordKind::kRestriction,
+                                                                                .model_name = options.model_name,
+                                                                                .hospital_names = names}));
+  const std::string users = names.empty() ? "every hospital" : fmt::format("only {}", fmt::join(names, ", "));
+  print_report(options, fmt::format("{} may use {}", users, options.model_name),
+               {{"name", options.model_name}, {"hospitals", names.empty() ? Json() : Json(names)}}, report);
   return {};
 }
 
@@ -161,6 +199,21 @@ void add_change_command(CLI::App& parent, model::RecordKind kind, const std::str
   set_action(command, [options] { return run_change(*options); });
 }
 
+void add_restriction_command(CLI::App& parent) {
+  const auto options = std::make_shared<RestrictionOptions>();
+  CLI::App& command = *parent.add_subcommand("restrict", "Name the hospitals that may use all versions of a model");
+  command.add_option("name", options->model_name, "The model's name, which need not be published yet")->required();
+  command
+      .add_option("--hospitals", options->hospital_names,
+                  "Organisations of the cluster file, separated by commas. Replaces the previous list")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_flag("--all-hospitals", options->admits_all, "End the restriction");
+  add_vendor_options(command, *options);
+  command.footer("Example:\n  twinfer model restrict chest --hospitals north,south --cluster cluster.toml");
+  set_action(command, [options] { return run_restriction(*options); });
+}
+
 void add_renewal_command(CLI::App& parent) {
   const auto options = std::make_shared<RenewalOptions>();
   CLI::App& command =
@@ -183,6 +236,7 @@ void add_lifecycle_commands(CLI::App& parent) {
                      "Serve a published version under its model's name");
   add_change_command(parent, model::RecordKind::kRetirement, "retire",
                      "Stop serving a version permanently and delete its shares");
+  add_restriction_command(parent);
   add_renewal_command(parent);
 }
 

@@ -45,6 +45,7 @@ int run_program(int argument_count, char** arguments) {
   add_plan_command(application);
   add_version_command(application);
   add_status_command(application);
+  add_usage_command(application);
   add_cluster_command(application);
   add_inspect_command(model);
   add_lifecycle_commands(model);

@@ -1,14 +1,10 @@
 // twinfer status: asks every node of a cluster file for its state, over mutual TLS.
-#include "base/system_event_loop.h"
 #include "cli/build_comparison.h"
-#include "cli/client_credentials.h"
 #include "cli/command.h"
 #include "cli/field_output.h"
-#include "config/cluster_config.h"
-#include "node_status.pb.h"
+#include "cli/monitor_runtime.h"
 #include "server/context.h"
 #include "supply/known_answer.h"
-#include "transport/tls_network.h"
 #include "wire/evaluation.h"
 
 namespace twinfer::cli {
@@ -17,17 +13,15 @@ namespace {
 using Json = nlohmann::ordered_json;
 using identity::Role;
 
-struct StatusOptions {
-  std::filesystem::path cluster_path;
-  identity::CredentialFiles credentials;
-  double timeout_s = 5;
-  bool prints_json = false;
+struct StatusOptions : MonitorOptions {
+  std::optional<size_t> min_serving_pair_count;
+  std::string excluded_server_name;
 };
 
 struct NodeQuery {
   config::Endpoint endpoint;
   bool is_draining = false;
-  Result<wire::NodeStatus> status = Error{ErrorCode::kDeadlineExceeded, "no answer within --timeout-s"};
+  Result<wire::NodeStatus> status = wire::NodeStatus();
   BuildDifference difference;
 };
 
@@ -44,46 +38,33 @@ std::vector<NodeQuery> list_nodes(const config::ClusterConfig& cluster) {
   return nodes;
 }
 
-Result<identity::Credentials> load_monitor_credentials(const StatusOptions& options,
-                                                       const config::ClusterConfig& cluster) {
-  const auto files = options.credentials.certificate.empty() ? cluster.monitor_credentials : options.credentials;
-  return load_client_credentials(options.cluster_path, cluster, files, Role::kMonitor);
-}
-
-Status query_nodes(const StatusOptions& options, const config::ClusterConfig& cluster, std::vector<NodeQuery>& nodes) {
-  TWINFER_ASSIGN_OR_RETURN(const auto credentials, load_monitor_credentials(options, cluster));
-  const Duration timeout = from_seconds(options.timeout_s);
-  SystemEventLoop loop;
-  transport::IoThreads io_threads(1);
-  TWINFER_ASSIGN_OR_RETURN(
-      const auto network, transport::create_tls_network(loop, io_threads, credentials, cluster.trust_store, {timeout}));
-  std::map<NodeQuery*, std::unique_ptr<transport::Connection>> open_queries;
-  const auto finish_query = [&](NodeQuery* node, Result<wire::NodeStatus> status) {
-    node->status = std::move(status);
-    open_queries.erase(node);
-    if (open_queries.empty()) {
-      loop.request_stop();
-    }
-  };
-  for (NodeQuery& entry : nodes) {
-    open_queries[&entry] = nullptr;
-    network->connect_to(entry.endpoint, [&, node = &entry](Result<std::unique_ptr<transport::Connection>> connection) {
-      if (!connection.is_ok()) {
-        finish_query(node, connection.get_error());
-        return;
+// Fills the statuses of `nodes`. Returns the gateways that are connected to any server.
+Result<Json> query_fleet(const MonitorOptions& options, const config::ClusterConfig& cluster,
+                         std::vector<NodeQuery>& nodes) {
+  std::vector<config::Endpoint> endpoints;
+  std::ranges::transform(nodes, std::back_inserter(endpoints), &NodeQuery::endpoint);
+  wire::MonitorRequest request;
+  request.set_list_gateways(true);
+  TWINFER_ASSIGN_OR_RETURN(const auto answers, query_nodes(options, cluster, endpoints, request));
+  std::map<std::string, Json> gateways;  // By their text, since a gateway connects to several servers.
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    nodes[index].status = answers[index].status;
+    for (const wire::MonitorResponse& response : answers[index].responses) {
+      for (const auto& gateway : response.gateways().gateways()) {
+        const Json fields = {{"hospital", gateway.hospital_name()},
+                             {"name", gateway.description().gateway_name()},
+                             {"software_version", gateway.description().software_version()},
+                             {"pairs_serial_number", gateway.description().pairs_serial_number()},
+                             {"pair_update_error", gateway.description().pair_update_error()}};
+        gateways[format_json_line(fields)] = fields;
       }
-      (*connection)
-          ->start_receiving({}, {.on_message =
-                                     [&, node](const transport::Message& message) {
-                                       finish_query(node, message.parse_header<wire::NodeStatus>());
-                                     },
-                                 .on_closed = [&, node](const Error& error) { finish_query(node, error); }});
-      open_queries[node] = *std::move(connection);
-    });
+    }
   }
-  loop.post_after(timeout, [&loop] { loop.request_stop(); });
-  loop.run_until_stopped();
-  return {};
+  Json descriptions = Json::array();
+  for (const auto& [text, fields] : gateways) {
+    descriptions.push_back(fields);
+  }
+  return descriptions;
 }
 
 void find_build_differences(const config::ClusterConfig& cluster, std::vector<NodeQuery>& nodes) {
@@ -128,6 +109,13 @@ std::string describe_state(const NodeQuery& node, const config::ClusterConfig& c
   for (const std::string& name : node.status->unserved_model_names()) {
     state += fmt::format("; does not serve model {}, whose activation is revoked or rejected", name);
   }
+  if (is_ready(node) && !node.status->unservable_model_names().empty()) {
+    state +=
+        fmt::format("; lacks the share or the supply for {}", fmt::join(node.status->unservable_model_names(), ", "));
+  }
+  if (!node.status->pair_update_error().empty()) {
+    state += "; forwards no pair update: " + node.status->pair_update_error();
+  }
   if (!node.status->reload_error().empty()) {
     state += "; refused its last reload: " + node.status->reload_error();
   }
@@ -158,6 +146,7 @@ Json describe_node(const NodeQuery& node, const config::ClusterConfig& cluster) 
                    {"reload_error", status.reload_error()}});
     if (identity.role == Role::kServer) {
       fields.update({{"mode", status.has_dealers() ? "dealers" : "pair"},
+                     {"pairs_serial_number", status.pairs_serial_number()},
                      {"failed_check_count", status.failed_check_count()},
                      {"has_bbr", !status.lacks_bbr()},
                      {"link_loss_fraction", status.link_loss_fraction()},
@@ -189,10 +178,46 @@ void print_table(const Json& nodes) {
   }
 }
 
+void print_gateways(const Json& gateways) {
+  constexpr const char* kRow = "{:<24} {:<24} {:<10} {:>11}  {}\n";
+  if (!gateways.empty()) {
+    fmt::print("\n{}", fmt::format(kRow, "hospital", "gateway", "version", "pair update", "refused update"));
+  }
+  for (const Json& gateway : gateways) {
+    fmt::print(kRow, format_cell(gateway, "hospital"), format_cell(gateway, "name"),
+               format_cell(gateway, "software_version"), format_cell(gateway, "pairs_serial_number"),
+               format_cell(gateway, "pair_update_error"));
+  }
+}
+
+// `nodes` begins with both servers of each pair.
+Status check_serving_pairs(const StatusOptions& options, const config::ClusterConfig& cluster,
+                           const std::vector<NodeQuery>& nodes) {
+  const std::string& excluded_name = options.excluded_server_name;
+  if (!excluded_name.empty() && !cluster.find_server(excluded_name)) {
+    return make_error(ErrorCode::kInvalidArgument, "--without-server: the cluster file has no server '{}'",
+                      excluded_name);
+  }
+  const auto is_serving = [&](const NodeQuery& node) {
+    return is_ready(node) && node.status->unservable_model_names().empty() &&
+           node.status->unserved_model_names().empty() && node.endpoint.identity.name != excluded_name;
+  };
+  size_t serving_count = 0;
+  for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
+    serving_count += is_serving(nodes[2 * pair_index]) && is_serving(nodes[2 * pair_index + 1]) ? 1 : 0;
+  }
+  if (serving_count < *options.min_serving_pair_count) {
+    return make_error(ErrorCode::kUnavailable, "{} pairs serve every active model{}, expected at least {}",
+                      serving_count, excluded_name.empty() ? "" : " without " + excluded_name,
+                      *options.min_serving_pair_count);
+  }
+  return {};
+}
+
 Status run_status(const StatusOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.cluster_path));
   std::vector<NodeQuery> nodes = list_nodes(cluster);
-  TWINFER_RETURN_IF_ERROR(query_nodes(options, cluster, nodes));
+  TWINFER_ASSIGN_OR_RETURN(const Json gateways, query_fleet(options, cluster, nodes));
   find_build_differences(cluster, nodes);
   std::vector<std::string> differing_names;
   Json descriptions = Json::array();
@@ -206,9 +231,14 @@ Status run_status(const StatusOptions& options) {
     unready_count += is_healthy || node.is_draining ? 0 : 1;
   }
   if (options.prints_json) {
-    fmt::print("{}\n", format_json_line({{"cluster_file_digest", cluster.digest}, {"nodes", descriptions}}));
+    fmt::print("{}\n", format_json_line(
+                           {{"cluster_file_digest", cluster.digest}, {"nodes", descriptions}, {"gateways", gateways}}));
   } else {
     print_table(descriptions);
+    print_gateways(gateways);
+  }
+  if (options.min_serving_pair_count) {
+    return check_serving_pairs(options, cluster, nodes);
   }
   if (!differing_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -224,14 +254,18 @@ Status run_status(const StatusOptions& options) {
 }  // namespace
 
 void add_status_command(CLI::App& parent) {
-  CLI::App& command = *parent.add_subcommand("status", "Show the state of every server and dealer in a cluster file");
+  CLI::App& command =
+      *parent.add_subcommand("status", "Show the state of a cluster's servers and dealers, and its connected gateways");
   const auto options = std::make_shared<StatusOptions>();
-  command.add_option("--cluster", options->cluster_path, "The cluster file")->required();
-  add_credential_options(command, options->credentials, Role::kMonitor);
-  command.add_option("--timeout-s", options->timeout_s, "For all answers")
-      ->check(CLI::Range(0.01, 600.0))
-      ->capture_default_str();
-  command.add_flag("--json", options->prints_json, "Print one JSON object");
+  add_monitor_options(command, *options);
+  CLI::Option* minimum = command
+                             .add_option("--min-serving-pairs", options->min_serving_pair_count,
+                                         "Fail only if fewer pairs than this serve every active model")
+                             ->check(CLI::NonNegativeNumber);
+  command
+      .add_option("--without-server", options->excluded_server_name,
+                  "Do not count this server's pair, as before its restart")
+      ->needs(minimum);
   command.footer(
       "The exit code is 1 if a node is neither ready nor draining, or if its build is faulty.\n\n"
       "Example:\n  twinfer status --cluster cluster.toml --certificate monitor.crt --private-key monitor.key");

@@ -25,6 +25,7 @@ class VendorRuntime {
  public:
   static Result<std::unique_ptr<VendorRuntime>> create(const VendorOptions& options);
 
+  const config::ClusterConfig& get_cluster() const { return cluster_; }
   Result<client::ServerReport> publish_version(const std::array<model::ModelShare, 2>& shares);
   Result<client::ModelListing> list_models();
   Status check_owner(const client::ModelListing& listing, const std::string& model_name) const {

@@ -49,6 +49,7 @@ Client::Client(EventLoop& loop, transport::Network& network, RandomSource& rando
 
 Status Client::set_pairs(std::vector<config::PairEntry> pairs) {
   resolver_.verify_records();
+  reporter_.handle_cluster_change();
   return pool_.set_pairs(std::move(pairs));
 }
 
@@ -103,6 +104,9 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
 }
 
 void Client::handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response, Buffer payload) {
+  if (response.has_pair_update()) {
+    reporter_.handle_pair_update(response.pair_update());
+  }
   if (response.has_model_answer()) {
     resolver_.handle_answer({&channel, party}, response.model_answer(), payload);
   }
@@ -152,6 +156,7 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     status = attempt.add_output_share(party, update.output(), payload);
     if (status.is_ok() && attempt.has_output()) {
       pending.last_pair_id = pair.id;
+      reporter_.count_request(attempt.get_channel(), pending.request.version->manifest.name, attempt.get_id());
       finish_request(pending, attempt.take_output());
     }
   }
@@ -170,7 +175,8 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
 void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party party, const Error& error,
                             Duration retry_delay) {
   PairChannel& channel = attempt.get_channel();
-  if (error.code == ErrorCode::kInvalidArgument && pending.attempts.size() == 1) {
+  if ((error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied) &&
+      pending.attempts.size() == 1) {
     finish_request(pending, error);
     return;
   }

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/attempt.h"
+#include "client/fleet_reporter.h"
 #include "client/model_resolver.h"
 #include "client/pair_pool.h"
 
@@ -24,6 +25,7 @@ struct ClientOptions {
   Duration completion_timeout = std::chrono::seconds(120);
   // By model name: the only version that resolve_model() returns, whichever is active.
   std::map<std::string, ModelVersionId> pinned_versions;
+  uint32_t (*get_day)() = usage::get_current_day;  // For the usage counts.
 };
 
 struct Request {
@@ -85,6 +87,10 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   // Applies a reloaded cluster file, which the verifier already uses.
   Status set_pairs(std::vector<config::PairEntry> pairs);
+  // Describes this client to the servers, and passes their pair updates to `owner`, which then calls set_pairs().
+  void follow_pair_updates(config::ClusterOwner& owner, const std::string& gateway_name = {}) {
+    reporter_.follow_pair_updates(owner, gateway_name);
+  }
   // Stops using these pairs. Their open attempts are repeated on other pairs.
   void set_excluded_pairs(std::set<PairId> pair_ids) { pool_.set_excluded_pairs(std::move(pair_ids)); }
   const PairPool& get_pair_pool() const { return pool_; }
@@ -137,6 +143,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                        Buffer payload) override;
+  void handle_connection(PairChannel& channel, Party party) override { reporter_.handle_connection(channel, party); }
   void handle_disconnection(PairChannel& channel, const Error& error) override;
   void handle_update(PendingRequest& pending, Attempt& attempt, Party party, const wire::AttemptUpdate& update,
                      Bytes payload);
@@ -165,6 +172,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   RandomSource& random_;
   const ClientOptions options_;
   PairPool pool_;
+  FleetReporter reporter_{pool_, options_.get_day};
   ModelResolver resolver_;
   admission::Router router_;
   std::map<RequestIndex, PendingRequest> requests_;

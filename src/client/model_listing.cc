@@ -72,7 +72,7 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
     }
   }
   for (const auto& [key, record] : listing.records.get_records()) {
-    if (record.kind != model::RecordKind::kClaim && !record.signer.is_revoked) {
+    if (record.has_version() && !record.signer.is_revoked) {
       listing.versions.try_emplace(record.version_id, VersionStatus{record.model_name});
     }
   }

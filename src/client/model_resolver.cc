@@ -103,7 +103,12 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
   Entry& entry = position->second;
   std::optional<Error> denial;
   if (const Result<ModelVersionId> version_id = select_version(query); answer.has_error()) {
-    denial = query.second ? std::optional(decode_error(answer.error())) : std::nullopt;
+    const Error error = decode_error(answer.error());
+    const bool is_restricted = error.code == ErrorCode::kPermissionDenied;
+    denial = query.second || is_restricted ? std::optional(error) : std::nullopt;
+    if (is_restricted && !entry.resolution) {  // The next request asks every server.
+      entry.version = nullptr;
+    }
   } else if (version_id.is_ok() && answer.version_id() == version_id->to_bytes() && !is_current(query, entry)) {
     if (const VersionResult version = parse_description(description, query.first, *version_id); version.is_ok()) {
       entry.version = *version;

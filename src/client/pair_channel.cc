@@ -98,6 +98,29 @@ bool PairChannel::has_loaded_version(ModelVersionId version_id) const {
   return load && std::ranges::count(load->versions(), version_id.to_bytes(), &wire::VersionLoad::version_id) > 0;
 }
 
+std::vector<ModelVersionId> PairChannel::list_servable_versions() const {
+  std::vector<ModelVersionId> version_ids;
+  const auto add_version = [&](const std::string& id_bytes) {
+    const Result<ModelVersionId> version_id = ModelVersionId::parse_bytes(id_bytes);
+    if (version_id.is_ok() &&
+        (!supports_fleet_messages(Party::kFollower) ||
+         std::ranges::count(get_link(Party::kFollower).servable_versions.version_ids(), id_bytes) > 0)) {
+      version_ids.push_back(*version_id);
+    }
+  };
+  if (is_ready() && supports_fleet_messages(Party::kLeader)) {
+    std::ranges::for_each(get_link(Party::kLeader).servable_versions.version_ids(), add_version);
+  } else if (is_ready()) {
+    std::ranges::for_each(get_link(Party::kLeader).load->versions(), add_version, &wire::VersionLoad::version_id);
+  }
+  return version_ids;
+}
+
+bool PairChannel::supports_fleet_messages(Party party) const {
+  const auto& connection = get_link(party).connection;
+  return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
+}
+
 void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares) {
   ++attempt_count_;
   wire::ClientRequest request;
@@ -155,6 +178,7 @@ void PairChannel::handle_connection(Party party, Result<std::unique_ptr<transpor
       {.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxPayloadBytes},
       {.on_message = [this, party](transport::Message message) { handle_message(party, std::move(message)); },
        .on_closed = [this, party](const Error& error) { fail_link(party, error); }});
+  observer_.handle_connection(*this, party);
 }
 
 void PairChannel::handle_message(Party party, transport::Message message) {
@@ -170,6 +194,8 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     link.load_time = link.last_message_time;
     link.failure_count = 0;
     link.last_error.reset();
+  } else if (response->has_servable_versions()) {
+    link.servable_versions = response->servable_versions();
   }
   observer_.handle_response(*this, party, *response, std::move(message.payload));
 }

@@ -31,6 +31,7 @@ class PairChannel {
     // Every message except a connection error. The channel has already applied a load report.
     virtual void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                                  Buffer payload) = 0;
+    virtual void handle_connection(PairChannel& channel, Party party) = 0;
     // No open attempt of `channel` can finish.
     virtual void handle_disconnection(PairChannel& channel, const Error& error) = 0;
   };
@@ -66,6 +67,9 @@ class PairChannel {
   size_t get_running_scan_count() const;
   // The pair has a weight mask for the version.
   bool has_loaded_version(ModelVersionId version_id) const;
+  // Those that both servers can serve. Empty unless the pair is ready, and the client has sent its description.
+  std::vector<ModelVersionId> list_servable_versions() const;
+  bool supports_fleet_messages(Party party) const;
 
   // Sends each server its share. Requires is_ready().
   void open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares);
@@ -86,6 +90,7 @@ class PairChannel {
     uint32_t failure_count = 0;
     std::optional<Error> last_error;
     std::optional<wire::LoadReport> load;
+    wire::ServableVersions servable_versions;
     TimePoint load_time;
     TimePoint last_message_time;
   };

@@ -195,10 +195,12 @@ Status Publisher::check_activation(const VersionStatus& status, ModelVersionId v
 Result<model::LifecycleRecord> Publisher::complete_change(const ModelListing& listing,
                                                           model::LifecycleRecord change) const {
   const auto version = listing.versions.find(change.version_id);
-  if (version == listing.versions.end()) {
-    return make_error(ErrorCode::kNotFound, "no reachable server has version {}", change.version_id.to_hex());
+  if (change.has_version()) {
+    if (version == listing.versions.end()) {
+      return make_error(ErrorCode::kNotFound, "no reachable server has version {}", change.version_id.to_hex());
+    }
+    change.model_name = version->second.model_name;
   }
-  change.model_name = version->second.model_name;
   TWINFER_RETURN_IF_ERROR(check_owner(listing, change.model_name));
   if (change.kind == model::RecordKind::kActivation) {
     TWINFER_RETURN_IF_ERROR(check_activation(version->second, change.version_id));

@@ -40,9 +40,9 @@ class Publisher {
     return listing.records.check_owner(model_name, organisation_, verifier_);
   }
 
-  // Signs and sends `change`, an activation or a retirement, under the name and after the records that `listing` has
-  // for its version. `change.sequence` is a minimum. It should be the wall-clock time, which orders the record after
-  // those that only unreachable servers hold.
+  // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
+  // the name of its version. `change.sequence` is a minimum. It should be the wall-clock time, which orders the record
+  // after those that only unreachable servers hold.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
   // there is none. Without `includes_revoked`, it skips those of a revoked certificate, and then fails and names them.

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "base/file.h"
+#include "config/pair_update.h"
 #include "config/table_reader.h"
 
 namespace twinfer::config {
@@ -37,6 +39,9 @@ class ClusterParser {
     }
     cluster_.trust_store =
         root_.get_value_or_report("organisations", identity::TrustStore::create_store(organisations_, nodes_));
+    if (root_.has_key("pair_update")) {
+      cluster_.pair_update = read_pair_update(root_.read_table("pair_update"), cluster_);
+    }
     cluster_.unknown_keys = root_.list_unknown_keys();
     if (const Status status = root_.get_status(); !status.is_ok()) {
       // A misspelt key often explains a missing one.
@@ -165,7 +170,12 @@ const DealerEntry* ClusterConfig::find_dealer(std::string_view name) const {
 }
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(TableReader root, TableReader::open_file(path));
+  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
+  return parse_cluster_config(path, text);
+}
+
+Result<ClusterConfig> parse_cluster_config(const std::filesystem::path& path, const std::string& text) {
+  TWINFER_ASSIGN_OR_RETURN(TableReader root, TableReader::parse_text(path, text));
   return ClusterParser(std::move(root)).parse_file();
 }
 

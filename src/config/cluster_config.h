@@ -33,11 +33,21 @@ struct ServerLocation {
   Party party = Party::kLeader;
 };
 
+// The operators' signatures of a cluster's pairs. See config/pair_update.h.
+struct PairUpdate {
+  std::string cluster_id;  // Empty without the table `pair_update`.
+  uint64_t serial_number = 0;
+  std::string signed_update;  // A wire::SignedPairUpdate.
+  Status validity = Error{ErrorCode::kNotFound, "the cluster file has no table pair_update"};
+};
+
 struct ClusterConfig {
   std::vector<PairEntry> pairs;  // At least one.
   std::vector<DealerEntry> dealers;
   identity::TrustStore trust_store;
-  std::string digest;  // Of the file, to show which nodes have loaded a change.
+  PairUpdate pair_update;
+  std::map<std::string, Address> address_overrides;  // Of the node file, by node name. Already applied.
+  std::string digest;                                // Of the file, to show which nodes have loaded a change.
   // Misspelt, or optional keys of a later release. Only `twinfer config check` refuses them.
   std::vector<Error> unknown_keys;
 
@@ -51,5 +61,7 @@ struct ClusterConfig {
 };
 
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
+// `text` stands for the contents of `path`.
+Result<ClusterConfig> parse_cluster_config(const std::filesystem::path& path, const std::string& text);
 
 }  // namespace twinfer::config

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "config/pair_update.h"
 #include "config/table_reader.h"
 
 namespace twinfer::config {
@@ -24,6 +25,7 @@ void apply_address_overrides(TableReader overrides, ClusterConfig& cluster) {
     const Address address = overrides.read_address(name);
     if (Endpoint* endpoint = find_endpoint(cluster, name)) {
       endpoint->address = address;
+      cluster.address_overrides[name] = address;
     } else {
       overrides.report_error(name, "the cluster file has no node of this name");
     }
@@ -94,6 +96,11 @@ Result<NodeConfig> reload_node_config(const NodeConfig& running) {
                        "a change between dealers and none changes whom a server trusts, and needs a restart");
   }
   TWINFER_RETURN_IF_ERROR(table.get_status());
+  // A gateway keeps the pairs of an update that is newer than the file.
+  if (auto updated = apply_pair_update(node.cluster, running.cluster.pair_update.signed_update);
+      updated.is_ok() && node.identity.role == Role::kHospital) {
+    node.cluster = *std::move(updated);
+  }
   return node;
 }
 

@@ -9,8 +9,6 @@
 namespace twinfer::config {
 namespace {
 
-constexpr size_t kMaxFileBytes = 16 << 20;
-
 // Ignores the whitespace that editors and version control change. At 128 bits, nobody can construct two files that
 // organisations would confirm as equal.
 std::string compute_digest(const std::string& file_text) {
@@ -35,6 +33,10 @@ TableReader::TableReader(std::shared_ptr<Document> document, const toml::table& 
 
 Result<TableReader> TableReader::open_file(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
+  return parse_text(path, text);
+}
+
+Result<TableReader> TableReader::parse_text(const std::filesystem::path& path, const std::string& text) {
   const auto document = std::make_shared<Document>(Document{path, compute_digest(text)});
   try {
     document->root = toml::parse(text);

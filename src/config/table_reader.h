@@ -17,10 +17,13 @@
 namespace twinfer::config {
 
 constexpr size_t kFormatVersion = 1;
+constexpr size_t kMaxFileBytes = 16 << 20;
 
 class TableReader {
  public:
   static Result<TableReader> open_file(const std::filesystem::path& path);
+  // `text` stands for the contents of `path`.
+  static Result<TableReader> parse_text(const std::filesystem::path& path, const std::string& text);
 
   const std::filesystem::path& get_path() const { return document_->path; }
   // The first 16 hexadecimal digits of the file's SHA-256.

@@ -139,7 +139,8 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   }
   const Error& error = response.result.get_error();
   VersionFailure& failure = failures_[queue.version_id];
-  failure = {error.message, error.code == ErrorCode::kInvalidArgument ? failure.invalid_count + 1 : 0};
+  const bool is_invalid = error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
+  failure = {error.message, is_invalid ? failure.invalid_count + 1 : 0};
   const bool is_final = response.is_version_deleted || failure.invalid_count >= kMaxInvalidCount;
   slots_.set_failing(queue.version_id, !is_final);
   if (is_final) {

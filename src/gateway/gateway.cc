@@ -17,6 +17,7 @@ constexpr Duration kMaintenanceInterval = std::chrono::seconds(1);
 Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& config, EventLoop& loop,
                                                         Executor& disk_executor, transport::Network& network,
                                                         const identity::SignatureVerifier& verifier,
+                                                        config::ClusterOwner& cluster_owner,
                                                         prometheus::Registry& metrics) {
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
@@ -24,10 +25,12 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
   }
+  TWINFER_RETURN_IF_ERROR(restore_pair_update(*spool, cluster_owner));
   TWINFER_ASSIGN_OR_RETURN(auto client, client::Client::create(loop, network, get_system_random(), verifier,
-                                                               config.node.cluster.pairs, config.client));
+                                                               cluster_owner.get_cluster().pairs, config.client));
+  client->follow_pair_updates(cluster_owner, config.node.identity.name);
   std::unique_ptr<Gateway> gateway(
-      new Gateway(config, loop, disk_executor, metrics, std::move(spool), std::move(client)));
+      new Gateway(config, loop, disk_executor, metrics, cluster_owner, std::move(spool), std::move(client)));
   TWINFER_ASSIGN_OR_RETURN(gateway->certificates_, InterfaceCertificates::load_files(config));
   gateway->certificates_.export_metrics(metrics);
   if (const Status status = check_deployment(config); !status.is_ok()) {
@@ -44,13 +47,14 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
 }
 
 Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
-                 std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client)
+                 config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool,
+                 std::unique_ptr<client::Client> client)
     : config_(config),
       loop_(loop),
       disk_executor_(disk_executor),
       spool_(std::move(spool)),
       client_(std::move(client)),
-      record_storage_(loop, disk_executor, *client_, spool_),
+      record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
       canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction),
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
@@ -102,6 +106,8 @@ void Gateway::publish_state() {
   for (const client::PairChannel* channel : pool.get_channels()) {
     state.pairs.push_back({channel->get_pair().id, channel->is_ready() ? Status() : channel->describe_unavailability(),
                            channel->get_running_scan_count()});
+    std::ranges::copy(channel->list_servable_versions(),
+                      std::inserter(state.servable_version_ids, state.servable_version_ids.end()));
   }
   telemetry_.set_state(std::move(state));
 }

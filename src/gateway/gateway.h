@@ -15,6 +15,7 @@ class Gateway {
   static Result<std::unique_ptr<Gateway>> start_gateway(const GatewayConfig& config, EventLoop& loop,
                                                         Executor& disk_executor, transport::Network& network,
                                                         const identity::SignatureVerifier& verifier,
+                                                        config::ClusterOwner& cluster_owner,
                                                         prometheus::Registry& metrics);
   ~Gateway();
 
@@ -28,7 +29,7 @@ class Gateway {
 
  private:
   Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_executor, prometheus::Registry& metrics,
-          std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
+          config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
 
   Status start_interfaces();
   void run_periodic_checks();

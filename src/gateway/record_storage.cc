@@ -1,13 +1,27 @@
 #include "gateway/record_storage.h"
 
+#include <spdlog/spdlog.h>
+
 namespace twinfer::gateway {
 namespace {
 
 constexpr std::string_view kDocumentKind = "lifecycle";
+constexpr const char* kPairUpdateKey = "pairs.update";
 constexpr Duration kWriteInterval = std::chrono::milliseconds(100);
 constexpr Duration kReadInterval = std::chrono::seconds(1);
 
 }  // namespace
+
+Status restore_pair_update(Spool& spool, config::ClusterOwner& cluster_owner) {
+  TWINFER_ASSIGN_OR_RETURN(const auto documents, spool.get_documents().list_documents(kDocumentKind));
+  const auto stored = documents.find(kPairUpdateKey);
+  const Status status = stored == documents.end() ? Status() : cluster_owner.apply_pair_update(stored->second);
+  if (!status.is_ok() && status.get_error().code != ErrorCode::kFailedPrecondition) {
+    spdlog::warn("using the pairs of the cluster file, which refuses the stored pair update: {}",
+                 status.get_error().message);
+  }
+  return {};
+}
 
 Status RecordStorage::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(Documents documents, spool_->get_documents().list_documents(kDocumentKind));
@@ -19,7 +33,12 @@ Status RecordStorage::start_synchronization() {
 void RecordStorage::adopt_documents(Documents documents) {
   std::vector<wire::SignedRecord> records;
   for (const auto& [key, value] : documents) {
-    if (wire::SignedRecord record; value != stored_documents_[key] && record.ParseFromString(value)) {
+    if (value == stored_documents_[key]) {
+      continue;
+    }
+    if (key == kPairUpdateKey) {
+      std::ignore = cluster_owner_.apply_pair_update(value);  // The next round replaces an older one.
+    } else if (wire::SignedRecord record; record.ParseFromString(value)) {
       records.push_back(std::move(record));
     }
   }
@@ -35,6 +54,10 @@ void RecordStorage::synchronize_records() {
     if (!stored.ParseFromString(stored_documents_[key]) || stored.record() != record.record()) {
       changes.emplace(key, record.SerializeAsString());
     }
+  }
+  if (const config::PairUpdate& update = cluster_owner_.get_cluster().pair_update;
+      update.validity.is_ok() && update.signed_update != stored_documents_[kPairUpdateKey]) {
+    changes.emplace(kPairUpdateKey, update.signed_update);
   }
   const auto schedule_round = [this](Duration delay) {
     loop_.post_after(delay, lifetime_.bind_callback([this] { synchronize_records(); }));

@@ -1,5 +1,5 @@
-// Keeps the client's signed lifecycle records in the spool, so that no restart and no stale pair takes a gateway back
-// to an earlier version. Gateways that share a spool learn each other's records.
+// Keeps the client's signed lifecycle records and pair update in the spool, so that no restart and no stale pair takes
+// a gateway back to an earlier version or to earlier pairs. Gateways that share a spool learn each other's records.
 #pragma once
 
 #include "client/client.h"
@@ -7,11 +7,19 @@
 
 namespace twinfer::gateway {
 
+// Applies the stored pair update, unless the cluster file is as new or refuses it. Blocks on the spool.
+Status restore_pair_update(Spool& spool, config::ClusterOwner& cluster_owner);
+
 // Used on the event loop's thread. The references outlive it.
 class RecordStorage {
  public:
-  RecordStorage(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool)
-      : loop_(loop), disk_executor_(disk_executor), client_(client), spool_(std::move(spool)) {}
+  RecordStorage(EventLoop& loop, Executor& disk_executor, client::Client& client, config::ClusterOwner& cluster_owner,
+                std::shared_ptr<Spool> spool)
+      : loop_(loop),
+        disk_executor_(disk_executor),
+        client_(client),
+        cluster_owner_(cluster_owner),
+        spool_(std::move(spool)) {}
 
   // Blocks until the client has the stored records, and then keeps both up to date.
   Status start_synchronization();
@@ -25,6 +33,7 @@ class RecordStorage {
   EventLoop& loop_;
   Executor& disk_executor_;
   client::Client& client_;
+  config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
   Documents stored_documents_;  // As last read.
   TimePoint next_read_time_;

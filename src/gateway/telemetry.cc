@@ -25,6 +25,7 @@ const char* get_outcome_name(const Result<Acceptance>& acceptance) {
   }
   switch (acceptance.get_error().code) {
     case ErrorCode::kNotFound:
+    case ErrorCode::kPermissionDenied:
       return "unknown_model";
     case ErrorCode::kInvalidArgument:
     case ErrorCode::kFailedPrecondition:

@@ -9,6 +9,7 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "gateway/spool/spool.h"
 
@@ -25,6 +26,7 @@ struct GatewayState {
   Status readiness;
   std::vector<PairHealth> pairs;  // Those to which the gateway is connected.
   size_t fleet_size = 0;
+  std::set<ModelVersionId> servable_version_ids;  // By any of `pairs`.
   ByPriority<size_t> pending_counts{};
   SpoolUsage spool;
   bool is_spool_healthy = true;

@@ -28,6 +28,29 @@ auto create_stack(const CertificateChain& certificates) {
   return stack;
 }
 
+Result<CertificateChain> parse_signer_chain(std::string_view signature) {
+  const size_t separator = signature.find('\0');
+  if (!signature.starts_with(kSignatureMagic) || separator == std::string_view::npos ||
+      signature.size() > kMaxSignatureBytes) {
+    return make_error(ErrorCode::kPermissionDenied, "the signature is not in format version 1");
+  }
+  return parse_certificates(signature.substr(0, separator));
+}
+
+// Requires that parse_signer_chain() accepts `signature`.
+Status verify_signature(const Certificate& signer, std::string_view record, std::string_view signature) {
+  signature.remove_prefix(signature.find('\0') + 1);
+  const std::string input = std::string(kSignatureMagic).append(record);
+  const auto context = adopt_pointer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  if (EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(signer.get())) != 1 ||
+      EVP_DigestVerify(context.get(), reinterpret_cast<const uint8_t*>(signature.data()), signature.size(),
+                       reinterpret_cast<const uint8_t*>(input.data()), input.size()) != 1) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
@@ -75,10 +98,11 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
   const char* reason = "no CA in the cluster file issued it";
   const auto presented = create_stack(chain);
   for (const Authority& authority : authorities_) {
-    const auto is_issued_by_authority = [&](const Certificate& certificate) {
-      return X509_check_issued(authority.certificate.get(), certificate.get()) == X509_V_OK;
+    const auto belongs_to_authority = [&](const Certificate& certificate) {
+      return X509_check_issued(authority.certificate.get(), certificate.get()) == X509_V_OK ||
+             X509_cmp(authority.certificate.get(), certificate.get()) == 0;
     };
-    if (std::none_of(chain.begin(), chain.end(), is_issued_by_authority)) {
+    if (std::none_of(chain.begin(), chain.end(), belongs_to_authority)) {
       continue;
     }
     const auto anchors = create_stack({authority.certificate});
@@ -97,6 +121,18 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
   return make_error(ErrorCode::kPermissionDenied, "invalid certificate: {}", reason);
 }
 
+std::optional<std::string> TrustStore::find_revoked_serial_number(const Authority& authority,
+                                                                  const CertificateChain& chain) const {
+  for (const Certificate& certificate : chain) {
+    if (std::string serial_number = get_serial_number(certificate);
+        authority.revoked_serial_numbers.contains(serial_number) ||
+        revoked_unique_serial_numbers_.contains(serial_number)) {
+      return serial_number;
+    }
+  }
+  return std::nullopt;
+}
+
 Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
                                                   unsigned long verification_flags) const {
   TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, verification_flags));
@@ -111,12 +147,8 @@ Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
                       authority->organisation, get_role_name(*role));
   }
   const Identity identity{*role, authority->organisation, name};
-  for (const Certificate& certificate : chain) {
-    if (const std::string serial_number = get_serial_number(certificate);
-        authority->revoked_serial_numbers.contains(serial_number) ||
-        revoked_unique_serial_numbers_.contains(serial_number)) {
-      return RecordSigner{identity, serial_number, /*is_revoked=*/true};
-    }
+  if (const auto serial_number = find_revoked_serial_number(*authority, chain)) {
+    return RecordSigner{identity, *serial_number, /*is_revoked=*/true};
   }
   if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity)) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file does not list {}", identity.to_string());
@@ -177,23 +209,33 @@ std::map<std::string, std::chrono::sys_seconds> TrustStore::get_authority_expiry
 }
 
 Result<RecordSigner> TrustStore::identify_signer(std::string_view record, std::string_view signature) const {
-  const size_t separator = signature.find('\0');
-  if (!signature.starts_with(kSignatureMagic) || separator == std::string_view::npos ||
-      signature.size() > kMaxSignatureBytes) {
-    return make_error(ErrorCode::kPermissionDenied, "the signature is not in format version 1");
-  }
-  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_certificates(signature.substr(0, separator)));
+  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_signer_chain(signature));
   TWINFER_ASSIGN_OR_RETURN(RecordSigner signer, identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME));
-  signature.remove_prefix(separator + 1);
-  const std::string input = std::string(kSignatureMagic).append(record);
-  const auto context = adopt_pointer(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  if (EVP_DigestVerifyInit(context.get(), nullptr, nullptr, nullptr, X509_get0_pubkey(chain.front().get())) != 1 ||
-      EVP_DigestVerify(context.get(), reinterpret_cast<const uint8_t*>(signature.data()), signature.size(),
-                       reinterpret_cast<const uint8_t*>(input.data()), input.size()) != 1) {
-    ERR_clear_error();
-    return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
-  }
+  TWINFER_RETURN_IF_ERROR(verify_signature(chain.front(), record, signature));
   return signer;
+}
+
+Result<std::string> TrustStore::identify_signing_authority(std::string_view record, std::string_view signature) const {
+  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_signer_chain(signature));
+  TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, X509_V_FLAG_NO_CHECK_TIME));
+  if (!is_authority(chain.front()) || find_revoked_serial_number(*authority, chain)) {
+    return make_error(ErrorCode::kPermissionDenied, "certificate {} of {} is not a CA certificate, or is revoked",
+                      get_serial_number(chain.front()), authority->organisation);
+  }
+  TWINFER_RETURN_IF_ERROR(verify_signature(chain.front(), record, signature));
+  return authority->organisation;
+}
+
+TrustStore TrustStore::replace_servers(std::set<Identity> servers) const {
+  TrustStore store = *this;
+  std::erase_if(store.nodes_, [](const Identity& node) { return node.role == Role::kServer; });
+  store.nodes_.merge(servers);
+  return store;
+}
+
+std::set<Role> TrustStore::get_roles(const std::string& organisation) const {
+  const auto authority = std::ranges::find(authorities_, organisation, &Authority::organisation);
+  return authority == authorities_.end() ? std::set<Role>() : authority->roles;
 }
 
 }  // namespace twinfer::identity

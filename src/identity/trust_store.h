@@ -37,6 +37,12 @@ class TrustStore final : public SignatureVerifier {
   // Ignores validity periods: a stored record outlives the certificate that signed it.
   Result<RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override;
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override;
+  // For a record that a CA's own key has signed: the organisation. The CA may be below the listed one, and not revoked.
+  Result<std::string> identify_signing_authority(std::string_view record, std::string_view signature) const;
+
+  // A copy that lists `servers` in place of this store's servers.
+  TrustStore replace_servers(std::set<Identity> servers) const;
+  std::set<Role> get_roles(const std::string& organisation) const;
 
   // The SHA-256 fingerprints of the public keys of the organisation's CAs, in hexadecimal.
   std::set<std::string> list_authority_keys(const std::string& organisation) const;
@@ -53,6 +59,8 @@ class TrustStore final : public SignatureVerifier {
   };
 
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;
+  std::optional<std::string> find_revoked_serial_number(const Authority& authority,
+                                                        const CertificateChain& chain) const;
   Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
   Result<Identity> authenticate_subject(const CertificateChain& chain, unsigned long verification_flags) const;
 

@@ -7,7 +7,7 @@
 namespace twinfer::model {
 namespace {
 
-// Version 2 adds claims and forced retirements. Other records are written in version 1.
+// Version 2 adds claims, restrictions and forced retirements. Other records are written in version 1.
 constexpr Format kFirstRecordFormat{"lifecycle record", "TWINLIFE", 1};
 constexpr Format kRecordFormat{"lifecycle record", "TWINLIFE", 2};
 
@@ -20,11 +20,23 @@ wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const id
   message.set_version_id(record.version_id.to_bytes());
   message.set_sequence(record.sequence);
   message.set_is_forced(record.is_forced);
-  const Format& format = record.kind == RecordKind::kClaim || record.is_forced ? kRecordFormat : kFirstRecordFormat;
+  message.mutable_hospital_names()->Add(record.hospital_names.begin(), record.hospital_names.end());
+  const Format& format = !record.has_version() || record.is_forced ? kRecordFormat : kFirstRecordFormat;
   wire::SignedRecord signed_record;
   signed_record.set_record(encode_header(format, message.SerializeAsString()));
   signed_record.set_signature(signer.sign_record(signed_record.record()));
   return signed_record;
+}
+
+Status validate_hospital_names(const std::set<std::string>& hospital_names) {
+  if (hospital_names.size() > kMaxRestrictionHospitalCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the restriction names {} hospitals, above the limit of {}",
+                      hospital_names.size(), kMaxRestrictionHospitalCount);
+  }
+  for (const std::string& name : hospital_names) {
+    TWINFER_RETURN_IF_ERROR(identity::validate_name(name));
+  }
+  return {};
 }
 
 Result<LifecycleRecord> parse_lifecycle_record(const wire::SignedRecord& signed_record) {
@@ -35,14 +47,19 @@ Result<LifecycleRecord> parse_lifecycle_record(const wire::SignedRecord& signed_
   wire::LifecycleRecord message;
   TWINFER_RETURN_IF_ERROR(parse_strictly(container.header, message));
   const auto kind = static_cast<RecordKind>(message.kind());
-  if (kind < RecordKind::kActivation || kind > RecordKind::kClaim ||
+  if (kind < RecordKind::kActivation || kind > RecordKind::kRestriction ||
+      (message.hospital_names_size() > 0 && kind != RecordKind::kRestriction) ||
       (message.is_forced() && kind != RecordKind::kRetirement)) {
-    return make_error(ErrorCode::kInvalidArgument, "the record's kind {} is unknown or does not allow is_forced",
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the record's kind {} is unknown or does not allow is_forced or hospital_names",
                       static_cast<int>(kind));
   }
   TWINFER_RETURN_IF_ERROR(validate_model_name(message.model_name()));
   TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(message.version_id()));
-  return LifecycleRecord{kind, message.model_name(), message.sequence(), version_id, message.is_forced()};
+  const std::set<std::string> hospital_names(message.hospital_names().begin(), message.hospital_names().end());
+  TWINFER_RETURN_IF_ERROR(validate_hospital_names(hospital_names));
+  return LifecycleRecord{kind,       message.model_name(), message.sequence(),
+                         version_id, message.is_forced(),  hospital_names};
 }
 
 Result<VerifiedRecord> verify_lifecycle_record(const wire::SignedRecord& signed_record,
@@ -60,12 +77,18 @@ std::string get_record_key(const LifecycleRecord& record) {
   if (record.kind == RecordKind::kRetirement) {
     return fmt::format("{}.{}.retirement", record.model_name, record.version_id.to_hex());
   }
+  if (record.kind == RecordKind::kRestriction) {
+    return record.model_name + ".restriction";
+  }
   return record.model_name + (record.kind == RecordKind::kClaim ? ".claim" : ".activation");
 }
 
 std::string describe_record(const LifecycleRecord& record) {
   if (record.kind == RecordKind::kClaim) {
     return "the claim of model name " + record.model_name;
+  }
+  if (record.kind == RecordKind::kRestriction) {
+    return "the restriction of model " + record.model_name;
   }
   return fmt::format("the {}{} of model {} version {}", record.is_forced ? "forced " : "",
                      record.kind == RecordKind::kActivation ? "activation" : "retirement", record.model_name,

@@ -1,6 +1,8 @@
-// The vendor-signed records that claim a model name, and activate and retire its versions.
+// The vendor-signed records that claim a model name, restrict it to hospitals, and activate and retire its
+// versions.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/ids.h"
@@ -13,16 +15,19 @@ namespace twinfer::model {
 inline constexpr size_t kUploadChunkBytes = size_t{1} << 20;
 // The largest header that a server takes from a hospital. It holds a record with several RSA-4096 certificates.
 inline constexpr size_t kMaxHospitalHeaderBytes = size_t{8} << 10;
+inline constexpr size_t kMaxRestrictionHospitalCount = 512;
 
-enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3 };
+enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3, kRestriction = 4 };
 
 struct LifecycleRecord {
   RecordKind kind = RecordKind::kActivation;
   std::string model_name;
   uint64_t sequence = 0;
-  ModelVersionId version_id;  // Zero in a claim.
-  bool is_forced = false;     // Of a retirement: the shares are not retained for accepted requests.
+  ModelVersionId version_id;             // Zero in a claim and in a restriction.
+  bool is_forced = false;                // Of a retirement: the shares are not retained for accepted requests.
+  std::set<std::string> hospital_names;  // Of a restriction: organisations. Empty admits every hospital.
 
+  bool has_version() const { return kind == RecordKind::kActivation || kind == RecordKind::kRetirement; }
   bool operator==(const LifecycleRecord&) const = default;
 };
 
@@ -33,6 +38,8 @@ struct VerifiedRecord : LifecycleRecord {
 
 wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer);
 
+Status validate_hospital_names(const std::set<std::string>& hospital_names);
+
 // Does not check the signature.
 Result<LifecycleRecord> parse_lifecycle_record(const wire::SignedRecord& signed_record);
 
@@ -40,7 +47,8 @@ Result<LifecycleRecord> parse_lifecycle_record(const wire::SignedRecord& signed_
 Result<VerifiedRecord> verify_lifecycle_record(const wire::SignedRecord& signed_record,
                                                const identity::SignatureVerifier& verifier);
 
-// "<name>.claim", "<name>.activation" or "<name>.<version id>.retirement". Only the latest record of each key matters.
+// "<name>.claim", "<name>.restriction", "<name>.activation" or "<name>.<version id>.retirement".
+// Only the latest record of each key matters.
 // A retirement's key has the name, so that the owner of one name cannot retire a version of another.
 std::string get_record_key(const LifecycleRecord& record);
 

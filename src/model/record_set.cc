@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMaxListedRetirementCount = 8;
 
 auto get_precedence(const VerifiedRecord& record) {
-  return std::tuple(!record.signer.is_revoked, record.is_forced, record.sequence, record.version_id);
+  return std::tuple(!record.signer.is_revoked, record.is_forced, record.sequence, record.version_id,
+                    record.hospital_names);
 }
 
 }  // namespace
@@ -24,6 +25,10 @@ RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& reco
       verified_records.push_back(*std::move(record));
     } else {
       set.rejected_records_.emplace_back(signed_record, record.get_error());
+      if (const auto parsed = parse_lifecycle_record(signed_record);
+          parsed.is_ok() && parsed->kind == RecordKind::kRestriction) {
+        set.unverified_restriction_names_.insert(parsed->model_name);
+      }
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
@@ -103,8 +108,28 @@ const VerifiedRecord* RecordSet::find_activation(const std::string& model_name) 
   return find_record({.kind = RecordKind::kActivation, .model_name = model_name});
 }
 
+const VerifiedRecord* RecordSet::find_restriction(const std::string& model_name) const {
+  return find_record({.kind = RecordKind::kRestriction, .model_name = model_name});
+}
+
 const VerifiedRecord* RecordSet::find_retirement(const std::string& model_name, ModelVersionId version_id) const {
   return find_record({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id});
+}
+
+Status RecordSet::check_access(const std::string& model_name, const std::string& hospital_name) const {
+  const LifecycleRecord key = {.kind = RecordKind::kRestriction, .model_name = model_name};
+  if (const VerifiedRecord* restriction = find_record(key)) {
+    if (!restriction->hospital_names.empty() && !restriction->hospital_names.contains(hospital_name)) {
+      return make_error(ErrorCode::kPermissionDenied, "vendor {} does not allow hospital {} to use model {}",
+                        restriction->signer.identity.organisation, hospital_name, model_name);
+    }
+  } else if (records_.contains(get_record_key(key)) || unverified_restriction_names_.contains(model_name)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "no hospital may use model {} until its vendor renews its restriction, whose signature is "
+                      "revoked or rejected",
+                      model_name);
+  }
+  return {};
 }
 
 bool RecordSet::contains_record(const wire::SignedRecord& record) const {

@@ -40,7 +40,11 @@ class RecordSet {
   const std::map<std::string, std::string>& get_owners() const { return owners_; }
   // Null unless such a record is in force.
   const VerifiedRecord* find_activation(const std::string& model_name) const;
+  const VerifiedRecord* find_restriction(const std::string& model_name) const;
   const VerifiedRecord* find_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`. A restriction whose
+  // signature is revoked or no longer verifies admits no hospital.
+  Status check_access(const std::string& model_name, const std::string& hospital_name) const;
   // Whether `record` is in force, byte for byte. Verifies nothing.
   bool contains_record(const wire::SignedRecord& record) const;
 
@@ -62,6 +66,7 @@ class RecordSet {
   std::map<std::string, VerifiedRecord> records_;
   std::map<std::string, std::string> owners_;  // By model name.
   std::vector<std::pair<wire::SignedRecord, Error>> rejected_records_;
+  std::set<std::string> unverified_restriction_names_;
 };
 
 }  // namespace twinfer::model

@@ -136,7 +136,8 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
                                       : send_response(peer_id, make_response(chunk.get_error()));
                       }));
   } else if (request.has_get_inventory()) {
-    store_.request_inventory(on_done);
+    store_.request_inventory(on_done,
+                             peer.role == identity::Role::kVendor ? std::optional(peer.organisation) : std::nullopt);
   } else {
     return make_error(ErrorCode::kProtocolViolation, "the vendor request has an unknown kind");
   }

@@ -451,7 +451,7 @@ void ModelStore::apply_forwarded_record(wire::SignedRecord record) {
   });
 }
 
-wire::ModelInventory ModelStore::get_inventory() const {
+wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>& vendor_organisation) const {
   wire::ModelInventory inventory;
   for (const auto& [version_id, model] : catalog_.get_versions()) {
     wire::StoredVersion& version = *inventory.add_versions();
@@ -462,14 +462,19 @@ wire::ModelInventory ModelStore::get_inventory() const {
     }
   }
   for (const auto& [key, record] : catalog_.get_records().get_records()) {
+    const std::string& owner = record.signer.identity.organisation;
+    if (record.kind == model::RecordKind::kRestriction && vendor_organisation.value_or(owner) != owner) {
+      continue;
+    }
     *(record.signer.is_revoked ? inventory.add_revoked_records() : inventory.add_records()) = record.signed_record;
   }
   return inventory;
 }
 
-void ModelStore::request_inventory(Callback<void(Result<wire::ModelInventory>)> on_done) {
-  enqueue_operation(std::move(on_done), [this](auto& on_done) {
-    on_done(get_inventory());
+void ModelStore::request_inventory(Callback<void(Result<wire::ModelInventory>)> on_done,
+                                   const std::optional<std::string>& vendor_organisation) {
+  enqueue_operation(std::move(on_done), [this, vendor_organisation](auto& on_done) {
+    on_done(get_inventory(vendor_organisation));
     return Status();
   });
 }

@@ -70,8 +70,10 @@ class ModelStore {
   Status record_pending_versions(const identity::Identity& gateway, const wire::PendingVersions& report);
 
   // The current state, and the state after all earlier operations.
-  wire::ModelInventory get_inventory() const;
-  void request_inventory(Callback<void(Result<wire::ModelInventory>)> on_done);
+  // For a vendor, they omit the restrictions of other organisations.
+  wire::ModelInventory get_inventory(const std::optional<std::string>& vendor_organisation = {}) const;
+  void request_inventory(Callback<void(Result<wire::ModelInventory>)> on_done,
+                         const std::optional<std::string>& vendor_organisation = {});
 
  private:
   // `start(on_done)` either returns an error, or calls `on_done` itself or through run_on_disk().

@@ -30,7 +30,8 @@ Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, protocol
   TWINFER_ASSIGN_OR_RETURN(const auto sizes, disk.list_files());
   StoreContents contents;
   for (const auto& [name, size] : sizes) {
-    if (name.ends_with(".activation") || name.ends_with(".retirement") || name.ends_with(".claim")) {
+    if (name.ends_with(".activation") || name.ends_with(".retirement") || name.ends_with(".claim") ||
+        name.ends_with(".restriction")) {
       TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
       if (wire::SignedRecord record; record.ParseFromString(file)) {
         contents.records.push_back(std::move(record));

@@ -46,8 +46,8 @@ class ReplaceableVerifier final : public identity::SignatureVerifier {
   identity::TrustStore trust_store_;
 };
 
-// Also the service's Network: it answers monitors itself, so that no service sees one.
-class NodeProcess final : private transport::Network {
+// Also the service's Network: it sends each monitor the status. Only a server then gets the connection.
+class NodeProcess final : private transport::Network, private config::ClusterOwner {
  public:
   explicit NodeProcess(config::NodeConfig config)
       : config_(std::move(config)),
@@ -84,15 +84,30 @@ class NodeProcess final : private transport::Network {
   Result<std::unique_ptr<transport::Listener>> listen_at(const config::Address& address,
                                                          transport::AcceptCallback on_accepted) override {
     return network_->listen_at(address, [this, on_accepted = std::move(on_accepted)](auto connection) mutable {
-      if (connection->get_peer().role == identity::Role::kMonitor) {
+      const bool is_monitor = connection->get_peer().role == identity::Role::kMonitor;
+      if (is_monitor) {
         connection->send_message(update_status());
-      } else {
+      }
+      if (!is_monitor || config_.identity.role == identity::Role::kServer) {
         on_accepted(std::move(connection));
       }
     });
   }
   void connect_to(const config::Endpoint& endpoint, transport::ConnectCallback on_done) override {
     network_->connect_to(endpoint, std::move(on_done));
+  }
+
+  const config::ClusterConfig& get_cluster() const override { return config_.cluster; }
+  Status apply_pair_update(const std::string& signed_update) override {
+    TWINFER_ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::apply_pair_update(config_.cluster, signed_update));
+    TWINFER_RETURN_IF_ERROR(network_->replace_credentials(*credentials_, cluster.trust_store));
+    config_.cluster = std::move(cluster);
+    spdlog::info("applied pair update {}, which has {} pairs", config_.cluster.pair_update.serial_number,
+                 config_.cluster.pairs.size());
+    if (service_ != nullptr) {
+      service_->apply_cluster(config_.cluster);
+    }
+    return {};
   }
 
   void evict_idle_buffers() {
@@ -105,6 +120,7 @@ class NodeProcess final : private transport::Network {
     for (const Error& unknown_key : config_.cluster.unknown_keys) {
       spdlog::warn("ignoring {}", unknown_key.message);
     }
+    credentials_ = credentials;
     verifier_.set_trust_store(config_.cluster.trust_store);
     status_.set_software_version(TWINFER_VERSION);
     status_.set_min_protocol_version(transport::ProtocolVersions().client.minimum);
@@ -161,6 +177,7 @@ class NodeProcess final : private transport::Network {
 
   SignalWatcher signals_{{SIGTERM, SIGINT, SIGHUP}};
   config::NodeConfig config_;
+  std::optional<identity::Credentials> credentials_;
   wire::NodeStatus status_;  // The fields that only a reload changes.
   ReplaceableVerifier verifier_;
   SystemEventLoop loop_;
@@ -169,7 +186,7 @@ class NodeProcess final : private transport::Network {
   transport::IoThreads threads_;
   WorkerPool disk_executor_{1};
   std::unique_ptr<transport::TlsNetwork> network_;
-  const NodeResources resources_{loop_, threads_.get_workers(), disk_executor_, *this, registry_, verifier_};
+  const NodeResources resources_{loop_, threads_.get_workers(), disk_executor_, *this, registry_, verifier_, *this};
   std::unique_ptr<NodeService> service_;
   bool is_draining_ = false;
 };

@@ -9,6 +9,7 @@
 
 #include "base/event_loop.h"
 #include "config/node_config.h"
+#include "config/pair_update.h"
 #include "node_status.pb.h"
 #include "pipeline/trace.h"
 #include "transport/network.h"
@@ -23,6 +24,7 @@ struct NodeResources {
   transport::Network& network;
   prometheus::Registry& metrics;
   const identity::SignatureVerifier& verifier;  // Follows reloads of the cluster file.
+  config::ClusterOwner& cluster_owner;
 };
 
 // A server or dealer. Created, called and destroyed on the loop's thread. Tasks that are running on the executors may
@@ -37,7 +39,8 @@ class NodeService {
   virtual void update_metrics() {}
   // Fills the fields of its kind of node for `twinfer status`.
   virtual void describe_load(wire::NodeStatus&) const {}
-  // Called after SIGHUP has loaded a valid cluster file. The network and the verifier already use it.
+  // Called after SIGHUP has loaded a valid cluster file, and after a pair update. The network and the verifier already
+  // use it.
   virtual void apply_cluster(const config::ClusterConfig&) {}
   // Called for /trace. Records into `trace` until it expires.
   virtual Status start_trace(const std::weak_ptr<pipeline::Trace>& /*trace*/) {

@@ -15,6 +15,8 @@ RefusalCause get_implied_cause(ErrorCode code) {
       return RefusalCause::kUnknownVersion;
     case ErrorCode::kInvalidArgument:
       return RefusalCause::kInvalid;
+    case ErrorCode::kPermissionDenied:
+      return RefusalCause::kRestricted;
     default:
       return RefusalCause::kUnavailable;
   }

@@ -14,6 +14,7 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
+constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
 
@@ -35,12 +36,15 @@ size_t get_share_bytes(const model_store::ServedModel& model) {
 
 class ClientService::Responder final : public AttemptClient {
  public:
-  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, Hospital& hospital, size_t charged_bytes)
+  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, Hospital& hospital, size_t charged_bytes,
+            std::string hospital_name, std::string model_name)
       : service_(service),
         client_id_(client_id),
         attempt_id_(attempt_id),
         hospital_(&hospital),
-        charged_bytes_(charged_bytes) {
+        charged_bytes_(charged_bytes),
+        hospital_name_(std::move(hospital_name)),
+        model_name_(std::move(model_name)) {
     ++hospital.queued_count;
     service_.queued_bytes_ += charged_bytes_;
   }
@@ -58,6 +62,9 @@ class ClientService::Responder final : public AttemptClient {
       wire::ClientResponse response;
       *response.mutable_update() = update;
       client->connection->send_message(response, std::move(payload));
+    }
+    if (update.has_output()) {
+      service_.usage_.count_attempt(hospital_name_, model_name_, attempt_id_);
     }
   }
   bool is_abandoned() const override {
@@ -82,6 +89,8 @@ class ClientService::Responder final : public AttemptClient {
   AttemptId attempt_id_;
   Hospital* hospital_;
   size_t charged_bytes_;
+  std::string hospital_name_;
+  std::string model_name_;
 };
 
 void send_connection_error(transport::Connection& connection, const Error& error) {
@@ -90,8 +99,10 @@ void send_connection_error(transport::Connection& connection, const Error& error
   connection.send_message(response);
 }
 
-ClientService::ClientService(ServerContext& server, Callbacks callbacks)
+ClientService::ClientService(ServerContext& server, UsageRecorder& usage, Callbacks callbacks)
     : server_(server),
+      usage_(usage),
+      supply_monitor_(server.config.location.party),
       callbacks_(std::move(callbacks)),
       receive_budget_(std::make_shared<ReceiveBudget>(server.get_receive_memory_bytes())) {
   server_.loop.post(lifetime_.bind_callback([this] { broadcast_load(); }));
@@ -186,10 +197,7 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
     return {};
   }
   if (request.has_model_query()) {
-    model_store::ModelQueryResponse result = model_store::answer_model_query(server_.catalog, request.model_query());
-    wire::ClientResponse response;
-    *response.mutable_model_answer() = std::move(result.answer);
-    client.connection->send_message(response, std::move(result.description));
+    answer_query(client, request.model_query());
     return {};
   }
   if (request.has_lifecycle_record()) {
@@ -197,9 +205,103 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
     return {};
   }
   if (request.has_pending_versions()) {
+    client.has_pending_versions = true;
     return server_.model_store.record_pending_versions(client.connection->get_peer(), request.pending_versions());
   }
+  if (request.has_description()) {
+    return handle_description(client, request.description());
+  }
+  if (request.has_usage_counter()) {
+    return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
+  }
   return make_error(ErrorCode::kProtocolViolation, "the request has no known kind");
+}
+
+void ClientService::answer_query(const Client& client, const wire::ModelQuery& query) const {
+  model_store::ModelQueryResponse result = model_store::answer_model_query(server_.catalog, query);
+  const std::string& hospital_name = client.connection->get_peer().organisation;
+  if (const Status access = server_.catalog.get_records().check_access(query.model_name(), hospital_name);
+      !access.is_ok()) {
+    *result.answer.mutable_error() = encode_error(access.get_error());
+    result.description = {};
+  }
+  wire::ClientResponse response;
+  *response.mutable_model_answer() = std::move(result.answer);
+  client.connection->send_message(response, std::move(result.description));
+}
+
+Status ClientService::handle_description(Client& client, const wire::ClientDescription& description) {
+  if (description.ByteSizeLong() > kMaxDescriptionBytes) {
+    return make_error(ErrorCode::kProtocolViolation, "the client's description has {} bytes, above the limit of {}",
+                      description.ByteSizeLong(), kMaxDescriptionBytes);
+  }
+  const bool is_first = !std::exchange(client.description, description);
+  if (is_first) {
+    send_servable_versions(client);
+  }
+  // A later description with an error answers an update, which is not repeated.
+  if (is_first || description.pair_update_error().empty()) {
+    send_pair_update(client);
+  }
+  return {};
+}
+
+void ClientService::handle_cluster_change() {
+  for (const auto& [client_id, client] : clients_) {
+    send_pair_update(client);
+  }
+}
+
+void ClientService::send_pair_update(const Client& client) const {
+  const config::PairUpdate& update = server_.config.node.cluster.pair_update;
+  if (update.validity.is_ok() && client.description &&
+      client.description->pairs_serial_number() < update.serial_number) {
+    wire::ClientResponse response;
+    response.set_pair_update(update.signed_update);
+    client.connection->send_message(response);
+  }
+}
+
+void ClientService::send_servable_versions(const Client& client) const {
+  if (!client.description) {
+    return;
+  }
+  wire::ClientResponse response;
+  wire::ServableVersions& versions = *response.mutable_servable_versions();
+  for (const ModelVersionId version_id : supply_monitor_.get_servable_versions()) {
+    versions.add_version_ids(version_id.to_bytes());
+  }
+  client.connection->send_message(response);
+}
+
+wire::ConnectedGateways ClientService::list_gateways() const {
+  wire::ConnectedGateways gateways;
+  for (const auto& [client_id, client] : clients_) {
+    if (client.description ? !client.description->gateway_name().empty() : client.has_pending_versions) {
+      wire::ConnectedGateways::Gateway& gateway = *gateways.add_gateways();
+      gateway.set_hospital_name(client.connection->get_peer().organisation);
+      if (client.description) {
+        *gateway.mutable_description() = *client.description;
+      } else {
+        gateway.mutable_description()->set_gateway_name(client.connection->get_peer().name);
+        gateway.mutable_description()->set_software_version(
+            fmt::format("protocol {}", client.connection->get_protocol_version()));
+      }
+    }
+  }
+  return gateways;
+}
+
+std::map<std::string, bool> ClientService::get_model_states() const {
+  const model::RecordSet& records = server_.catalog.get_records();
+  std::map<std::string, bool> states;
+  for (const auto& [name, owner] : records.get_owners()) {
+    const model::VerifiedRecord* activation = records.find_activation(name);
+    if (activation != nullptr && records.find_retirement(name, activation->version_id) == nullptr) {
+      states[name] = supply_monitor_.get_servable_versions().contains(activation->version_id);
+    }
+  }
+  return states;
 }
 
 Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& message,
@@ -220,6 +322,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   RingArray input_share(payload.size() / sizeof(uint32_t));
   std::copy_n(payload.begin(), input_share.size() * sizeof(uint32_t), reinterpret_cast<uint8_t*>(input_share.data()));
   const TimePoint now = server_.loop.get_time();
+  const std::shared_ptr<const model_store::ServedModel> model = server_.catalog.find_version(version_id);
+  const std::string model_name = model == nullptr ? "" : model->version->manifest.name;
   auto attempt = std::make_unique<Attempt>(
       server_,
       AttemptRequest{.id = attempt_id,
@@ -227,13 +331,16 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .hospital_name = hospital_name,
                      .arrival_time = now,
                      .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms())}},
-      std::move(input_share), std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes));
+      std::move(input_share),
+      std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes, hospital_name, model_name));
 
-  const std::shared_ptr<const model_store::ServedModel> model = server_.catalog.find_version(version_id);
   if (model == nullptr) {
     attempt->send_refusal(make_error(server_.catalog.classify_missing_version(version_id),
                                      "{} does not serve model version {}", server_.config.node.identity.name,
                                      version_id.to_hex()));
+  } else if (const Status access = server_.catalog.get_records().check_access(model_name, hospital_name);
+             !access.is_ok()) {
+    attempt->send_refusal(access.get_error(), {});
   } else if (const Status validity = check_attempt(*model, payload.size() + share.discarded_payload_bytes);
              !validity.is_ok()) {
     attempt->send_refusal(validity.get_error(), {});
@@ -289,6 +396,11 @@ void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
   const wire::LoadReport report = callbacks_.report_load();
+  if (supply_monitor_.update_versions(server_.catalog, report, server_.loop.get_time())) {
+    for (const auto& [client_id, client] : clients_) {
+      send_servable_versions(client);
+    }
+  }
   // Clients route by the leader's reports alone.
   const Duration interval = server_.is_leader() ? admission::kReportInterval : kFollowerReportInterval;
   const bool is_due = report.is_ready() != sent_report_.is_ready() ||

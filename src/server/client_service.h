@@ -7,6 +7,8 @@
 
 #include "server/attempt.h"
 #include "server/receive_budget.h"
+#include "server/supply_monitor.h"
+#include "server/usage_recorder.h"
 
 namespace twinfer::server {
 
@@ -26,12 +28,17 @@ class ClientService {
     Callback<uint32_t(const std::string& hospital_name)> count_tokens;
   };
 
-  ClientService(ServerContext& server, Callbacks callbacks);
+  ClientService(ServerContext& server, UsageRecorder& usage, Callbacks callbacks);
 
   // `connection` is from a hospital.
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   // Limits each share to the largest input of the catalog's models.
   void handle_catalog_change();
+  // Sends the cluster file's pair update to the clients that have an older one.
+  void handle_cluster_change();
+  wire::ConnectedGateways list_gateways() const;
+  // By the name of each model with an active version: whether this server can serve that version.
+  std::map<std::string, bool> get_model_states() const;
   // True while an answer has not left the process.
   bool has_unsent_messages() const;
 
@@ -40,6 +47,8 @@ class ClientService {
   struct Client {
     std::unique_ptr<transport::Connection> connection;
     std::map<AttemptId, bool> open_attempts;  // True if cancelled.
+    std::optional<wire::ClientDescription> description;
+    bool has_pending_versions = false;  // Only a gateway reports them.
   };
   struct Hospital {
     size_t connection_count = 0;
@@ -49,6 +58,10 @@ class ClientService {
   Status handle_message(uint64_t client_id, const transport::Message& message);
   Status handle_attempt(uint64_t client_id, const wire::Attempt& message, const transport::Message& share);
   Status check_attempt(const model_store::ServedModel& model, size_t payload_bytes) const;
+  Status handle_description(Client& client, const wire::ClientDescription& description);
+  void send_pair_update(const Client& client) const;
+  void send_servable_versions(const Client& client) const;
+  void answer_query(const Client& client, const wire::ModelQuery& query) const;
   Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
   void close_client(uint64_t client_id, const Error& error);
   void close_slow_readers();
@@ -56,6 +69,8 @@ class ClientService {
   void broadcast_load();
 
   ServerContext& server_;
+  UsageRecorder& usage_;
+  SupplyMonitor supply_monitor_;
   Callbacks callbacks_;
   std::shared_ptr<ReceiveBudget> receive_budget_;
   std::map<uint64_t, Client> clients_;

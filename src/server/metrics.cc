@@ -2,13 +2,14 @@
 
 #include <array>
 #include <string>
+#include <utility>
 
 namespace twinfer::server {
 namespace {
 
 constexpr std::array kRefusalCauseNames = {"unavailable",     "triple_supply", "overload",    "reserve",
                                            "memory",          "scan_limit",    "queue_limit", "unmatched_share",
-                                           "unknown_version", "invalid",       "leader"};
+                                           "unknown_version", "invalid",       "restricted",  "leader"};
 
 prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& name, const std::string& help) {
   return prometheus::BuildGauge().Name("twinfer_" + name).Help(help).Register(registry).Add({});
@@ -27,7 +28,11 @@ prometheus::Histogram& add_histogram(prometheus::Registry& registry, const std::
 }  // namespace
 
 Metrics::Metrics(prometheus::Registry& registry)
-    : ready(add_gauge(registry, "ready", "1 while the pair admits scans")),
+    : model_servable(prometheus::BuildGauge()
+                         .Name("twinfer_model_servable")
+                         .Help("1 while the active version is stored and has supply")
+                         .Register(registry)),
+      ready(add_gauge(registry, "ready", "1 while the pair admits scans")),
       unserved_model_count(
           add_gauge(registry, "unserved_model_count", "Names whose activation is revoked or rejected")),
       pool_bundle_count(add_gauge(registry, "pool_bundle_count", "Bundles that can serve a scan now")),
@@ -74,6 +79,18 @@ Metrics::Metrics(prometheus::Registry& registry)
 
 prometheus::Counter& Metrics::get_refusal_counter(RefusalCause cause) {
   return refused_attempts.Add({{"cause", kRefusalCauseNames.at(static_cast<size_t>(cause))}});
+}
+
+void Metrics::set_servable_models(const std::map<std::string, bool>& states) {
+  for (const auto& [name, gauge] : std::exchange(model_gauges, {})) {
+    if (!states.contains(name)) {
+      model_servable.Remove(gauge);
+    }
+  }
+  for (const auto& [name, is_servable] : states) {
+    model_gauges[name] = &model_servable.Add({{"model", name}});
+    model_gauges[name]->Set(is_servable ? 1 : 0);
+  }
 }
 
 }  // namespace twinfer::server

@@ -20,6 +20,7 @@ enum class RefusalCause {
   kUnmatchedShare,
   kUnknownVersion,
   kInvalid,
+  kRestricted,
   kLeader
 };
 
@@ -27,7 +28,11 @@ struct Metrics {
   explicit Metrics(prometheus::Registry& registry);
 
   prometheus::Counter& get_refusal_counter(RefusalCause cause);
+  // By the name of each active model. Removes the series of other names.
+  void set_servable_models(const std::map<std::string, bool>& states);
 
+  prometheus::Family<prometheus::Gauge>& model_servable;
+  std::map<std::string, prometheus::Gauge*> model_gauges;
   prometheus::Gauge& ready;
   prometheus::Gauge& unserved_model_count;
   prometheus::Gauge& pool_bundle_count;

@@ -69,8 +69,9 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
+      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party),
       client_service_(
-          context_,
+          context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
            .report_load = [this] { return report_load(); },
            .count_tokens =
@@ -100,6 +101,8 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
   const identity::Identity& peer = connection->get_peer();
   if (peer.role == identity::Role::kHospital) {
     client_service_.accept_connection(std::move(connection));
+  } else if (peer.role == identity::Role::kMonitor) {
+    monitor_service_.accept_connection(std::move(connection));
   } else if (model_service_.serves_peer(peer)) {
     model_service_.accept_connection(std::move(connection));
   } else if (context_.is_leader() || peer != context_.get_partner_endpoint().identity) {
@@ -131,6 +134,7 @@ void Server::set_cluster(config::ClusterConfig cluster) {
   config_.node.cluster = std::move(cluster);
   dealer_client_.set_dealers(config_.location, config_.node.cluster.dealers);
   model_store_.verify_records();
+  client_service_.handle_cluster_change();
 }
 
 Status Server::check_readiness() const {
@@ -166,6 +170,16 @@ wire::LoadReport Server::report_load() const {
 
 void Server::describe_evaluation(wire::NodeStatus& status) const {
   *status.mutable_evaluation() = context_.evaluation;
+  if (const config::PairUpdate& update = config_.node.cluster.pair_update; update.validity.is_ok()) {
+    status.set_pairs_serial_number(update.serial_number);
+  } else if (!update.cluster_id.empty()) {
+    status.set_pair_update_error(update.validity.get_error().message);
+  }
+  for (const auto& [name, is_servable] : client_service_.get_model_states()) {
+    if (!is_servable) {
+      status.add_unservable_model_names(name);
+    }
+  }
   status.set_has_dealers(context_.has_dealers());
   status.set_lacks_bbr(!context_.has_bbr());
   status.set_link_loss_fraction(metrics_.link_loss_fraction.Value());
@@ -185,6 +199,7 @@ void Server::update_metrics() {
   }
   metrics_.ready.Set(report.is_ready() ? 1 : 0);
   metrics_.unserved_model_count.Set(static_cast<double>(catalog_.list_unserved_names().size()));
+  metrics_.set_servable_models(client_service_.get_model_states());
   metrics_.pool_bundle_count.Set(bundle_count);
   metrics_.link_has_bbr.Set(context_.has_bbr() ? 1 : 0);
   metrics_.dealer_count.Set(static_cast<double>(config_.node.cluster.dealers.size()));

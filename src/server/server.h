@@ -7,6 +7,7 @@
 #include "model_store/service.h"
 #include "node_status.pb.h"
 #include "server/client_service.h"
+#include "server/monitor_service.h"
 #include "server/session/connector.h"
 #include "server/session/session.h"
 
@@ -27,6 +28,7 @@ struct ServerResources {
   std::shared_ptr<model_store::ModelDisk> model_disk;
   std::shared_ptr<model_store::ModelDisk> failed_check_directory;
   supply::GenerationParameters generation_parameters;
+  std::shared_ptr<usage::CounterStore> usage_store;  // Used on `model_executor`. Null keeps no counts.
 };
 
 // Created, used and destroyed on the loop's thread.
@@ -37,7 +39,7 @@ class Server {
   // Succeeds while the pair admits scans.
   Status check_readiness() const;
   wire::LoadReport report_load() const;
-  // Fills the mode, the known answer, the plans' digests and the count of failed checks.
+  // Fills the mode, the digests, the count of failed checks, the pair update and the unservable models.
   void describe_evaluation(wire::NodeStatus& status) const;
   void update_metrics();
   // Records into `trace` until it expires. Fails while an earlier trace exists.
@@ -68,7 +70,9 @@ class Server {
   FailedCheckLog failed_checks_;
   dealer::DealerClient dealer_client_;
   ServerContext context_;
+  UsageRecorder usage_recorder_;
   ClientService client_service_;
+  MonitorService monitor_service_{context_, client_service_, usage_recorder_};
   std::unique_ptr<Connector> connector_;  // Null during a drain.
   std::unique_ptr<Session> session_;
   std::unique_ptr<transport::Listener> listener_;

@@ -20,7 +20,7 @@ struct VersionRange {
 };
 
 struct ProtocolVersions {
-  VersionRange client{6, 6};
+  VersionRange client{6, 7};
   VersionRange peer{1, 1};
   VersionRange dealer{1, 1};
 
@@ -28,6 +28,9 @@ struct ProtocolVersions {
     return protocol == Protocol::kClient ? client : protocol == Protocol::kPeer ? peer : dealer;
   }
 };
+
+// The first version of the client protocol with the messages of proto/fleet.proto.
+inline constexpr int kFleetMessagesVersion = 7;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.

@@ -1,5 +1,5 @@
 # Only the `fuzz` preset has libFuzzer. The other presets compile the targets, so that they are linted and stay valid.
-add_library(fuzz_targets OBJECT file_targets.cc framing_target.cc main.cc message_targets.cc
+add_library(fuzz_targets OBJECT file_targets.cc fleet_targets.cc framing_target.cc main.cc message_targets.cc
             ${PROJECT_SOURCE_DIR}/src/cli/load/workload.cc)
 target_include_directories(fuzz_targets PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_targets PUBLIC twinfer_compiler twinfer_gateway twinfer_server_testing twinfer_model_testing)

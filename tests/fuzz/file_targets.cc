@@ -122,7 +122,11 @@ void add_model_targets(Targets& targets) {
         std::ignore = model::verify_lifecycle_record(record, identity::testing::FakeSignatureVerifier());
       },
       [=] {
-        return std::vector{model::sign_lifecycle_record({.model_name = "tiny", .sequence = 1}, signer).record()};
+        return std::vector{
+            model::sign_lifecycle_record({.model_name = "tiny", .sequence = 1}, signer).record(),
+            model::sign_lifecycle_record(
+                {.kind = model::RecordKind::kRestriction, .model_name = "tiny", .hospital_names = {"north"}}, signer)
+                .record()};
       }};
 }
 

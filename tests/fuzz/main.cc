@@ -30,6 +30,7 @@ void write_seeds(const std::filesystem::path& directory) {
 extern "C" int LLVMFuzzerInitialize(int* argument_count, char*** arguments) {
   spdlog::set_level(spdlog::level::critical);
   add_file_targets(targets);
+  add_fleet_targets(targets);
   add_framing_target(targets);
   add_message_targets(targets);
   for (const std::string argument : std::span(*arguments, *argument_count)) {

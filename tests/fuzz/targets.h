@@ -17,6 +17,7 @@ using Targets = std::map<std::string, Target>;
 
 // Targets that read files write them to the current directory.
 void add_file_targets(Targets& targets);
+void add_fleet_targets(Targets& targets);
 void add_framing_target(Targets& targets);
 void add_message_targets(Targets& targets);
 

@@ -19,7 +19,8 @@ Hospital::Hospital(Environment& environment, const std::string& name, const Vend
       name_(name),
       vendor_(vendor),
       process_(environment, {identity::Role::kHospital, name, name}),
-      client_(*client::Client::create(process_.loop, process_.network, process_.random, verifier_, pairs)) {}
+      client_(*client::Client::create(process_.loop, process_.network, process_.random, verifier_, pairs,
+                                      {.get_day = [] { return 0U; }})) {}
 
 void Hospital::submit_scan(Duration deadline, std::optional<admission::Priority> priority) {
   RequestRecord& record = history_.emplace_back(RequestRecord{.submission_time = environment_.loop.get_time()});

@@ -41,8 +41,13 @@ Result<HttpResponse> check_readiness(const RouteContext& context, HttpRequest&) 
 }
 
 Result<HttpResponse> check_model_readiness(const RouteContext& context, HttpRequest& request) {
-  TWINFER_RETURN_IF_ERROR(resolve_path(context, request));
+  TWINFER_ASSIGN_OR_RETURN(const auto version, resolve_path(context, request));
   TWINFER_RETURN_IF_ERROR(get_readiness(context));
+  if (!context.telemetry.get_state().servable_version_ids.contains(version->id)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no connected pair has both shares and a supply of bundles for version {} of model {}",
+                      version->id.to_hex(), version->manifest.name);
+  }
   return make_json_response({{"name", request.path_groups[0]}, {"ready", true}});
 }
 

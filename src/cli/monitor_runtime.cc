@@ -1,0 +1,95 @@
+#include "cli/monitor_runtime.h"
+
+#include "base/system_event_loop.h"
+#include "cli/client_credentials.h"
+#include "transport/tls_network.h"
+#include "wire/error_codec.h"
+
+namespace twinfer::cli {
+namespace {
+
+constexpr size_t kMaxResponseBytes = size_t{8} << 20;
+
+// Adds `message` to `answer`. Returns whether it has sent a further request.
+Result<bool> handle_message(const transport::Message& message, wire::MonitorRequest request,
+                            transport::Connection& connection, NodeAnswer& answer) {
+  if (!answer.status.is_ok()) {
+    TWINFER_ASSIGN_OR_RETURN(answer.status, message.parse_header<wire::NodeStatus>());
+    if (connection.get_peer().role != identity::Role::kServer ||
+        connection.get_protocol_version() < wire::kFleetMessagesVersion) {
+      return false;
+    }
+  } else {
+    TWINFER_ASSIGN_OR_RETURN(const auto response, message.parse_header<wire::MonitorResponse>());
+    if (response.has_error()) {
+      return decode_error(response.error());
+    }
+    answer.responses.push_back(response);
+    if (response.usage().next_cursor() == 0) {
+      return false;
+    }
+    request.mutable_usage_query()->set_cursor(response.usage().next_cursor());
+  }
+  connection.send_message(request);
+  return true;
+}
+
+}  // namespace
+
+void add_monitor_options(CLI::App& command, MonitorOptions& options) {
+  command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
+  add_credential_options(command, options.credentials, identity::Role::kMonitor);
+  command.add_option("--timeout-s", options.timeout_s, "For all answers")
+      ->check(CLI::Range(0.01, 600.0))
+      ->capture_default_str();
+  command.add_flag("--json", options.prints_json, "Print one JSON object");
+}
+
+Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const config::ClusterConfig& cluster,
+                                            const std::vector<config::Endpoint>& nodes,
+                                            const wire::MonitorRequest& request) {
+  const auto files = options.credentials.certificate.empty() ? cluster.monitor_credentials : options.credentials;
+  TWINFER_ASSIGN_OR_RETURN(const auto credentials,
+                           load_client_credentials(options.cluster_path, cluster, files, identity::Role::kMonitor));
+  const Duration timeout = from_seconds(options.timeout_s);
+  const Error timeout_error = {ErrorCode::kDeadlineExceeded, "no answer within --timeout-s"};
+  std::vector<NodeAnswer> answers(nodes.size(), {timeout_error, {}, timeout_error});
+  SystemEventLoop loop;
+  transport::IoThreads io_threads(1);
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto network, transport::create_tls_network(loop, io_threads, credentials, cluster.trust_store, {timeout}));
+  std::map<size_t, std::unique_ptr<transport::Connection>> open_queries;
+  const auto finish_query = [&](size_t index, const Status& completion) {
+    answers[index].completion = completion;
+    if (!answers[index].status.is_ok()) {
+      answers[index].status = completion.get_error();
+    }
+    open_queries.erase(index);
+    if (open_queries.empty()) {
+      loop.request_stop();
+    }
+  };
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const auto on_message = [&, index](const transport::Message& message) {
+      const Result<bool> is_open = handle_message(message, request, *open_queries.at(index), answers[index]);
+      if (!is_open.is_ok() || !*is_open) {
+        finish_query(index, is_open.is_ok() ? Status() : is_open.get_error());
+      }
+    };
+    const auto on_closed = [&, index](const Error& error) { finish_query(index, error); };
+    open_queries[index] = nullptr;
+    network->connect_to(nodes[index], [=, &open_queries](Result<std::unique_ptr<transport::Connection>> connection) {
+      if (!connection.is_ok()) {
+        on_closed(connection.get_error());
+        return;
+      }
+      (*connection)->start_receiving({.max_header_bytes = kMaxResponseBytes}, {on_message, on_closed});
+      open_queries[index] = *std::move(connection);
+    });
+  }
+  loop.post_after(timeout, [&loop] { loop.request_stop(); });
+  loop.run_until_stopped();
+  return answers;
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,1 @@
+twinfer_add_module(usage LIBRARIES twinfer_identity twinfer_proto twinfer_storage)

@@ -1,0 +1,65 @@
+// Usage per hospital, model and day, as grow-only counters. Each process counts under ids of its own, and any number of
+// servers may hold copies, so repeating a report or a merge changes no total. See journal/usage-counts.md.
+#pragma once
+
+#include <chrono>
+#include <map>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.h"
+#include "fleet.pb.h"
+
+namespace twinfer::usage {
+
+// A process forgets a counter after this many days, and a server then refuses it.
+inline constexpr uint32_t kRetainedDayCount = 7;
+
+// Days since 1970-01-01, in UTC.
+uint32_t get_current_day();
+
+// Checks the id, the names and the source of an untrusted counter.
+Status validate_counter(const wire::UsageCounter& counter);
+
+struct Key {
+  uint32_t day = 0;
+  std::string hospital_name;
+  std::string model_name;
+
+  auto operator<=>(const Key&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
+};
+
+// The counters that one process increments.
+class LocalCounters {
+ public:
+  explicit LocalCounters(wire::UsageCounter::Source source) : source_(source) {}
+
+  // A new counter takes `attempt_id` as its id.
+  const wire::UsageCounter& increment_counter(const Key& key, AttemptId attempt_id);
+  const std::map<Key, wire::UsageCounter>& get_counters() const { return counters_; }
+
+ private:
+  wire::UsageCounter::Source source_;
+  std::map<Key, wire::UsageCounter> counters_;
+};
+
+struct Total {
+  uint64_t request_count = 0;
+  uint64_t attempt_count = 0;  // The higher of the two parties' counts.
+};
+
+// The highest copy of each counter.
+class CounterSet {
+ public:
+  // Requires validate_counter().
+  void merge_counter(const wire::UsageCounter& counter);
+  size_t get_size() const { return counters_.size(); }
+  std::vector<wire::UsageCounter> list_counters() const;
+  std::map<Key, Total> compute_totals() const;
+
+ private:
+  std::map<std::tuple<Key, int, std::string>, wire::UsageCounter> counters_;  // By key, source and id.
+};
+
+}  // namespace twinfer::usage

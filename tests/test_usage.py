@@ -1,0 +1,207 @@
+"""Usage counts, restrictions of models, and their readiness, on real processes."""
+
+import json
+import os
+import signal
+import sqlite3
+from collections import Counter
+
+import pytest
+from conftest import parse_json_lines, wait_until
+from gateway_client import Gateway
+from harness.cluster import get_server_names
+from local_organisations import add_vendor, grant_monitor_role, issue_certificate, revoke_certificate
+from small_models import compile_deep_model, compile_linear_model, write_scans
+
+CLUSTER_FLAGS = {"dealers": 2, "round_trip_ms": 0, "gateways": 1}
+
+
+@pytest.fixture
+def model(run_twinfer, tmp_path):
+    return compile_linear_model(run_twinfer, tmp_path, "linear")
+
+
+@pytest.fixture
+def scans(tmp_path):
+    return sorted(write_scans(tmp_path / "scans", 6).iterdir())
+
+
+def run_command(cluster, *arguments, **options):
+    return cluster.run_twinfer(*arguments, "--cluster", cluster.file, **options)
+
+
+def infer_scans(cluster, scans, hospital, model_name="linear", **options):
+    prefix = cluster.directory / "credentials" / hospital
+    flags = ["--model", model_name, "--json", "--certificate", f"{prefix}.crt", "--private-key", f"{prefix}.key"]
+    return run_command(cluster, "infer", *scans, *flags, **options)
+
+
+def read_usage(cluster, *flags, key="request_count", **options):
+    """Returns the counts by hospital and model, added over the days, since a test can span midnight."""
+    counts = Counter()
+    for row in json.loads(run_command(cluster, "usage", "--json", *flags, **options).stdout)["usage"]:
+        counts[row["hospital"], row["model"]] += row[key]
+    return dict(counts)
+
+
+def test_usage_is_counted_per_hospital_and_model_and_survives_restarts(start_cluster, model, scans, tmp_path):
+    with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        other_model = compile_linear_model(cluster.run_twinfer, tmp_path, "other")
+        run_command(cluster, "model", "publish", other_model, "--activate", *add_vendor(cluster, "rival"))
+        infer_scans(cluster, scans, "hospital1")
+        infer_scans(cluster, scans[:1], "hospital1")
+        infer_scans(cluster, scans[:2], "hospital2")
+        infer_scans(cluster, scans[:3], "hospital2", "other")
+        expected = {("hospital1", "linear"): 7, ("hospital2", "linear"): 2, ("hospital2", "other"): 3}
+        server_names = get_server_names(0) + get_server_names(1)
+        cluster.stop_nodes(server_names, signal.SIGTERM)
+        cluster.restart_nodes(server_names)
+        assert read_usage(cluster) == expected
+
+        day = json.loads(run_command(cluster, "usage", "--json").stdout)["usage"][0]["day"]
+        assert read_usage(cluster, "--from", day) == expected
+        assert read_usage(cluster, "--to", "2020-02-29") == {}
+        assert f"{day}  hospital1" in run_command(cluster, "usage").stdout
+        assert "--from is '2027-02-30'" in run_command(cluster, "usage", "--from", "2027-02-30", check=False).stderr
+
+        assert read_usage(cluster, *grant_monitor_role(cluster, "hospital1")) == {("hospital1", "linear"): 7}
+        assert read_usage(cluster, *grant_monitor_role(cluster, "rival")) == {("hospital2", "other"): 3}
+
+        archive_flags = ["--archive", tmp_path / "usage.sqlite"]
+        assert [read_usage(cluster, *archive_flags) for _ in range(2)] == [expected] * 2
+        cluster.stop_nodes(server_names, signal.SIGKILL)
+        assert "4 of 4 servers gave no counts" in run_command(cluster, "usage", check=False).stderr
+        assert read_usage(cluster, *archive_flags, check=False) == expected
+
+
+def test_a_request_that_two_pairs_evaluate_counts_once(start_cluster, run_twinfer, scans, tmp_path):
+    model = compile_deep_model(run_twinfer, tmp_path, "deep", 16)
+    with start_cluster(pairs=2, dealers=2, round_trip_ms=40, gateways=1, gateway_set="canary_fraction=0") as cluster:
+        cluster.publish_model(model)
+        gateway = Gateway(cluster)
+        request_ids = []
+
+        def find_busy_pair():
+            return [pair for pair in (0, 1) if cluster.get_metric(f"pair{pair}-party1", "twinfer_running_scan_count")]
+
+        def count_accepted_attempts(pair):
+            return cluster.get_metric(f"pair{pair}-party0", "twinfer_accepted_attempts_total")
+
+        def cause_second_attempt():
+            """Pauses the pair that runs a request, until the other pair has accepted that request too."""
+            earlier_counts = [count_accepted_attempts(pair) for pair in (0, 1)]
+            request_ids.append(
+                gateway.submit_scan(scans[0], model="deep", key=str(len(request_ids))).json["request_id"]
+            )
+            pair = wait_until(find_busy_pair)[0]
+            cluster.send_signal(get_server_names(pair), signal.SIGSTOP)
+            wait_until(lambda: count_accepted_attempts(1 - pair) > earlier_counts[1 - pair])
+            cluster.send_signal(get_server_names(pair), signal.SIGCONT)
+            assert gateway.wait_for_result(request_ids[-1])["status"] == "succeeded"
+            wait_until(lambda: not find_busy_pair())
+            return read_usage(cluster, key="attempt_count")["hospital0", "deep"] > len(request_ids)
+
+        wait_until(cause_second_attempt, 120)
+        assert read_usage(cluster) == {("hospital0", "deep"): len(request_ids)}
+
+
+def test_canaries_count_as_requests_and_a_gateway_restores_lost_counts(start_cluster, model, scans):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        cluster.publish_model(model)
+        for scan in scans:
+            assert Gateway(cluster).send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+
+        def has_expected_usage():
+            canary_count = cluster.get_metric("gateway0", "twinfer_gateway_canaries_total")
+            return canary_count > 0 and read_usage(cluster) == {("hospital0", "linear"): len(scans) + canary_count}
+
+        # The server writes without a query or a shutdown.
+        database = sqlite3.connect(cluster.get_node_directory("pair0-party0") / "data/usage.sqlite")
+        wait_until(lambda: database.execute("SELECT 1 FROM counters WHERE source = 0 AND count > 6").fetchall())
+        database.close()
+        wait_until(has_expected_usage)
+        cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        for path in cluster.directory.glob("nodes/*/data/usage.sqlite*"):
+            os.remove(path)
+        cluster.restart_nodes(get_server_names(0))
+        wait_until(has_expected_usage)
+
+
+def test_a_restricted_model_serves_only_the_named_hospitals(start_cluster, model, scans):
+    refusal = "vendor vendor does not allow hospital hospital0 to use model linear"
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        gateway = Gateway(cluster)
+
+        def restrict_model(*flags, **options):
+            return run_command(cluster, "model", "restrict", "linear", *flags, **options)
+
+        def list_hospitals(*flags):
+            return json.loads(run_command(cluster, "model", "list", "--json", *flags).stdout)["versions"][0][
+                "hospitals"
+            ]
+
+        restrict_model("--hospitals", "hospital1,hospital2")
+        version = cluster.publish_model(model)
+        assert parse_json_lines(infer_scans(cluster, scans[:1], "hospital2").stdout)[0]["status"] == "succeeded"
+        assert refusal in infer_scans(cluster, scans, "hospital0", check=False).stderr
+        response = gateway.submit_scan(scans[0], model="linear")
+        assert (response.status, response.json["error"]) == (403, refusal)
+
+        rival_flags = add_vendor(cluster, "rival")
+        assert "belongs to organisation vendor" in restrict_model("--all-hospitals", *rival_flags, check=False).stderr
+        assert (list_hospitals(), list_hospitals(*rival_flags)) == (["hospital1", "hospital2"], None)
+        assert "no organisation hospitl1" in restrict_model("--hospitals", "hospitl1", check=False).stderr
+        assert "expected either" in restrict_model(check=False).stderr
+
+        # An accepted request has its version, so it is the servers that refuse its attempts, after their restart.
+        restrict_model("--all-hospitals")
+        assert gateway.send_request("/v1/models/linear/infer", scans[0].read_bytes()).status == 200
+        cluster.kill_node("pair0-party1")
+        request_id = gateway.submit_scan(scans[1], model="linear").json["request_id"]
+        restrict_model("--hospitals", "hospital1", check=False)
+        cluster.kill_node("pair0-party0")
+        cluster.restart_nodes(get_server_names(0))
+        assert refusal in gateway.wait_for_result(request_id)["error"]
+        for name in get_server_names(0):
+            assert cluster.get_metric(name, 'twinfer_refused_attempts_total{cause="restricted"}') > 0
+        wait_until(lambda: gateway.send_request("/v2/models/linear/ready").status == 403)
+
+        # The revocation of the vendor's certificate does not end the restriction.
+        new_flags = issue_certificate(cluster, "vendor", "renewed")
+        revoke_certificate(cluster, "vendor", "vendor")
+        run_command(cluster, "model", "activate", version, *new_flags)
+        assert "until its vendor renews its restriction" in infer_scans(cluster, scans, "hospital0", check=False).stderr
+        run_command(cluster, "model", "renew-records", "--include-revoked", *new_flags)
+        infer_scans(cluster, scans[:1], "hospital1")
+        assert refusal in infer_scans(cluster, scans, "hospital0", check=False).stderr
+
+
+def test_a_model_is_ready_only_with_both_shares_and_supply_and_a_node_needs_no_model(start_cluster, model, scans):
+    with start_cluster(server_set="pool_bundle_count=2", **CLUSTER_FLAGS) as cluster:
+        gateway = Gateway(cluster)
+
+        def wait_for_model_state(expected_status, expected_metrics):
+            def read_metrics():
+                return [cluster.get_metric(name, "twinfer_model_servable") for name in get_server_names(0)]
+
+            wait_until(lambda: gateway.send_request("/v2/health/ready").status == 200)
+            wait_until(lambda: read_metrics() == expected_metrics, 60)
+            wait_until(lambda: gateway.send_request("/v2/models/linear/ready").status == expected_status)
+            return run_command(cluster, "status", check=False).stdout
+
+        wait_for_model_state(404, [0, 0])
+        version = cluster.publish_model(model)
+        wait_for_model_state(200, [1, 1])
+
+        cluster.stop_nodes(cluster.get_dealer_names(), signal.SIGKILL)
+        run_command(cluster, "infer", *scans, "--model", "linear", "--deadline-s", 5, check=False)
+        assert "lacks the share or the supply for linear" in wait_for_model_state(503, [0, 1])
+        assert "supply of bundles" in gateway.send_request("/v2/models/linear/ready").json["error"]
+        cluster.restart_nodes(cluster.get_dealer_names())
+        wait_for_model_state(200, [1, 1])
+
+        cluster.kill_node("pair0-party1")
+        (cluster.get_node_directory("pair0-party1") / f"data/models/{version}.share").unlink()
+        cluster.restart_node("pair0-party1")
+        wait_for_model_state(503, [0, 0])
