@@ -15,6 +15,7 @@ add_subdirectory(fuzz)
 add_subdirectory(simulation)
 add_subdirectory(generation_mutants)
 add_subdirectory(faults)
+add_subdirectory(packet_link)
 
 # The twinfer binary with a changed copy of one source, for test_mixed_builds.py.
 function(add_mutant_binary name source original replacement)

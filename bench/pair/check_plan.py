@@ -15,7 +15,6 @@ from pathlib import Path
 from harness.programs import DEFAULT_BINARY, Program
 from measurements import measure_row
 from rows import Row
-from sampled_cluster import MODEL_NAME
 
 HARDWARE_DEFAULTS = {
     "round-trip-ms": 30,
@@ -29,7 +28,7 @@ HARDWARE_DEFAULTS = {
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--model", type=Path, required=True, help=f"a .twm file named {MODEL_NAME}")
+    parser.add_argument("--model", type=Path, required=True, help="a .twm file")
     parser.add_argument("--scans", type=Path, required=True, help="a directory of PNG files")
     parser.add_argument("--duration-s", type=float, default=180, help="of the load at the planned rate")
     parser.add_argument("--latency-target-s", type=float, default=3)

@@ -15,7 +15,7 @@ from harness.loopback import fetch_text
 from harness.programs import DEFAULT_BINARY, Program
 from matplotlib import colormaps, pyplot
 from rows import Row
-from sampled_cluster import MODEL_NAME, start_cluster
+from sampled_cluster import start_cluster
 
 SCAN_COUNT = 4
 TRACE_DURATION_S = 9
@@ -31,7 +31,7 @@ def record_trace(program: Program, row: Row, model: Path, scans: list[Path]) -> 
         url = cluster.get_page_url("pair0-party0", f"/trace?duration_s={TRACE_DURATION_S}")
         response = executor.submit(fetch_text, url)
         cluster.take_sample()  # The trace starts meanwhile.
-        program.run_command("infer", *scans, "--cluster", cluster.file, "--model", MODEL_NAME)
+        program.run_command("infer", *scans, "--cluster", cluster.file, "--model", cluster.model_name)
         return [event for event in json.loads(response.result())["traceEvents"] if "ts" in event]
 
 
@@ -61,7 +61,7 @@ def draw_timeline(axes: Any, title: str, row: Row, events: list[Event]) -> None:
 def draw_timelines() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--model", type=Path, required=True, help=f"a .twm file named {MODEL_NAME}")
+    parser.add_argument("--model", type=Path, required=True, help="a .twm file")
     parser.add_argument("--scans", type=Path, required=True, help="a directory of PNG files")
     parser.add_argument("--output", type=Path, required=True)
     arguments = parser.parse_args()

@@ -1,23 +1,28 @@
 """Measures one row on a local cluster of its own."""
 
+import contextlib
 import itertools
 import json
 import statistics
 import subprocess
 import time
+from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
-from harness.programs import Program
+from harness.packet_link import WITHOUT_CAPABILITIES, PacketLink, enter_private_network, link_pairs
+from harness.programs import DEFAULT_BINARY, Program
 from rows import Row
-from sampled_cluster import MODEL_NAME, Sample, SampledCluster, start_cluster
+from sampled_cluster import Sample, SampledCluster, start_cluster
 
 Figures = dict[str, float | None]
 
 LATENCY_TARGET_S = 3
-IDLE_SCAN_COUNT = 5
+IDLE_SCAN_COUNT = 9
 SAMPLE_INTERVAL_S = 0.5
-# The share of a run in which queues fill. Rates, CPU time and bytes are taken after it.
-WARM_UP_SHARE = 0.2
+FORWARDER = DEFAULT_BINARY.with_name("packet_link")  # Of this build, whichever binary is measured.
+# The fraction of a run in which queues fill. Rates, CPU time and bytes are taken after it.
+WARM_UP_FRACTION = 0.2
 
 
 def measure_idle_latency(cluster: SampledCluster, scans: list[Path]) -> Figures:
@@ -48,12 +53,13 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
     # The last sample follows the last result, so per-scan figures cover whole scans.
     start, *running, end = samples
     scan_count = count_scans(start, end)
-    steady = running[int(WARM_UP_SHARE * len(running)) :]
+    steady = running[int(WARM_UP_FRACTION * len(running)) :]
     # From one completion to another, so that a window holds whole batches.
     completions = [last for first, last in itertools.pairwise(steady) if count_scans(first, last) > 0]
     first, last = completions[0], completions[-1]
     elapsed_s = last.time_s - first.time_s
     server_cpu_s = max(get_increase(first, last, group, "cpu_s") for group in ("leader", "follower"))
+    server_core_s = elapsed_s * row.pair_count * row.server_core_count
     link_bits = 8 * get_increase(first, last, "leader", "peer_sent_bytes_total")
     pool_levels = [sample.sum_counter("leader", "pool_bundle_count") / row.pair_count for sample in steady]
     half_count = len(pool_levels) // 2
@@ -69,7 +75,7 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
         "dealer_cpu_s": get_increase(start, end, "dealer", "cpu_s") / scan_count,
         "peer_mb": get_increase(start, end, "follower", "written_bytes") / scan_count / 1e6,
         "dealer_mb": get_increase(start, end, "dealer", "written_bytes") / scan_count / 1e6,
-        "cpu_idle": 1 - server_cpu_s / (elapsed_s * row.pair_count * row.server_core_count),
+        "cpu_idle": 1 - server_cpu_s / server_core_s if server_core_s else None,
         "other_cpu_idle": (sum_other_idle_time_s(last) - sum_other_idle_time_s(first))
         / (elapsed_s * row.other_core_count),
         "link_idle": 1 - link_bits / (elapsed_s * row.pair_count * row.bandwidth_mbit_s * 1e6),
@@ -87,7 +93,16 @@ def measure_load(cluster: SampledCluster, row: Row, scan_directory: Path, seed: 
     history_path = cluster.directory / "history.jsonl"
     command = cluster.program.build_command(
         *("load", "--cluster", cluster.file, "--scans", scan_directory, "--verify", cluster.model, "--json"),
-        *("--model", MODEL_NAME, "--rate", row.rate_scans_per_s, "--duration-s", row.duration_s, "--seed", seed),
+        *(
+            "--model",
+            cluster.model_name,
+            "--rate",
+            row.rate_scans_per_s,
+            "--duration-s",
+            row.duration_s,
+            "--seed",
+            seed,
+        ),
         *("--history", history_path, *row.load_flags),
     )
     cluster.wait_until_idle()
@@ -120,12 +135,26 @@ def measure_load(cluster: SampledCluster, row: Row, scan_directory: Path, seed: 
     } | summarize_samples(row, samples)
 
 
+def summarize_links(links: list[PacketLink]) -> Figures:
+    counts = sum((Counter(direction) for link in links for direction in link.counters), Counter[str]())
+    kinds = ("lost", "overflow", "late") if links else ()
+    return {f"{kind}_percent": 100 * counts[f"{kind}_count"] / counts["offered_count"] for kind in kinds}
+
+
 def measure_row(program: Program, row: Row, model: Path, scan_directory: Path, seed: int) -> Figures:
-    start_time_s = time.monotonic()
-    with start_cluster(program, row.build_cluster_flags()) as cluster:
-        figures: Figures = {"start_s": time.monotonic() - start_time_s, "publish_s": cluster.time_publication(model)}
+    with contextlib.ExitStack() as stack:
+        if row.has_packet_link:
+            stack.enter_context(enter_private_network())
+            program = replace(program, wrapper=(*program.wrapper, *WITHOUT_CAPABILITIES))
+        start_time_s = time.monotonic()
+        cluster = stack.enter_context(start_cluster(program, row.build_cluster_flags()))
+        figures: Figures = {"start_s": time.monotonic() - start_time_s}
+        links = []
+        if row.has_packet_link:
+            links = stack.enter_context(link_pairs(cluster, FORWARDER, row.build_link_options(seed)))
+        figures["publish_s"] = cluster.time_publication(model)
         if row.measures_idle_latency:
             figures |= measure_idle_latency(cluster, sorted(scan_directory.rglob("*.png")))
         if row.rate_scans_per_s > 0:
             figures |= measure_load(cluster, row, scan_directory, seed)
-    return figures
+    return figures | summarize_links(links)

@@ -18,7 +18,7 @@ from harness.json_lines import parse_json_lines
 from harness.programs import DEFAULT_BINARY, Program
 from numpy.typing import NDArray
 from PIL import Image
-from sampled_cluster import MODEL_NAME, start_cluster
+from sampled_cluster import start_cluster
 
 COLUMNS = (
     "Model",
@@ -70,7 +70,7 @@ def measure_latencies(program: Program, model: Path, scans: list[Path]) -> list[
 
 def measure_model(onnx_path: Path, arguments: argparse.Namespace) -> list[str]:
     model = arguments.work_directory / f"{onnx_path.stem}.twm"
-    options = ["--name", MODEL_NAME, "--calibration", arguments.scans / "calibration", "--output", model]
+    options = ["--name", "bench", "--calibration", arguments.scans / "calibration", "--output", model]
     options += ["--input-range", "0,1", "--output-activation", "softmax"]
     program = Program(arguments.binary)
     compile_duration_s = program.time_command("model", "compile", onnx_path, *options)

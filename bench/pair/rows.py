@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass, replace
 
+from harness.packet_link import LinkOptions
+
 
 @dataclass(frozen=True)
 class Row:
@@ -9,9 +11,12 @@ class Row:
     server_core_count: int = 4
     dealer_count: int = 2
     dealer_core_count: int = 1
-    other_core_count: int = 1  # For the link shapers and the load generator.
+    other_core_count: int = 1  # For the links and the load generator.
     round_trip_ms: float = 30
     bandwidth_mbit_s: float = 1000
+    has_packet_link: bool = False  # In place of the shaper. Only that link has the loss and the queue.
+    loss_percent: float = LinkOptions.loss_percent
+    queue_ms: float = LinkOptions.queue_ms
     dealer_bandwidth_mbit_s: float = 0
     compile_flags: tuple[str, ...] = ()
     server_settings: tuple[str, ...] = ()
@@ -27,6 +32,21 @@ class Row:
 
     def add_settings(self, *settings: str) -> "Row":
         return replace(self, server_settings=self.server_settings + settings)
+
+    def multiply_size(self, factor: int) -> "Row":
+        return replace(
+            self,
+            pair_count=factor * self.pair_count,
+            dealer_count=factor * self.dealer_count,
+            other_core_count=factor * self.other_core_count,
+            rate_scans_per_s=factor * self.rate_scans_per_s,
+        )
+
+    def share_cores(self, core_count: int) -> "Row":
+        return replace(self, server_core_count=0, dealer_core_count=0, other_core_count=core_count)
+
+    def build_link_options(self, seed: int) -> LinkOptions:
+        return LinkOptions(self.round_trip_ms, self.bandwidth_mbit_s, self.queue_ms, self.loss_percent, seed)
 
     def build_cluster_flags(self) -> list[object]:
         return [
@@ -53,6 +73,7 @@ FAST_LINK = Row(
 SATURATED = replace(IDLE, rate_scans_per_s=9, duration_s=30).add_settings("latency_target_s=60")
 SEQUENTIAL = SATURATED.add_settings("overlap=none", "max_batch_scan_count=1")
 NEAR_CAPACITY = replace(IDLE, rate_scans_per_s=4.5, duration_s=60)
+HEADLINE = replace(IDLE, dealer_core_count=2, other_core_count=2, duration_s=60)
 
 
 def list_overlap_rows() -> dict[str, Row]:
@@ -73,6 +94,10 @@ def list_batch_rows() -> dict[str, Row]:
 
 
 ROWS = {
+    "headline/two_party/packets": replace(HEADLINE, dealer_count=0, has_packet_link=True, rate_scans_per_s=0.5),
+    "headline/two_party/shaper": replace(HEADLINE, dealer_count=0, rate_scans_per_s=0.8),
+    "headline/dealers/packets": replace(HEADLINE, has_packet_link=True, rate_scans_per_s=3),
+    "headline/dealers/shaper": replace(HEADLINE, rate_scans_per_s=4.3),
     "two_party/one_pair": replace(IDLE, dealer_count=0, rate_scans_per_s=1.2),
     "two_party/fast_link": replace(FAST_LINK, dealer_count=0, server_core_count=12, rate_scans_per_s=6),
     "target/one_pair": replace(IDLE, rate_scans_per_s=4.3),

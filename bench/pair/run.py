@@ -1,7 +1,7 @@
 """Measures the rows of rows.py. Rows run side by side on disjoint cores, as many as fit.
 
 Example:
-  scripts/bench pair/run.py --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'target/*'
+  scripts/bench pair/run.py --model chest_resnet18.onnx --calibration calibration/ --scans test/ 'headline/*'
 """
 
 import argparse
@@ -17,7 +17,6 @@ from pathlib import Path
 from harness.programs import DEFAULT_BINARY, Program
 from measurements import Figures, measure_row
 from rows import ROWS, Row
-from sampled_cluster import MODEL_NAME
 
 Models = dict[tuple[str, ...], Path]  # By compile flags.
 
@@ -27,7 +26,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.epilog = "Rows:\n  " + "\n  ".join(ROWS)
     parser.add_argument("rows", nargs="*", default=["*"], help="name patterns; PATTERN@RATE sets the offered scans/s")
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--model", type=Path, required=True, help=f"an ONNX file, or a .twm file named {MODEL_NAME}")
+    parser.add_argument("--model", type=Path, required=True, help="an ONNX file, or a .twm file")
     parser.add_argument("--calibration", type=Path, help="scans for compiling an ONNX file (default: --scans)")
     parser.add_argument(
         "--compile-flags",
@@ -36,7 +35,11 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--scans", type=Path, required=True, help="a directory of PNG files")
     parser.add_argument("--duration-s", type=float, help="replaces each row's period of arrivals")
-    parser.add_argument("--seed", type=int, default=1, help="seeds the arrivals")
+    parser.add_argument("--seed", type=int, default=1, help="seeds the arrivals and the packet loss")
+    parser.add_argument("--scale", type=int, default=1, help="multiplies each row's pairs, dealers and offered scans/s")
+    parser.add_argument("--share-cores", action="store_true", help="runs one row at a time, each process on all cores")
+    parser.add_argument("--loss-percent", type=float, default=Row.loss_percent, help="of packet links, each way")
+    parser.add_argument("--queue-ms", type=float, default=Row.queue_ms, help="of packet links")
     parser.add_argument("--server-set", action="append", default=[], metavar="KEY=VALUE", help="for every row")
     parser.add_argument("--output", type=Path, help="appends one line of JSON per row to this file")
     return parser.parse_args()
@@ -51,10 +54,18 @@ def select_rows(arguments: argparse.Namespace, core_count: int) -> list[tuple[st
             sys.exit(f"no row matches '{pattern}'; --help lists the rows")
         for name in names:
             row = ROWS[name].add_settings(*arguments.server_set)
+            row = replace(
+                row,
+                rate_scans_per_s=float(rate or row.rate_scans_per_s),
+                duration_s=arguments.duration_s or row.duration_s,
+                loss_percent=arguments.loss_percent,
+                queue_ms=arguments.queue_ms,
+            ).multiply_size(arguments.scale)
+            if arguments.share_cores:
+                row = row.share_cores(core_count)
             if row.get_core_count() > core_count:
-                sys.exit(f"{name} needs {row.get_core_count()} cores, but {core_count} are available")
-            row = replace(row, duration_s=arguments.duration_s or row.duration_s)
-            selected.append((name + separator + rate, replace(row, rate_scans_per_s=float(rate)) if rate else row))
+                sys.exit(f"{name} needs {row.get_core_count()} cores or --share-cores, and {core_count} are available")
+            selected.append((name + separator + rate, row))
     return selected
 
 
@@ -97,7 +108,7 @@ def compile_model(arguments: argparse.Namespace, program: Program, flags: tuple[
             sys.exit(f"a row needs {' '.join(flags)}, so --model must be an ONNX file")
         return Path(arguments.model)
     compile_s = program.time_command(
-        *("model", "compile", arguments.model, "--name", MODEL_NAME, "--output", output, *flags),
+        *("model", "compile", arguments.model, "--name", "bench", "--output", output, *flags),
         *("--calibration", arguments.calibration or arguments.scans, *arguments.compile_flags.split()),
     )
     report_figures("compile", {"compile_s": compile_s}, arguments.output)

@@ -14,7 +14,6 @@ from harness.cluster import Cluster
 from harness.processes import read_cpu_time_s, read_peak_resident_bytes
 from harness.programs import Program
 
-MODEL_NAME = "bench"
 POOL_TIMEOUT_S = 60
 
 
@@ -47,10 +46,12 @@ class SampledCluster(Cluster):
     def __init__(self, program: Program, directory: Path) -> None:
         super().__init__(program, directory)
         self.model = directory / "model.twm"
+        self.model_name = ""
 
     def time_publication(self, model: Path) -> float:
         """Publishes a copy, since the command writes a record beside the file. Returns the seconds that it takes."""
         shutil.copy(model, self.model)
+        self.model_name = self.program.run_json_command("model", "inspect", model)["name"]
         start_time_s = time.monotonic()
         self.publish_model(self.model)
         return time.monotonic() - start_time_s
@@ -85,7 +86,7 @@ class SampledCluster(Cluster):
 
     def classify_scan(self, scan: Path) -> float:
         """Returns the latency in seconds, after comparing the logits with the reference."""
-        result = self.program.run_json_command("infer", scan, "--cluster", self.file, "--model", MODEL_NAME)
+        result = self.program.run_json_command("infer", scan, "--cluster", self.file, "--model", self.model_name)
         expected = self.program.run_json_command("reference", self.model, scan)
         if result["logits_fixed_point"] != expected["logits_fixed_point"]:
             raise RuntimeError(f"the logits of {scan} differ from the reference")

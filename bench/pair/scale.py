@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness.processes import read_cpu_time_s, read_peak_resident_bytes
 from harness.programs import DEFAULT_BINARY, Program
-from sampled_cluster import MODEL_NAME, start_cluster
+from sampled_cluster import start_cluster
 
 PAIRS_PER_DEALER = 2
 RATE_PER_PAIR_SCANS_PER_S = 0.2
@@ -30,7 +30,7 @@ def measure_fleet(program: Program, pair_count: int, arguments: argparse.Namespa
         start_cpu_s, start_time_s = [read_cpu_time_s(node["pid"]) for node in nodes], time.monotonic()
         summary = program.run_command(
             *("load", "--cluster", cluster.file, "--scans", arguments.scans, "--verify", cluster.model, "--json"),
-            *("--model", MODEL_NAME, "--rate", RATE_PER_PAIR_SCANS_PER_S * pair_count),
+            *("--model", cluster.model_name, "--rate", RATE_PER_PAIR_SCANS_PER_S * pair_count),
             *("--duration-s", arguments.duration_s),
         )
         end_cpu_s, elapsed_s = [read_cpu_time_s(node["pid"]) for node in nodes], time.monotonic() - start_time_s
@@ -52,7 +52,7 @@ def measure_fleet(program: Program, pair_count: int, arguments: argparse.Namespa
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
-    parser.add_argument("--model", type=Path, required=True, help=f"a .twm file of a model named {MODEL_NAME}")
+    parser.add_argument("--model", type=Path, required=True, help="a .twm file")
     parser.add_argument("--scans", type=Path, required=True)
     parser.add_argument("--pairs", type=int, nargs="+", default=[4, 64, 256])
     parser.add_argument("--duration-s", type=float, default=30)
