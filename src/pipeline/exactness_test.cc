@@ -150,8 +150,10 @@ TEST_P(ExactnessTest, MessagesLargerThanOneFrameAreSplit) {
   const model::TensorIndex features = builder.add_convolution(0, 1, model::testing::make_window(1, 128));
   const model::CompiledModel model = std::move(builder).build_model("large", {features});
   ASSERT_GT((*protocol::create_plan(model.manifest.program))->cost.peer_bytes, kMaxFramePayloadBytes);
-  run_batches(model, {.engine = {.tile_element_count = UINT32_MAX}, .mode = GetParam()}, 1,
-              protocol::WeightUse::kRepeated);
+  run_batches(
+      model,
+      {.engine = {.tile_element_count = UINT32_MAX, .tile_message_bytes = kMaxFramePayloadBytes}, .mode = GetParam()},
+      1, protocol::WeightUse::kRepeated);
 }
 
 TEST_P(ExactnessTest, ModelWithoutWeightsOrFlightsIsExact) {

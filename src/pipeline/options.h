@@ -17,6 +17,9 @@ struct Options {
   bool interleaving = true;
   // Rounded up to whole blocks.
   uint32_t tile_element_count = 32768;
+  // A scan's tile is also cut to whole blocks whose widest message has at most this size. Smaller tiles keep both
+  // directions of the link busy during a gate, and cost more tasks. At most kMaxFramePayloadBytes.
+  uint32_t tile_message_bytes = uint32_t{128} << 10;
   // A scan's credit window, relative to the smallest window that cannot deadlock. At least 100.
   uint32_t scan_credit_percent = 300;
   // The credit window of a weight mask or a job. Raised to the smallest window that cannot deadlock.

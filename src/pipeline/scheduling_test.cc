@@ -44,6 +44,26 @@ TEST_F(SchedulingTest, LatencyEqualsTheDeclaredFlightCount) {
   EXPECT_EQ(measure_flight_count(model_, {.tiling = false}), flight_count_);
 }
 
+TEST_F(SchedulingTest, EachGateHasTheLargestTilesThatFitTileMessageBytes) {
+  const auto plan = *protocol::create_plan(model_.manifest.program, protocol::Mode::kPair);
+  const Options options{.tile_element_count = UINT32_MAX, .tile_message_bytes = 32 << 10};
+  std::map<uint32_t, size_t> widest_bytes_by_split_gate;
+  for (const protocol::Role role : protocol::kRoles) {
+    const TileGraph graph = create_scan_graph(*plan, options, role);
+    for (const TileMessage& message : graph.outgoing.messages) {
+      EXPECT_LE(message.byte_count, options.tile_message_bytes);
+      if (graph.outgoing.tiles_by_gate_and_flight.at({message.gate_index, message.flight_index}).size() > 1) {
+        size_t& byte_count = widest_bytes_by_split_gate[message.gate_index];
+        byte_count = std::max(byte_count, message.byte_count);
+      }
+    }
+  }
+  ASSERT_GT(widest_bytes_by_split_gate.size(), 1U);
+  for (const auto& [gate_index, byte_count] : widest_bytes_by_split_gate) {
+    EXPECT_GT(byte_count, options.tile_message_bytes / 2) << "gate " << gate_index;
+  }
+}
+
 TEST_F(SchedulingTest, LatencyOfRandomGraphsEqualsTheDeclaredFlightCount) {
   for (uint64_t seed = 0; seed < 50; ++seed) {
     const model::CompiledModel model = model::testing::build_random_model(seed);

@@ -46,10 +46,14 @@ class Tiling {
   size_t tile_unit_count_;
 };
 
-Tiling create_block_tiling(size_t block_count, size_t message_bytes_per_block, const Options& options) {
-  TWINFER_CHECK(message_bytes_per_block <= kMaxFramePayloadBytes);
-  return {block_count, std::min(divide_rounding_up(options.tile_element_count, ring::kBlockElementCount),
-                                kMaxFramePayloadBytes / std::max<size_t>(message_bytes_per_block, 1))};
+Tiling create_block_tiling(size_t block_count, size_t bytes_per_block, size_t max_tile_bytes, const Options& options) {
+  TWINFER_CHECK(bytes_per_block <= kMaxFramePayloadBytes);
+  return {block_count, std::clamp<size_t>(max_tile_bytes / std::max<size_t>(bytes_per_block, 1), 1,
+                                          divide_rounding_up(options.tile_element_count, ring::kBlockElementCount))};
+}
+
+Tiling create_weight_tiling(const protocol::WeightLayer& layer, const Options& options) {
+  return create_block_tiling(layer.unit_count, layer.message_bytes_per_unit, kMaxFramePayloadBytes, options);
 }
 
 NodeIndex add_node(TileGraph& graph, TileNode node, std::span<const NodeIndex> predecessors) {
@@ -163,17 +167,23 @@ class ExchangeBuilder {
 
 size_t get_max_message_bytes_per_unit(const Stage& stage) { return std::ranges::max(stage.message_bytes_per_unit); }
 
-size_t get_max_message_bytes_per_unit(const protocol::Plan& plan) {
-  size_t byte_count = 0;
+// A consumer has the tiles of the stage that it receives, so a gate's widest message sizes the tiles of all its rounds.
+std::vector<size_t> get_tile_bytes_per_unit(const protocol::Plan& plan) {
+  std::vector<size_t> first_rounds;
+  std::vector<size_t> byte_counts(plan.stages.size());
   for (const Stage& stage : plan.stages) {
-    byte_count = std::max(byte_count, get_max_message_bytes_per_unit(stage));
+    const size_t first_round = stage.received_stage ? first_rounds[*stage.received_stage] : first_rounds.size();
+    first_rounds.push_back(first_round);
+    byte_counts[first_round] = std::max(byte_counts[first_round], get_max_message_bytes_per_unit(stage));
   }
-  return byte_count;
+  for (size_t index = 0; index < byte_counts.size(); ++index) {
+    byte_counts[index] = byte_counts[first_rounds[index]];
+  }
+  return byte_counts;
 }
 
 std::vector<Tiling> create_stage_tilings(const protocol::Plan& plan, const Options& options) {
-  // A consumer has the tiles of the stage that it receives, so the widest message bounds the tiles of all stages.
-  const size_t max_message_bytes_per_unit = get_max_message_bytes_per_unit(plan);
+  const std::vector<size_t> bytes_per_unit = get_tile_bytes_per_unit(plan);
   std::vector<Tiling> tilings;
   for (const Stage& stage : plan.stages) {
     const Stage* received = stage.received_stage ? &plan.stages[*stage.received_stage] : nullptr;
@@ -182,7 +192,8 @@ std::vector<Tiling> create_stage_tilings(const protocol::Plan& plan, const Optio
       tilings.emplace_back(stage.unit_count, 1);
     } else {
       TWINFER_CHECK(received == nullptr || received->unit_count == stage.unit_count);
-      tilings.push_back(create_block_tiling(stage.unit_count, max_message_bytes_per_unit, options));
+      tilings.push_back(
+          create_block_tiling(stage.unit_count, bytes_per_unit[tilings.size()], options.tile_message_bytes, options));
     }
   }
   return tilings;
@@ -333,7 +344,7 @@ class ScanGraphBuilder {
 
 void add_weight_layer(TileGraph& graph, ExchangeBuilder& exchanges, const protocol::WeightLayer& layer,
                       uint32_t layer_index, uint32_t due_depth, const Options& options) {
-  const Tiling tiling = create_block_tiling(layer.unit_count, layer.message_bytes_per_unit, options);
+  const Tiling tiling = create_weight_tiling(layer, options);
   NodeList finish_predecessors{graph.start_node};
   for (uint32_t tile_index = 0; tile_index < tiling.get_tile_count(); ++tile_index) {
     const ring::Range units = tiling.get_units(tile_index);
@@ -418,7 +429,7 @@ size_t bound_graph_memory(const protocol::Plan& plan, const Options& options, si
 
   size_t byte_count = 0;
   for (const protocol::WeightLayer& layer : plan.weight_layers) {
-    const Tiling tiling = create_block_tiling(layer.unit_count, layer.message_bytes_per_unit, options);
+    const Tiling tiling = create_weight_tiling(layer, options);
     byte_count += 2 * kStageBytes + tiling.get_tile_count() * (2 * kNodeBytes + kMessageBytes);
   }
   const std::vector<Tiling> tilings = create_stage_tilings(plan, options);
