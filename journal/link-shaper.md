@@ -14,8 +14,10 @@ The cause was the scheduler. A reader that woke more than 1 ms late found the li
 data had been waiting. A plain token bucket would return it, but would also let every flight of an idle scan pass in a
 free burst and so understate latency. Now only bytes that were already waiting may use lost time, up to 100 ms, and the
 full delay still follows. Failures fell from 13 to 3 of 20 at a load average of 68. The rest is probably the test's own
-sender being late. The tests now run alone. They later lost their 5% limits, which measured the machine, and
-assert that the shaper is never faster than its shape.
+sender being late. The tests then ran alone, and their 5% limits still measured the machine. The forwarder now takes the
+time as an argument, so `shaping_forwarder_test.cc` holds it to 0.1% on a virtual clock, and the tests on real threads assert
+only that the shaper is never faster than its shape. No test shows any longer that the threads are fast enough; the
+benchmark's `link_idle` does.
 
 The figures in the manual precede this change. On a busy host their links may have been slower than stated, never faster.
 
