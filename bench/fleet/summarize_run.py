@@ -6,7 +6,6 @@ Example: scripts/bench fleet/summarize_run.py history.jsonl --interval-s 60 --sa
 
 import argparse
 import itertools
-import json
 import math
 import statistics
 from collections import Counter, defaultdict
