@@ -93,6 +93,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Operations
 
 - [Reloading, revocation and remote status](reloading-and-certificates.md)
+- [Signed updates of the pairs](pair-updates.md)
+- [Usage counts and restricted models](usage-counts.md)
+- [Model readiness and the rolling upgrade](readiness-and-upgrades.md)
 - [Proving that nodes compute the same function](known-answers.md)
 - [What the audit can see](ledger-audit.md)
 - [Slow recovery, and second copies](recovery.md)

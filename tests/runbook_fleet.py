@@ -1,4 +1,4 @@
-"""Runs the commands of docs/operations.md, with one directory per machine."""
+"""Runs the commands of docs/operations/, with one directory per machine."""
 
 import os
 import re
@@ -9,9 +9,9 @@ from conftest import REPOSITORY, reserve_address, wait_until
 
 SECTIONS = {
     section.partition("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
-    for page in ("operations.md", "gateway.md")
-    for section in re.split(r"\n##+ ", (REPOSITORY / "docs" / page).read_text())[1:]
-    if "```sh" in section and (page == "operations.md" or section.startswith("Start a gateway"))
+    for page in [*REPOSITORY.glob("docs/operations/*.md"), REPOSITORY / "docs/gateway.md"]
+    for section in re.split(r"\n##+ ", page.read_text())[1:]
+    if "```sh" in section and (page.parent.name == "operations" or section.startswith("Start a gateway"))
 }
 UNIT = (REPOSITORY / "deploy/systemd/twinfer@.service").read_text().replace("%i", "$SERVICE").replace("/usr/bin/", "")
 # Runs the unit's commands, and stands in for the package's user.
@@ -40,6 +40,7 @@ class Fleet:
     def __init__(self, root, binary, exit_stack):
         self.root, self.binary, self.exit_stack = root, binary, exit_stack
         self.variables = {}
+        self.binaries = {}  # Of the machines that have installed another release.
         self.node_names = []
         self.executed_sections = set()
         self.add_machine("editor")
@@ -54,7 +55,11 @@ class Fleet:
         directory = self.root / machine
         script = (PRELUDE + SECTIONS[title]).replace("/etc/twinfer", f"{directory}/etc")
         script = script.replace("/var/lib/twinfer", f"{directory}/data")
-        environment = {"PATH": f"{self.binary.parent}:{os.environ['PATH']}", **self.variables[machine], **variables}
+        environment = {
+            "PATH": f"{self.binaries.get(machine, self.binary).parent}:{os.environ['PATH']}",
+            **self.variables[machine],
+            **variables,
+        }
         result = subprocess.run(
             ["bash", "-euc", script], cwd=directory, env=environment, capture_output=True, text=True, timeout=120
         )
@@ -106,6 +111,14 @@ class Fleet:
         }
         self.run_section("Add a pair", "editor", PAIR_ID=str(pair), **addresses)
 
+    def sign_pairs(self):
+        for organisation in ("operator0", "operator1"):
+            self.edit_cluster_file("Sign the pairs", organisation)
+
+    def install_binary(self, machine, binary):
+        self.binaries[machine] = self.root / machine / "twinfer"
+        self.binaries[machine].symlink_to(binary)
+
     def add_dealer(self, name, region):
         if "dealer-operator" not in self.variables:
             self.add_organisation("dealer-operator", "dealer")
@@ -131,8 +144,8 @@ class Fleet:
         tables = self.cluster_file.read_text().split("\n\n")
         self.cluster_file.write_text("\n\n".join(table for table in tables if not re.search(pattern, table)) + "\n")
 
-    def apply_cluster_file(self):
-        for name in self.node_names:
+    def apply_cluster_file(self, names=None):
+        for name in names or self.node_names:
             self.send_file("editor", "cluster.toml", name)
             self.run_section("Apply a cluster file", name)
 

@@ -5,19 +5,28 @@ import contextlib
 import json
 import os
 import re
+import shutil
 import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
-from conftest import parse_logits, wait_until
+from conftest import edit_file, parse_logits, wait_until
 from gateway_client import send_http_request
 from runbook_fleet import SECTIONS, Fleet
-from small_models import compile_linear_model, write_scans
+from small_models import compile_deep_model, compile_linear_model, write_scans
 
 ROLES = {"operator0": "server", "operator1": "server", "vendor": "vendor", "clinic": "hospital"}
 DEALER_SECTIONS = {"Add a dealer", "Drain a dealer", "Change the mode"}
 CA_REPLACEMENT_SECTIONS = {"Start a gateway", "Replace a CA", "Remove the previous CA"}
+UPDATE_SECTIONS = {
+    "Publish the new version",
+    "Try the new version",
+    "Activate a version",
+    "Retire the previous version",
+}
+UPDATE_SECTIONS |= {"Sign the pairs", "Upgrade a server"}
 
 
 @pytest.fixture
@@ -41,12 +50,14 @@ def fleet(tmp_path, twinfer_binary):
 class Clients:
     """The commands of a fleet's vendor, hospital and monitor."""
 
-    def __init__(self, fleet, run_twinfer, directory):
+    def __init__(self, fleet, run_twinfer, directory, model=None):
         self.fleet, self.run_twinfer = fleet, run_twinfer
-        model = compile_linear_model(run_twinfer, directory, "linear")
+        model = model or compile_linear_model(run_twinfer, directory, "linear")
         self.scans = write_scans(directory / "scans", 5)
         self.expected_logits = parse_logits(run_twinfer("reference", model, self.scans, "--json").stdout)
-        run_twinfer("model", "publish", model, "--activate", *fleet.get_client_flags("publisher"))
+        output = run_twinfer("model", "publish", model, "--activate", "--json", *fleet.get_client_flags("publisher"))
+        self.version = json.loads(output.stdout)["model_version"]
+        self.logits_by_version = {self.version: self.expected_logits[0]}
 
     def infer_scans(self, **options):
         flags = ["--model", "linear", "--json", *self.fleet.get_client_flags("ward")]
@@ -54,6 +65,37 @@ class Clients:
 
     def check_results(self):
         assert parse_logits(self.infer_scans().stdout) == self.expected_logits
+
+    def classify_scan(self):
+        """Returns the gateway's result for the first scan."""
+        address, scan = self.fleet.variables["ward"]["ADDRESS"], self.scans / "000.png"
+        response = send_http_request(address, "/v1/models/linear/infer", scan.read_bytes())
+        assert response.json.get("status") == "succeeded", response.body
+        return response.json
+
+    @contextlib.contextmanager
+    def load_gateway(self):
+        """Yields a function that waits for 10 further results. Every result must be right."""
+        latencies_s = []
+
+        def check_result():
+            result = self.classify_scan()
+            assert result["logits_fixed_point"] == self.logits_by_version[result["model_version"]]
+            latencies_s.append(result["latency_s"])
+
+        def wait_for_results():
+            earlier_count = len(latencies_s)
+            wait_until(lambda: len(latencies_s) >= earlier_count + 10, 60)
+
+        with repeat_in_background(check_result):
+            wait_for_results()
+            yield wait_for_results
+            wait_for_results()
+        print(f"{len(latencies_s)} results, the slowest after {max(latencies_s)} s")
+
+    def query_gateways(self):
+        output = self.run_twinfer("status", "--json", *self.fleet.get_client_flags("status"), check=False).stdout
+        return json.loads(output)["gateways"]
 
     def query_nodes(self, **options):
         output = self.run_twinfer("status", "--json", *self.fleet.get_client_flags("status"), **options).stdout
@@ -87,10 +129,11 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     fleet.wait_until_current()
     wait_until(lambda: clients.query_nodes()["pair1-party0"]["pool_bundle_count"] > 0)
     for name in ("pair1-party0", "pair1-party1"):
-        fleet.run_section("Upgrade", name)
+        fleet.run_section("Restart a node", name)
     fleet.wait_until_current()
     clients.check_results()
 
+    fleet.run_section("Report the usage", "status")
     fleet.stop_nodes("pair0-party0", "pair0-party1")
     fleet.delete_tables("pair0-")
     fleet.apply_cluster_file()
@@ -100,12 +143,27 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     # A server that starts with three failed checks refuses its partner until they are cleared.
     for index in range(3):
         (fleet.root / f"pair1-party0/data/server/failed_checks/{index:032x}").touch()
-    fleet.run_section("Upgrade", "pair1-party0")
+    fleet.run_section("Restart a node", "pair1-party0")
     assert clients.query_nodes(check=False)["pair1-party0"]["failed_check_count"] == 3
     assert fleet.run_section("Check the fleet", "status", check=False).returncode == 1
     fleet.run_section("Clear failed checks", "pair1-party0")
     fleet.wait_until_current()
     clients.check_results()
+
+    # The only pair loses both disks. Its ledgers were exported, and its shares were backed up.
+    server_names = ["pair1-party0", "pair1-party1"]
+    for name in server_names:
+        fleet.run_section("Back up a server", name)
+        fleet.run_section("Export the ledgers", name)
+    fleet.run_section("Report the usage", "status")
+    fleet.stop_nodes(*server_names)
+    for name in server_names:
+        shutil.rmtree(fleet.root / name / "data")
+        fleet.run_section("Restore a server", name)
+    fleet.start_nodes(*server_names)
+    clients.check_results()
+    usage = fleet.run_section("Report the usage", "status").stdout
+    assert sum(map(int, re.findall(r"clinic +linear +(\d+)", usage))) == 25
 
     # The revoked client keeps its old cluster file, so it is the servers that refuse it.
     serial_number = json.loads((fleet.root / "clinic/issued.txt").read_text())["serial_number"]
@@ -117,15 +175,15 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     assert "rejected the local certificate" in clients.infer_scans(check=False).stderr
 
     for party in (0, 1):
+        fleet.run_section("Export the ledgers", f"pair0-party{party}")
         for name in (f"pair0-party{party}", f"pair1-party{party}"):
-            fleet.run_section("Export the ledgers", name)
             fleet.send_file(name, f"{name}.export", f"operator{party}")
         fleet.run_section("Merge the exports", f"operator{party}")
         fleet.send_file(f"operator{party}", f"operator{party}.export", "editor")
     report = json.loads(fleet.run_section("Audit", "editor").stdout)
     assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (20, 0)
 
-    assert fleet.executed_sections == set(SECTIONS) - CA_REPLACEMENT_SECTIONS - DEALER_SECTIONS
+    assert fleet.executed_sections == set(SECTIONS) - CA_REPLACEMENT_SECTIONS - DEALER_SECTIONS - UPDATE_SECTIONS
     for line in log.read_text().splitlines():
         assert list(json.loads(line)) == ["time", "level", "role", "node", "message"]
 
@@ -157,8 +215,10 @@ def test_a_fleet_starts_to_use_dealers_replaces_one_and_stops_using_them(fleet, 
     fleet.stop_nodes("dealer0")
     fleet.delete_tables("dealer0")
     fleet.apply_cluster_file()
-    fleet.run_section("Upgrade", "dealer1")
-    fleet.run_section("Upgrade", "pair0-party0")  # The restart empties the pool, so dealer1 supplies the next scans.
+    fleet.run_section("Restart a node", "dealer1")
+    fleet.run_section(
+        "Restart a node", "pair0-party0"
+    )  # The restart empties the pool, so dealer1 supplies the next scans.
     fleet.wait_until_current()
     assert list(clients.query_nodes()) == [*server_names, "dealer1"]
     clients.check_results()
@@ -223,7 +283,7 @@ def test_every_organisation_replaces_its_ca_without_a_failed_request(fleet, run_
                     if variables["ROLE"] == "vendor":
                         assert run_vendor_command("renew-records")["server_count"] == len(server_names)
                     elif variables["ROLE"] in ("server", "dealer"):
-                        fleet.run_section("Upgrade", name)
+                        fleet.run_section("Restart a node", name)
                         fleet.wait_until_current()
             fleet.edit_cluster_file("Remove the previous CA", organisation)
             assert (fleet.root / organisation / "previous/ca.crt").read_text() not in fleet.cluster_file.read_text()
@@ -246,3 +306,139 @@ def test_status_shows_a_node_that_still_needs_the_previous_ca(fleet):
     result = fleet.run_section("Check the fleet", "status", check=False)
     assert result.returncode == 1
     assert re.findall(r"(?m)^(\S+) .*invalid certificate", result.stdout) == ["dealer0"]
+
+
+@pytest.mark.parametrize("spool", ["sqlite", "postgres"])
+def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfer, tmp_path, request, spool):
+    old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
+    fleet.sign_pairs()
+    fleet.start_nodes(*old_names, "ward")
+    if spool == "postgres":
+        url = request.getfixturevalue("replicated_postgres").create_database()
+        shutil.copy(fleet.root / "ward/data/gateway/spool.key", fleet.root / "ward/etc")
+        settings = f"database_url = '{url}'\nspool_key_file = 'spool.key'"
+        edit_file(fleet.root / "ward/etc/gateway.toml", "data_directory.*", settings)
+        fleet.run_section("Restart a node", "ward")
+        shutil.rmtree(fleet.root / "ward/data")
+    clients = Clients(fleet, run_twinfer, tmp_path)
+    first_file_flags = ["--cluster", fleet.root / "ward/cluster.toml", *fleet.get_client_flags("ward")[2:]]
+
+    def wait_for_gateway(serial_number):
+        expected = {"hospital": "clinic", "name": "ward", "software_version": run_twinfer("--version").stdout.strip()}
+        expected |= {"pairs_serial_number": serial_number, "pair_update_error": ""}
+        wait_until(lambda: clients.query_gateways() == [expected])
+
+    with clients.load_gateway() as wait_for_results:
+        wait_for_gateway(1)
+        fleet.add_pair(1)
+        fleet.sign_pairs()
+        fleet.apply_cluster_file(old_names)
+        fleet.start_nodes(*new_names)
+        wait_for_gateway(2)
+        wait_until(lambda: clients.query_nodes()["pair1-party0"]["pool_bundle_count"] > 0)
+        fleet.run_section("Drain a pair", "editor", PAIR_ID="0")
+        fleet.apply_cluster_file(old_names)
+        output = run_twinfer("infer", clients.scans, "--model", "linear", "--json", *first_file_flags).stdout
+        assert parse_logits(output) == clients.expected_logits
+        fleet.run_section("Apply a cluster file", "ward")  # A reload of the first file keeps the update.
+        fleet.stop_nodes(*old_names)
+        wait_for_results()
+        fleet.delete_tables("pair0-")
+        fleet.sign_pairs()
+        fleet.apply_cluster_file(new_names)
+        wait_for_gateway(3)
+    fleet.run_section("Restart a node", "ward")
+    assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
+    assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
+    assert (fleet.root / "ward/data").exists() == (spool == "sqlite")
+
+
+def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_another_cluster_id(
+    fleet, run_twinfer, tmp_path
+):
+    server_names = ["pair0-party0", "pair0-party1"]
+    fleet.sign_pairs()
+    first_text = fleet.cluster_file.read_text()
+    fleet.start_nodes(*server_names, "ward")
+    clients = Clients(fleet, run_twinfer, tmp_path)
+
+    def apply_and_expect(serial_number, error=""):
+        def has_expected_state():
+            states = [(entry["pairs_serial_number"], entry["pair_update_error"]) for entry in clients.query_gateways()]
+            return states == [(serial_number, error)]
+
+        fleet.apply_cluster_file(server_names)
+        clients.classify_scan()  # Its result follows any update on the same connections.
+        wait_until(has_expected_state)
+
+    fleet.add_pair(1)
+    fleet.edit_cluster_file("Sign the pairs", "operator1")
+    apply_and_expect(1)
+    assert "the signature of operator0 is missing" in clients.query_nodes(check=False)["pair0-party0"]["state"]
+    fleet.edit_cluster_file("Sign the pairs", "operator0")
+    apply_and_expect(2)
+
+    fleet.cluster_file.write_text(first_text)
+    apply_and_expect(2)
+
+    cluster_id = re.search('cluster_id = "(.*)"', first_text)[1]
+    edit_file(fleet.cluster_file, f'{cluster_id}"\nserial_number = 1', 'staging"\nserial_number = 7')
+    fleet.sign_pairs()
+    apply_and_expect(2, f"the update is for another cluster than {cluster_id}")
+
+
+def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, run_twinfer, tmp_path):
+    fleet.start_nodes("pair0-party0", "pair0-party1", "ward")
+    clients = Clients(fleet, run_twinfer, tmp_path)
+    model = compile_linear_model(run_twinfer, tmp_path, "linear", seed=1)
+    new_logits = parse_logits(run_twinfer("reference", model, clients.scans, "--json").stdout)
+    fleet.send_file("editor", "cluster.toml", "publisher")
+    with clients.load_gateway():
+        output = fleet.run_section("Publish the new version", "publisher", MODEL_FILE=str(model)).stdout
+        version = re.search(r"version (\w+) is published", output)[1]
+        trial = fleet.run_section(
+            "Try the new version", "ward", MODEL="linear", VERSION=version, SCANS=str(clients.scans)
+        )
+        assert parse_logits(trial.stdout) == new_logits
+        assert clients.classify_scan()["model_version"] == clients.version
+        clients.logits_by_version[version] = new_logits[0]
+        for activated_version in (version, clients.version, version):
+            fleet.run_section("Activate a version", "publisher", VERSION=activated_version)
+            wait_until(lambda expected=activated_version: clients.classify_scan()["model_version"] == expected)
+        fleet.run_section("Retire the previous version", "publisher", PREVIOUS_VERSION=clients.version)
+        wait_until(lambda: not list(fleet.root.glob(f"*/data/server/models/{clients.version}.share")))
+
+
+def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, run_twinfer, twinfer_binary, tmp_path):
+    """Upgrades from TWINFER_PREVIOUS_BINARY to this build, or without that variable from this build to a mutant."""
+    new_binary = Path(f"{twinfer_binary}_reversed_ot_digits")
+    if "TWINFER_PREVIOUS_BINARY" in os.environ:
+        fleet.binary, new_binary = Path(os.environ["TWINFER_PREVIOUS_BINARY"]), twinfer_binary
+    fleet.add_pair(1)
+    server_names = ["pair0-party0", "pair0-party1", "pair1-party1", "pair1-party0"]  # In the order of the turns.
+    fleet.start_nodes(*server_names, "ward")
+    clients = Clients(fleet, run_twinfer, tmp_path, compile_deep_model(run_twinfer, tmp_path, "linear", 3))
+    gateway_pid = (fleet.root / "ward/pid").read_text()
+    certificate, key = map(str, fleet.get_client_flags("status")[3::2])
+
+    def upgrade_server(name):
+        variables = {"MIN_PAIR_COUNT": "1", "MONITOR_CERTIFICATE": certificate, "MONITOR_KEY": key}
+        return fleet.run_section("Upgrade a server", name, check=False, **variables)
+
+    def list_known_answers():
+        return {node["known_answer"] for node in clients.query_nodes().values()}
+
+    (old_answer,) = list_known_answers()
+    for name in server_names:
+        fleet.install_binary(name, new_binary)
+    with clients.load_gateway() as wait_for_results:
+        for name in server_names:
+            wait_until(lambda name=name: upgrade_server(name).returncode == 0, 60)
+            wait_for_results()
+            if name == "pair0-party0":  # A second restart would stop the last pair.
+                assert "0 pairs serve every active model without pair1-party0" in upgrade_server("pair1-party0").stderr
+        fleet.wait_until_current()
+    (new_answer,) = list_known_answers()
+    assert new_answer != old_answer
+    assert (fleet.root / "ward/pid").read_text() == gateway_pid
+    assert [gateway["name"] for gateway in wait_until(clients.query_gateways)] == ["ward"]
