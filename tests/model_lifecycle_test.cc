@@ -1,6 +1,7 @@
 // The production publisher, model service and store on a simulated network and simulated disks.
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "client/publisher.h"
@@ -368,7 +369,8 @@ TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {
   internet_.set_isolated("server1", true);
   disks_[3]->is_full = true;
   EXPECT_THAT(publish_version(first_).get_error().message, HasSubstr("server3: the disk is full"));
-  EXPECT_FALSE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_THAT(change_version(RecordKind::kActivation, first_),
+              IsError(ErrorCode::kFailedPrecondition, "publish it again"));
   disks_[3]->is_full = false;
   EXPECT_EQ(publish_version(first_)->failures.size(), 1);
 }

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "client/testing/fake_pair.h"
@@ -188,7 +189,7 @@ TEST_F(ClientTest, FindsAndKeepsTheOnlyPairOfALargeFleetThatRetainsARetiredVersi
 TEST_F(ClientTest, RejectsAManifestOfAnotherVersion) {
   start_fleet(1);
   pairs_[0]->forged_description = models_[1].version->description;
-  EXPECT_FALSE(resolve_model("tiny").is_ok());
+  EXPECT_THAT(resolve_model("tiny"), IsError(ErrorCode::kInvalidArgument, "the description belongs to version"));
 }
 
 TEST_F(ClientTest, FailsOverWithNewSharesAndTheSameVersionWhenAPartnerIsSilent) {

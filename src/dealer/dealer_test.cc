@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "dealer/dealer_client.h"
@@ -149,13 +150,13 @@ TEST_F(DealerTest, DifferentWeightMasksFailBothOrders) {
   request_half(1, request, halves);
   ASSERT_TRUE(wait_for_halves(halves));
   EXPECT_THAT(halves[0]->get_error().message, HasSubstr("but the follower ordered"));
-  EXPECT_FALSE(halves[1]->is_ok());
+  EXPECT_THAT(*halves[1], IsError(ErrorCode::kUnavailable, "the leader ordered"));
 }
 
 TEST_F(DealerTest, DescriptionOfAnotherVersionFailsTheBundle) {
   BundleRequest request = create_request();
   request.version_id = ModelVersionId::generate(random_);
-  EXPECT_FALSE(fetch_halves(0, request)[1]->is_ok());
+  EXPECT_THAT(*fetch_halves(0, request)[1], IsError(ErrorCode::kUnavailable, "the description belongs to version"));
 }
 
 TEST_F(DealerTest, CrashInTheMiddleOfABundleCostsOnlyThatBundle) {
@@ -166,7 +167,7 @@ TEST_F(DealerTest, CrashInTheMiddleOfABundleCostsOnlyThatBundle) {
   ASSERT_FALSE(halves[1]);
   start_dealer();
   ASSERT_TRUE(halves[1]);
-  EXPECT_FALSE(halves[1]->is_ok());
+  EXPECT_THAT(*halves[1], IsError(ErrorCode::kUnavailable, "the peer closed the connection"));
   EXPECT_TRUE(fetch_halves(0, create_request())[1]->is_ok());
 }
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/simulated_event_loop.h"
 #include "gateway/testing/spool_fixture.h"
 
@@ -205,7 +206,7 @@ TEST_F(DispatcherTest, UnsavedOutcomeIsNotReported) {
   std::filesystem::rename(directory_ / "spool.sqlite", directory_ / "moved");
   loop_.run_for(5s);
   EXPECT_TRUE(outcomes_.empty());
-  EXPECT_FALSE(spool_->get_database().get_health().is_ok());
+  EXPECT_THAT(spool_->get_database().get_health(), IsError(ErrorCode::kIoFailure, "moved or deleted"));
   std::filesystem::rename(directory_ / "moved", directory_ / "spool.sqlite");
   loop_.run_for(3s);
   EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 1);

@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/x509.h>
 
+#include "base/testing/error_matcher.h"
 #include "identity/credentials.h"
 
 namespace twinfer::identity {
@@ -54,15 +55,18 @@ TEST_F(TrustStoreTest, RefusesAnExpiredCertificate) {
 
 TEST_F(TrustStoreTest, RefusesTwoOrganisationsWithOneKey) {
   const std::string pem = encode_certificates(first.get_chain());
-  EXPECT_FALSE(TrustStore::create_store({{"x", {}, pem}, {"y", {}, pem}}, {}).is_ok());
+  EXPECT_THAT(TrustStore::create_store({{"x", {}, pem}, {"y", {}, pem}}, {}),
+              IsError(ErrorCode::kInvalidArgument, "the same CA key"));
 }
 
 TEST_F(TrustStoreTest, VerifiesOnlyTheSignedRecord) {
   const std::string signature = first.issue_credentials(Role::kVendor, "v", -1).sign_record("activate 1");
   EXPECT_EQ(store.identify_signer("activate 1", signature)->identity.to_string(), "vendor v of first");
-  EXPECT_FALSE(store.identify_signer("activate 2", signature).is_ok());
+  EXPECT_THAT(store.identify_signer("activate 2", signature),
+              IsError(ErrorCode::kPermissionDenied, "does not match the record"));
   for (size_t size = 0; size < signature.size(); size += 7) {
-    EXPECT_FALSE(store.identify_signer("activate 1", signature.substr(0, size)).is_ok());
+    EXPECT_THAT(store.identify_signer("activate 1", signature.substr(0, size)),
+                IsError(ErrorCode::kPermissionDenied, "the signature"));
   }
 }
 

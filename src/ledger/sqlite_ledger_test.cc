@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "base/testing/error_matcher.h"
 #include "base/testing/seeded_random.h"
 #include "ledger/audit.h"
 #include "storage/sqlite_database.h"
@@ -135,7 +136,7 @@ TEST_F(SqliteLedgerTest, CommitsAfterARestartDoNotDependOnFramesWhoseSyncFailed)
   ASSERT_TRUE(ledger_->append_records({records_[0]}).is_ok());
   const size_t synced_size = read_log("first").size();
   log_.is_sync_failing = true;
-  ASSERT_FALSE(ledger_->append_records({records_[1]}).is_ok());
+  ASSERT_THAT(ledger_->append_records({records_[1]}), IsError(ErrorCode::kIoFailure, "disk I/O error"));
   log_.is_sync_failing = false;
   const std::string unsynced_frames = read_log("first").substr(synced_size);
   ASSERT_FALSE(unsynced_frames.empty());

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/testing/error_matcher.h"
 #include "model/bounds.h"
 #include "model/evaluator.h"
 #include "model/model_file.h"
@@ -48,8 +49,9 @@ TEST(EvaluatorTest, ReportsViolatedWidth) {
   EXPECT_THAT(*evaluator.evaluate_scan(std::array{111U}), ElementsAre(4));
   EXPECT_THAT(*evaluator.evaluate_scan(std::array{0U - 96}), ElementsAre(0));
   EXPECT_THAT(evaluator.evaluate_scan(std::array{112U}).get_error().message, HasSubstr("'relu'"));
-  EXPECT_FALSE(evaluator.evaluate_scan(std::array{0U - 97}).is_ok());
-  EXPECT_FALSE(verify_bit_widths(program, Parameters(2)).is_ok());
+  EXPECT_THAT(evaluator.evaluate_scan(std::array{0U - 97}),
+              IsError(ErrorCode::kInvalidArgument, "outside the declared range"));
+  EXPECT_THAT(verify_bit_widths(program, Parameters(2)), IsError(ErrorCode::kInvalidArgument, "can overflow"));
 }
 
 TEST(BoundsTest, EnforcedInputRangeNeedsWiderRings) {
@@ -125,7 +127,8 @@ TEST(SharingTest, SharesSumToParametersAndSeedDecidesVersion) {
   }
   EXPECT_EQ((*share_model(model, Seed{}))[0].version->id, leader.version->id);
   const ModelVersionId other_id = (*share_model(model, Seed{{1}}))[0].version->id;
-  EXPECT_FALSE(parse_version(leader.version->description, other_id).is_ok());
+  EXPECT_THAT(parse_version(leader.version->description, other_id),
+              IsError(ErrorCode::kInvalidArgument, "the description belongs to version"));
   EXPECT_NE((*share_model(build_residual_model(2), Seed{}))[0].parameters[1].weights[0],
             leader.parameters[1].weights[0]);
 }
@@ -135,14 +138,21 @@ TEST(FormatTest, EveryTruncationAndChangedByteIsDetected) {
   const auto shares = *share_model(model, Seed{});
   Buffer model_file = *serialize_model(model);
   for (size_t index = 0; index < model_file.size(); ++index) {
-    ASSERT_FALSE(parse_model(Bytes(model_file).first(index)).is_ok());
+    ASSERT_THAT(parse_model(Bytes(model_file).first(index)),
+                ::testing::AnyOf(IsError(ErrorCode::kInvalidArgument, "does not begin with"),
+                                 IsError(ErrorCode::kDataLoss, "truncated")));
     model_file[index] ^= 1;
-    ASSERT_FALSE(parse_model(model_file).is_ok());
+    ASSERT_THAT(parse_model(model_file), ::testing::AnyOf(IsError(ErrorCode::kInvalidArgument, "does not begin with"),
+                                                          IsError(ErrorCode::kFailedPrecondition, "format version"),
+                                                          IsError(ErrorCode::kInvalidArgument, "above the limit"),
+                                                          IsError(ErrorCode::kDataLoss, "truncated")));
     model_file[index] ^= 1;
   }
   Buffer share_file = serialize_share(shares[1]);
   for (size_t index = 0; index < share_file.size(); ++index) {
-    ASSERT_FALSE(parse_share(Bytes(share_file).first(index)).is_ok());
+    ASSERT_THAT(parse_share(Bytes(share_file).first(index)),
+                ::testing::AnyOf(IsError(ErrorCode::kInvalidArgument, "does not begin with"),
+                                 IsError(ErrorCode::kDataLoss, "truncated")));
     share_file[index] ^= 1;
     const Result<ModelShare> share = parse_share(share_file);
     ASSERT_TRUE(!share.is_ok() || share->version->id != shares[1].version->id);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/failed_check.h"
 #include "ot/testing/local_run.h"
 #include "ot/testing/reference_sender.h"
@@ -154,7 +155,7 @@ TEST(BootstrapDeathTest, TheChallengeWaitsForEveryChunkAndTheBaseForTheCheck) {
     sender.finish_chunk(chunk_index);
   }
   const BootstrapResponse response{};
-  EXPECT_FALSE(sender.verify_response(get_bytes(response)).is_ok());
+  EXPECT_THAT(sender.verify_response(get_bytes(response)), IsError(ErrorCode::kProtocolViolation, "failed the check"));
   EXPECT_TRUE(sender.has_failed_check());
   TWINFER_EXPECT_FAILED_CHECK(sender.verify_response(get_bytes(response)), "is_started_");
   TWINFER_EXPECT_FAILED_CHECK(sender.take_base(), "verification_");

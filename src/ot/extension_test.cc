@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/failed_check.h"
 #include "ot/testing/local_run.h"
 #include "ot/testing/recorded_pads.h"
@@ -324,7 +325,8 @@ TEST(ExtensionDeathTest, ABaseServesOneRunOfEachStep) {
 
   ASSERT_TRUE(receiver.read_segment(1, 0, corrections, sink).is_ok());
   TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(1, get_mutable_bytes(query[0])), "check.is_complete");
-  EXPECT_FALSE(receiver.verify_answer(0, get_bytes(Digest{})).is_ok());
+  EXPECT_THAT(receiver.verify_answer(0, get_bytes(Digest{})),
+              IsError(ErrorCode::kProtocolViolation, "failed the check"));
   TWINFER_EXPECT_FAILED_CHECK(receiver.verify_answer(0, get_bytes(Digest{})), "is_started_");
   TWINFER_EXPECT_FAILED_CHECK(receiver.write_query(1, get_mutable_bytes(query[0])), "check.is_complete");
   TWINFER_EXPECT_FAILED_CHECK(receiver.take_base(), "check.is_complete");

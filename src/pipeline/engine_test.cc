@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
 #include "model/testing/test_models.h"
 #include "pipeline/testing/engine_pair.h"
 #include "pipeline/tile_graph.h"
@@ -113,7 +114,9 @@ TEST_F(EngineTest, ParserRefusesAnInvalidMagicVersionFlagOrScanIndex) {
   for (const size_t byte_index : {0, 1, 2, 3, 47}) {
     auto bytes = encode_frame_header(header_);
     bytes[byte_index] ^= 0x10;
-    EXPECT_FALSE(parse_frame_header(bytes).is_ok()) << "byte " << byte_index;
+    EXPECT_THAT(parse_frame_header(bytes), ::testing::AnyOf(IsError(ErrorCode::kProtocolViolation, "frame has magic"),
+                                                            IsError(ErrorCode::kProtocolViolation, "out of range")))
+        << "byte " << byte_index;
   }
 }
 
@@ -141,17 +144,22 @@ TEST_F(EngineTest, InvalidCallsHaveNoEffect) {
   };
   std::vector<SharedScan> scans = pair_.generate_scans(mask_, 1);
   scans[0].inputs[0].bundle.chunks.pop_back();
-  EXPECT_FALSE(start_batch(batch_, std::move(scans[0].inputs[0])).is_ok());
-  EXPECT_FALSE(start_batch(batch_, {}).is_ok());
-  EXPECT_FALSE(start_batch(BatchId{99}, std::move(scans[0].inputs[1])).is_ok());
-  EXPECT_FALSE(engine_.announce_batch(batch_, std::array{ScanAnnouncement{mask_.id}}).is_ok());
-  EXPECT_FALSE(engine_.announce_batch(BatchId{99}, {}).is_ok());
-  EXPECT_FALSE(engine_.announce_batch(BatchId{99}, std::array{ScanAnnouncement{}}).is_ok());
-  EXPECT_FALSE(engine_.announce_weight_mask(mask_.id, pair_.get_tiled_model(0), {}).is_ok());
+  EXPECT_THAT(start_batch(batch_, std::move(scans[0].inputs[0])), IsError(ErrorCode::kInvalidArgument, "chunk sizes"));
+  EXPECT_THAT(start_batch(batch_, {}), IsError(ErrorCode::kInvalidArgument, "input_share has 0 elements"));
+  EXPECT_THAT(start_batch(BatchId{99}, std::move(scans[0].inputs[1])),
+              IsError(ErrorCode::kFailedPrecondition, "not announced"));
+  EXPECT_THAT(engine_.announce_batch(batch_, std::array{ScanAnnouncement{mask_.id}}),
+              IsError(ErrorCode::kFailedPrecondition, "batch 1 is empty or already announced"));
+  EXPECT_THAT(engine_.announce_batch(BatchId{99}, {}), IsError(ErrorCode::kFailedPrecondition, "batch 99 is empty"));
+  EXPECT_THAT(engine_.announce_batch(BatchId{99}, std::array{ScanAnnouncement{}}),
+              IsError(ErrorCode::kFailedPrecondition, "unknown or released"));
+  EXPECT_THAT(engine_.announce_weight_mask(mask_.id, pair_.get_tiled_model(0), {}),
+              IsError(ErrorCode::kFailedPrecondition, "already announced"));
   pair_.open_weight_mask(mask_);
-  EXPECT_FALSE(engine_.open_weight_mask(mask_.id, {}).is_ok());
+  EXPECT_THAT(engine_.open_weight_mask(mask_.id, {}), IsError(ErrorCode::kFailedPrecondition, "already open"));
   pair_.release_weight_mask(mask_);
-  EXPECT_FALSE(engine_.announce_batch(BatchId{99}, std::array{ScanAnnouncement{mask_.id}}).is_ok());
+  EXPECT_THAT(engine_.announce_batch(BatchId{99}, std::array{ScanAnnouncement{mask_.id}}),
+              IsError(ErrorCode::kFailedPrecondition, "unknown or released"));
 
   pair_.start_batch_at_party(0, batch_, 1);
   pair_.start_batch_at_party(1, batch_, 1);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/testing/error_matcher.h"
 #include "model/bounds.h"
 #include "model/model_file.h"
 #include "model/testing/test_models.h"
@@ -276,10 +277,12 @@ TEST(PlanTest, ModelFileKeepsTheConversion) {
 TEST(PlanTest, ZeroActivationBitsAreRefused) {
   const model::Program program{{{"input", model::Input{}, {}, {}}, {"relu", model::Requantize{16, 4, 0}, {0}, {}}},
                                {{1, 32}}};
-  EXPECT_FALSE(create_plan(program).is_ok());
+  EXPECT_THAT(create_plan(program), IsError(ErrorCode::kInvalidArgument, "activation_bits is 0"));
 }
 
-TEST(PlanTest, InvalidProgramIsRefused) { EXPECT_FALSE(create_plan({}).is_ok()); }
+TEST(PlanTest, InvalidProgramIsRefused) {
+  EXPECT_THAT(create_plan({}), IsError(ErrorCode::kInvalidArgument, "has 0 nodes"));
+}
 
 }  // namespace
 }  // namespace twinfer::protocol

@@ -6,6 +6,7 @@
 
 #include <asio/ip/tcp.hpp>
 
+#include "base/testing/error_matcher.h"
 #include "transport/testing/tls_fixture.h"
 #include "transport/tls_context.h"
 
@@ -53,7 +54,8 @@ TEST(TlsNetworkTest, LimitsTheConnectionsOfOneOrganisation) {
   TlsFixture fixture({.max_connection_count = 4});
   const auto client = fixture.create_client(fixture.hospital_authority);
   auto first = *fixture.connect_and_wait(*client, fixture.get_endpoint());
-  EXPECT_FALSE(fixture.connect_and_wait(*client, fixture.get_endpoint()).is_ok());
+  EXPECT_THAT(fixture.connect_and_wait(*client, fixture.get_endpoint()),
+              IsError(ErrorCode::kUnavailable, "cannot connect to server"));
   EXPECT_TRUE(fixture.connect_and_wait(*fixture.server_network, fixture.get_endpoint()).is_ok());
   first.reset();
   fixture.accepted.clear();
@@ -88,7 +90,8 @@ TEST(TlsNetworkTest, ARevocationClosesOnlyTheRevokedPeersConnection) {
           .is_ok());
   ASSERT_TRUE(fixture.run_until([&] { return revoked_reason->has_value(); }));
   EXPECT_THAT(revoked_reason->value_or(Error()).message, ::testing::HasSubstr("revokes"));
-  EXPECT_FALSE(fixture.connect_and_wait(*revoked_client, fixture.get_endpoint()).is_ok());
+  EXPECT_THAT(fixture.connect_and_wait(*revoked_client, fixture.get_endpoint()),
+              IsError(ErrorCode::kPermissionDenied, "rejected the local certificate"));
   EXPECT_TRUE(fixture.connect_and_wait(*other_client, fixture.get_endpoint()).is_ok());
   EXPECT_FALSE(other_reason->has_value());
 }

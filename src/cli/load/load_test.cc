@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
 #include "cli/load/load_report.h"
 #include "model/testing/test_models.h"
 
@@ -18,7 +19,8 @@ TEST(WorkloadTest, HasTheRequestedRateAndZipfWeights) {
   EXPECT_NEAR(std::ranges::count(requests, 0, &ScheduledRequest::hospital), 23'372, 700);
   EXPECT_NEAR(std::ranges::count(requests, 39, &ScheduledRequest::hospital), 584, 120);
   EXPECT_EQ(requests, *generate_workload("chest", 100, 1000, 1));
-  EXPECT_FALSE(generate_workload("chest", 1e5, 1e5, 1).is_ok());
+  EXPECT_THAT(generate_workload("chest", 1e5, 1e5, 1),
+              IsError(ErrorCode::kInvalidArgument, "above the limit of 5000000 requests"));
 }
 
 TEST(WorkloadTest, SkipsOtherTraceLinesAndNamesAnInvalidOne) {

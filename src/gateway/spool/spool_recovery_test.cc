@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/file.h"
+#include "base/testing/error_matcher.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -152,7 +153,7 @@ TEST_F(SpoolRecoveryTest, DamageThatAReadFindsRefusesEveryLaterWrite) {
   });
   EXPECT_EQ(status.get_error().code, ErrorCode::kDataLoss);
   EXPECT_THAT(submit_request({}).get_error().message, HasSubstr("twinfer spool recover"));
-  EXPECT_FALSE(spool_->run_maintenance().is_ok());
+  EXPECT_THAT(spool_->run_maintenance(), IsError(ErrorCode::kDataLoss, "twinfer spool recover"));
   EXPECT_TRUE(spool_->get_database().is_damaged());
   EXPECT_EQ(spool_->get_database().get_health().get_error().code, ErrorCode::kDataLoss);
   EXPECT_TRUE(spool_->read_request(record.id).is_ok());

@@ -1,4 +1,5 @@
 // What a leader that breaks the protocol cannot do to a follower without dealers.
+#include "base/testing/error_matcher.h"
 #include "server/failed_check_log.h"
 #include "server/testing/pair_fixture.h"
 
@@ -22,7 +23,7 @@ TEST(FailedCheckLogTest, AFailureIsDurableBeforeTheLoopHandlesAnotherMessage) {
   }
   loop.run_for(3s);
   EXPECT_EQ(log.get_failure_count(), kMaxFailedCheckCount);
-  EXPECT_FALSE(log.check_partner().is_ok());
+  EXPECT_THAT(log.check_partner(), IsError(ErrorCode::kFailedPrecondition, "failed 3 OT checks"));
 }
 
 class DeviatingLeaderTest : public PairFixture {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/testing/error_matcher.h"
 #include "base/testing/failed_check.h"
 #include "model/testing/test_models.h"
 #include "ot/testing/parameters.h"
@@ -68,7 +69,8 @@ TEST(BundlePadsDeathTest, NothingReadsThePadsOfAFailedJob) {
   const auto corrupt_answer = [&](Role sender, const pipeline::JobTask& task, MutableBytes message) {
     message[0] ^= sender == 0 && plan->description.stage_names[task.stage_index] == "answer_query";
   };
-  ASSERT_FALSE(pipeline::testing::run_job_pair({jobs[0].get(), jobs[1].get()}, 1, corrupt_answer)[1].is_ok());
+  ASSERT_THAT(pipeline::testing::run_job_pair({jobs[0].get(), jobs[1].get()}, 1, corrupt_answer)[1],
+              IsError(ErrorCode::kProtocolViolation, "failed the check"));
   for (const std::shared_ptr<BundleDraft>& draft : drafts) {
     TWINFER_EXPECT_FAILED_CHECK(draft->run_guard_round(0, draft->get_role(), {0, 1}, {}, {}), "has_checked_pads");
     TWINFER_EXPECT_FAILED_CHECK(std::move(*draft).release_chunks(), "has_checked_pads");
