@@ -84,6 +84,11 @@ def test_the_rate_bounds_a_transfer_and_a_short_queue_overflows(forwarder):
     assert counters["lost_count"] == 0
 
 
+def test_a_reset_crosses_the_link(forwarder):
+    with start_packet_link(forwarder, LinkOptions(loss_percent=0)) as link, pytest.raises(ConnectionRefusedError):
+        socket.create_connection((link.host, 7000), 60)
+
+
 def test_a_link_is_refused_outside_a_private_network(twinfer_binary):
     with pytest.raises(RuntimeError, match="requires enter_private_network"), contextlib.ExitStack() as stack:
         stack.enter_context(start_packet_link(twinfer_binary.parent / "packet_link", LinkOptions()))

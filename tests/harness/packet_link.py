@@ -98,10 +98,13 @@ def start_packet_link(forwarder: Path, options: LinkOptions, link_index: int = 0
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
         if process.stdout.readline() != "ready\n":
-            raise RuntimeError(f"{' '.join(command)} exited with {process.wait()}")
+            raise subprocess.CalledProcessError(process.wait(), command)
         link = PacketLink(addresses[0])
         yield link
-        link.counters = json.loads(process.communicate()[0])
+        output = process.communicate()[0]
+    if process.returncode != 0:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    link.counters = json.loads(output)
     if missed_count := sum(direction["missed_frame_count"] for direction in link.counters):
         raise RuntimeError(f"{forwarder} lacked CPU time and missed {missed_count} frames")
 

@@ -7,6 +7,7 @@
 #include <linux/if_packet.h>
 #include <net/if.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 
 #include <CLI/CLI.hpp>
@@ -83,6 +84,8 @@ class Forwarder {
   };
 
   void forward_frames(const std::stop_token& stop_token) {
+    const sched_param priority{.sched_priority = 1};
+    sched_setscheduler(0, SCHED_FIFO, &priority);  // If this is refused, late_count shows the effect.
     while (!stop_token.stop_requested()) {
       const Duration wait_time = deliveries_.empty() ? kStopCheckInterval : deliveries_.front().time - get_time();
       if (wait_time <= 0s) {

@@ -48,6 +48,9 @@ class TcpFrame {
   std::vector<uint8_t> reflect_packets(size_t begin, size_t end, in_addr_t source) const {
     Headers headers = headers_;
     headers.offload.flags = kIsChecksumOffloaded;
+    headers.offload.checksum_start = sizeof(ether_header) + sizeof(iphdr);
+    headers.offload.checksum_offset = offsetof(tcphdr, check);
+    headers.offload.header_bytes = sizeof(ether_header) + get_ip_bytes(0, 0);
     if (end - begin == 1) {
       headers.offload.segmentation_type = 0;
     }
