@@ -39,6 +39,7 @@ def send_http_request(address, path, body=None, headers=None, method=None):
 class Gateway:
     def __init__(self, cluster, name="gateway0"):
         node = cluster.get_node(name)
+        self.cluster = cluster
         self.url = node["http_url"]
         self.address = urllib.parse.urlsplit(self.url).netloc
         self.data_directory = Path(node["data_directory"])
@@ -46,6 +47,15 @@ class Gateway:
 
     def send_request(self, path, body=None, headers=None, method=None):
         return send_http_request(self.address, path, body, headers, method)
+
+    def run_requests_command(self, *arguments, check=True):
+        return self.cluster.run_twinfer("requests", *arguments, "--gateway-url", self.url, check=check)
+
+    def read_access_entries(self):
+        """Returns those in the process's log."""
+        lines = (self.config_file.parent / "log").read_text().splitlines()
+        messages = [json.loads(line)["message"] for line in lines if '"message":"access {' in line]
+        return [json.loads(message.removeprefix("access ")) for message in messages]
 
     def submit_scan(self, scan, query="", key=None, model="chest"):
         headers = {"Idempotency-Key": key} if key else {}

@@ -59,7 +59,7 @@ class MockPacs:
 class ReportingGateway(Gateway):
     def __init__(self, cluster, pacs):
         super().__init__(cluster)
-        self.cluster, self.pacs = cluster, pacs
+        self.pacs = pacs
         self.port = cluster.get_node("gateway0")["dicom_port"]
 
     @contextlib.contextmanager

@@ -66,6 +66,23 @@ def test_tls_with_client_certificates(cluster, directory):
     assert fetch_status_code(cluster, directory) == 0
 
 
+def test_command_verifies_the_gateway_and_is_named_by_its_certificate(run_twinfer, cluster, directory):
+    restart_with_http_table(cluster, directory, TLS_KEYS + "client_ca_certificate = 'client.crt'")
+    gateway = Gateway(cluster)
+
+    def run_search(authority, host):
+        arguments = ["--gateway-url", f"https://{gateway.address.replace('127.0.0.1', host)}/", "--patient-id", "1"]
+        arguments += ["--certificate", directory / "client.crt", "--private-key", directory / "client.key"]
+        return run_twinfer(
+            "requests", "find", *arguments, "--ca-certificate", directory / authority, check=False
+        ).stderr
+
+    assert "certificate verify failed" in run_search("untrusted.crt", "127.0.0.1")
+    assert "certificate verify failed" in run_search("server.crt", "localhost")
+    assert "nothing matches" in run_search("server.crt", "127.0.0.1")
+    assert gateway.read_access_entries()[-1].items() >= {"client": "client", "action": "find"}.items()
+
+
 def test_intermediate_client_authority_is_trusted_without_its_root(cluster, directory):
     root = create_certificate(directory, "root")
     create_certificate(directory, "employee", issuer=create_certificate(directory, "intermediate", issuer=root))

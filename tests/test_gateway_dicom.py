@@ -387,5 +387,6 @@ def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_sca
         assert not list((tmp_path / "reports").iterdir())
         with run_receiver(peer):
             wait_until(lambda: gateway.get_count("report_attempts", "delivered") == 1, timeout_s=60)
+        assert gateway.read_access_entries()[0].items() >= {"client": "STORESCU", "certificate": "pacs"}.items()
     (report_path,) = (tmp_path / "reports").iterdir()
     assert parse_report(report_path.read_bytes())[1]["scores"] == get_reference(path)["scores"]

@@ -365,6 +365,7 @@ def test_every_openapi_operation_answers_in_its_schema(gateway, version, scan):
     validate(document)
     values = {"model": "chest", "version": version, "request_id": gateway.submit_scan(scan).json["request_id"]}
     bodies = {"Image": scan.read_bytes(), "Inference": json.dumps(create_json_request(data=load_tensor(scan).tolist()))}
+    bodies["Selector"] = json.dumps({"request_id": gateway.submit_scan(scan).json["request_id"]})
     for path, operations in document["paths"].items():
         if path.startswith(("/dicomweb", "/v1/reports/")):  # Tested with a PACS.
             continue

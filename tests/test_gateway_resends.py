@@ -162,7 +162,8 @@ def take_snapshot(gateway):
             if includes_watermark or path.suffix != ".watermark":
                 path.write_bytes(contents)
         if url:
-            truncation = b"TRUNCATE spool, versions, requests, pending, queues, inputs, reports, documents;"
+            tables = [line.split()[1] for line in dump.splitlines() if line.startswith(b"COPY ")]
+            truncation = b"TRUNCATE " + b", ".join(tables) + b";"
             command = ["psql", "--no-psqlrc", "--quiet", "--single-transaction", "--set=ON_ERROR_STOP=1", url]
             subprocess.run(command, input=truncation + dump, stdout=subprocess.DEVNULL, check=True)
 

@@ -120,7 +120,10 @@ def run_load(hospital):
 def test_the_spool_tests_pass_on_postgres(twinfer_binary, replicated_postgres):
     environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
     subprocess.run(
-        [twinfer_binary.parent / "gateway_test", "--gtest_filter=SpoolTest.*:HeldReportTest.*:SpoolFormatTest.*"],
+        [
+            twinfer_binary.parent / "gateway_test",
+            "--gtest_filter=SpoolTest.*:HeldReportTest.*:SpoolFormatTest.*:RequestSearchTest.*",
+        ],
         env=environment,
         check=True,
     )

@@ -80,6 +80,12 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
         assert gateway.submit_scan(uploads[1], "?priority=backfill", key="pending").json == outcomes[5]
         assert gateway.submit_scan(uploads[1], key="succeeded").status == 409
 
+        search = gateway.run_requests_command("explain", "--patient-id", "UNDELIVERED")
+        assert "found 1 requests" in search.stdout
+        assert "requests of an earlier release" in search.stderr
+        gateway.run_requests_command("erase", "--request-id", outcomes[0]["request_id"])
+        assert gateway.send_request(f"/v1/requests/{outcomes[0]['request_id']}").status == 404
+
         gateway.store_scans([create_old_scan(2, "CORRECT"), create_old_scan(3)])
         wait_until(lambda: any(report.PatientID == "CORRECT" for report in gateway.pacs.offered_reports))
         gateway.pacs.select_status = lambda _: SUCCESS

@@ -40,5 +40,7 @@ void add_shaper_command(CLI::App& parent);
 void add_reference_command(CLI::App& parent);
 void add_infer_command(CLI::App& parent);
 void add_load_command(CLI::App& parent);
+void add_requests_command(CLI::App& parent);
+void add_study_command(CLI::App& parent);
 
 }  // namespace twinfer::cli

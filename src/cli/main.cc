@@ -58,6 +58,8 @@ int run_program(int argument_count, char** arguments) {
   add_reference_command(application);
   add_infer_command(application);
   add_load_command(application);
+  add_requests_command(application);
+  add_study_command(application);
 
   application.footer(
       "Example:\n  twinfer infer scan.png --cluster cluster.toml --model chest\n\n"

@@ -1,7 +1,5 @@
 #include "cli/scan_output.h"
 
-#include <simdjson.h>
-
 #include <cstdio>
 
 #include "base/file.h"
@@ -9,23 +7,6 @@
 
 namespace twinfer::cli {
 namespace {
-
-// JSON text is UTF-8, and a path need not be. Each other byte becomes \xNN, and so does a backslash before an x, so
-// that different paths stay different.
-std::string escape_path(std::string_view path) {
-  constexpr size_t kMaxCharacterBytes = 4;
-  std::string text;
-  while (!path.empty()) {
-    size_t length = 1;
-    while (length <= kMaxCharacterBytes && !simdjson::validate_utf8(path.substr(0, length))) {
-      ++length;
-    }
-    const bool is_escaped = length > kMaxCharacterBytes || path.starts_with("\\x");
-    text += is_escaped ? fmt::format("\\x{:02x}", uint8_t(path[0])) : std::string(path.substr(0, length));
-    path.remove_prefix(is_escaped ? 1 : length);
-  }
-  return text;
-}
 
 std::string format_text_line(const nlohmann::ordered_json& result) {
   std::string line = result.at("scan").get<std::string>() + ":";
@@ -68,7 +49,7 @@ nlohmann::ordered_json describe_success(const std::string& scan, const model::Ma
   for (size_t index = 0; index < manifest.labels.size(); ++index) {
     scores.emplace_back(manifest.labels[index], prediction.scores[index]);
   }
-  return {{"scan", escape_path(scan)},
+  return {{"scan", escape_text(scan)},
           {"status", "succeeded"},
           {"logits_fixed_point", prediction.logits_fixed_point},
           {"logits", prediction.logits},
@@ -76,7 +57,7 @@ nlohmann::ordered_json describe_success(const std::string& scan, const model::Ma
 }
 
 nlohmann::ordered_json describe_failure(const std::string& scan, const Error& error, bool is_refused) {
-  return {{"scan", escape_path(scan)}, {"status", is_refused ? "refused" : "failed"}, {"error", error.message}};
+  return {{"scan", escape_text(scan)}, {"status", is_refused ? "refused" : "failed"}, {"error", error.message}};
 }
 
 void print_scan_result(const nlohmann::ordered_json& result, bool prints_json) {

@@ -18,17 +18,28 @@ constexpr size_t kMaxTokenFileBytes = size_t{1} << 20;
 constexpr size_t kMaxDefaultDecoderCount = 8;
 constexpr size_t kReservedDecoderCount = 2;  // About what the quota keeps from a lone live sender.
 
-// One token per line.
-Result<std::vector<std::string>> read_tokens(const std::filesystem::path& path) {
+// Each line is "NAME TOKEN" or "TOKEN".
+Result<std::vector<ClientToken>> read_tokens(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxTokenFileBytes));
-  std::vector<std::string> tokens = config::split_text_lines(text);
-  for (const std::string& token : tokens) {
-    const auto is_token_character = [](char character) { return absl::ascii_isgraph(character) && character != '%'; };
-    if (token.size() < kMinTokenLength || !std::ranges::all_of(token, is_token_character)) {
+  const auto is_token_character = [](char character) { return absl::ascii_isgraph(character) && character != '%'; };
+  const std::regex name_pattern("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+  std::vector<ClientToken> tokens;
+  for (const std::string& line : config::split_text_lines(text)) {
+    const std::vector<std::string> words = absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+    const bool has_name = words.size() > 1;
+    const ClientToken token = {has_name ? words[0] : fmt::format("token-{}", tokens.size() + 1), words.back()};
+    if (words.size() > 2 || !std::regex_match(token.client_name, name_pattern) ||
+        token.secret.size() < kMinTokenLength || !std::ranges::all_of(token.secret, is_token_character)) {
       return make_error(ErrorCode::kInvalidArgument,
-                        "each line of {} must be one token of at least {} visible ASCII characters other than '%'",
-                        path.string(), kMinTokenLength);
+                        "each line of {} must be one token of at least {} visible ASCII characters other than '%', "
+                        "optionally after a client's name of up to 64 letters, digits and ._@- (entry {} is not)",
+                        path.string(), kMinTokenLength, tokens.size() + 1);
     }
+    if (has_name && std::ranges::count(tokens, token.secret, &ClientToken::secret) > 0) {
+      return make_error(ErrorCode::kInvalidArgument, "entry {} of {} repeats a token, expected one name for each",
+                        tokens.size() + 1, path.string());
+    }
+    tokens.push_back(token);
   }
   if (tokens.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "{} holds no token", path.string());
@@ -79,6 +90,9 @@ void read_http_keys(config::TableReader table, GatewayConfig& gateway) {
   if (http.tls_credentials && http.tokens.empty() && http.client_ca_certificate.empty()) {
     table.report_error("certificate", "TLS needs authentication: set http.token_file or http.client_ca_certificate");
   }
+  if (table.has_key("administrators")) {
+    http.administrators = table.read_strings("administrators");
+  }
   table.read_mebibytes("max_body_mib", http.max_body_bytes);
   table.read_mebibytes("max_buffered_mib", http.max_buffered_bytes);
   if (http.max_body_bytes > http.max_buffered_bytes / 2) {
@@ -97,6 +111,9 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   read_spool_keys(table, gateway.spool);
   if (table.has_key("default_model")) {
     gateway.default_model = table.read_name("default_model");
+  }
+  if (table.has_key("access_log_file")) {
+    gateway.service.access_log_file = table.read_path("access_log_file");
   }
   table.read_number("canary_fraction", gateway.canary_fraction, 0, 1);
   read_pinned_versions(table.read_table("pinned_versions"), gateway.client);

@@ -20,6 +20,32 @@ constexpr Duration kMeanRetryDelay = 500ms;
 constexpr uint32_t kMaxInvalidCount = 10;
 constexpr ByPriority<admission::Priority> kClientPriorities = {admission::Priority::kUrgent, admission::Priority::kLive,
                                                                admission::Priority::kBackfill};
+// A server chooses these texts.
+constexpr size_t kMaxStoredErrorBytes = 240;
+
+// Reads no logit, and only the spool gets what it returns.
+wire::EvaluationHistory create_history(const client::Response& response, TimePoint acceptance_time, Duration age) {
+  const auto get_offset_us = [&](TimePoint time) { return int64_t(to_microseconds(time - acceptance_time)); };
+  wire::EvaluationHistory history;
+  history.set_dispatch_us(int64_t(to_microseconds(age)));
+  history.set_attempt_count(response.attempt_count);
+  if (!response.result.is_ok()) {
+    history.set_last_error_message(response.result.get_error().message.substr(0, kMaxStoredErrorBytes));
+  }
+  for (const client::AttemptSummary& summary : response.attempts) {
+    wire::EvaluationHistory::Attempt& attempt = *history.add_attempts();
+    attempt.set_pair_id(summary.pair_id);
+    attempt.set_start_us(get_offset_us(summary.start_time));
+    attempt.set_end_us(get_offset_us(summary.end_time));
+    if (summary.acceptance_time) {
+      attempt.set_acceptance_us(get_offset_us(*summary.acceptance_time));
+    }
+    if (!summary.status.is_ok()) {
+      attempt.set_error_message(summary.status.get_error().message.substr(0, kMaxStoredErrorBytes));
+    }
+  }
+  return history;
+}
 
 }  // namespace
 
@@ -124,17 +150,19 @@ void Dispatcher::submit_request(const LeasedRequest& request) {
        .priority = kClientPriorities[size_t(request.record.priority)],
        .age = request.record.timeout - request.remaining_time,
        .id = request.record.id},
-      lifetime_.bind_callback([this, lease = request.lease, queue = request.queue](const client::Response& response) {
-        handle_response(lease, queue, response);
+      lifetime_.bind_callback([this, lease = request.lease, queue = request.queue, age = request.age,
+                               acceptance_time = loop_.get_time() - request.age](const client::Response& response) {
+        handle_response(lease, queue, response, create_history(response, acceptance_time, age));
       }));
 }
 
 // A pair that does not know the version may be stale, so its answer is not final.
-void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response) {
+void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
+                                 wire::EvaluationHistory history) {
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
-    finish_request(queue, lease, response.result->logits_fixed_point);
+    finish_request(queue, lease, response.result->logits_fixed_point, std::move(history));
     return;
   }
   const Error& error = response.result.get_error();
@@ -144,20 +172,21 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   const bool is_final = response.is_version_deleted || failure.invalid_count >= kMaxInvalidCount;
   slots_.set_failing(queue.version_id, !is_final);
   if (is_final) {
-    finish_request(queue, lease, error);
+    finish_request(queue, lease, error, std::move(history));
     return;
   }
   loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
-                   lifetime_.bind_callback([this, lease, queue] {
+                   lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
                      slots_.release_slot(queue);
-                     released_leases_.push_back(lease);
+                     released_leases_.push_back({lease, history});
                      request_exchange();
                    }));
 }
 
-void Dispatcher::finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result) {
+void Dispatcher::finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,
+                                wire::EvaluationHistory history) {
   slots_.release_slot(queue);
-  unsaved_outcomes_.push_back({lease->id, std::move(result), lease});
+  unsaved_outcomes_.push_back({lease->id, std::move(result), lease, std::move(history)});
   request_exchange();
 }
 

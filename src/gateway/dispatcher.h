@@ -41,8 +41,10 @@ class Dispatcher {
   void request_exchange();
   void handle_assignment(const WorkAssignment& assignment);
   void submit_request(const LeasedRequest& request);
-  void handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response);
-  void finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result);
+  void handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
+                       wire::EvaluationHistory history);
+  void finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,
+                      wire::EvaluationHistory history = {});
 
   EventLoop& loop_;
   Executor& disk_executor_;
@@ -54,7 +56,7 @@ class Dispatcher {
   SlotTable slots_;
   std::map<std::string, VersionFailure> failures_;  // By version id, since that version's last result.
   std::vector<Outcome> unsaved_outcomes_;
-  std::vector<Lease> released_leases_;
+  std::vector<ReleasedLease> released_leases_;
   std::optional<uint64_t> event_count_;
   ByPriority<size_t> pending_counts_{};
   ByPriority<size_t> uncounted_acceptances_{};  // Those that `pending_counts_` may lack.

@@ -31,6 +31,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   client->follow_pair_updates(cluster_owner, config.node.identity.name);
   std::unique_ptr<Gateway> gateway(
       new Gateway(config, loop, disk_executor, metrics, cluster_owner, std::move(spool), std::move(client)));
+  TWINFER_RETURN_IF_ERROR(gateway->service_.get_access_log().create_file());
   TWINFER_ASSIGN_OR_RETURN(gateway->certificates_, InterfaceCertificates::load_files(config));
   gateway->certificates_.export_metrics(metrics);
   if (const Status status = check_deployment(config); !status.is_ok()) {
@@ -60,7 +61,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
       dicom_service_(config_.dicom, service_, decoders_, metrics),
-      http_server_(config.http, [this](int status) { telemetry_.record_http_response(status); }) {}
+      http_server_(
+          config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log()) {}
 
 Gateway::~Gateway() {
   service_.cancel_waits();
@@ -75,6 +77,7 @@ Status Gateway::start_interfaces() {
   add_upload_routes(http_server_, context);
   add_inference_protocol_routes(http_server_, context);
   add_report_routes(http_server_, context);
+  add_patient_routes(http_server_, context);
   add_canary_routes(http_server_, context);
   add_status_routes(http_server_, context);
   TWINFER_RETURN_IF_ERROR(dicom_service_.start_interfaces(http_server_));
@@ -97,6 +100,7 @@ Status Gateway::check_readiness() const {
 void Gateway::publish_state() {
   const client::PairPool& pool = client_->get_pair_pool();
   GatewayState state = {.readiness = check_readiness(), .fleet_size = pool.get_fleet_size(), .spool = spool_usage_};
+  state.spool_limit_bytes = spool_->get_limit_bytes();
   state.is_spool_healthy = spool_->get_database().get_health().is_ok();
   state.is_spool_damaged = spool_->get_database().is_damaged();
   state.lacks_standby = spool_->is_shared() && !spool_usage_.is_replicated;

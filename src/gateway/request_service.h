@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "gateway/access_log.h"
 #include "gateway/resource_quota.h"
 #include "gateway/spool/report_queue.h"
 
@@ -23,6 +24,9 @@ struct Submission {
   // If not empty, the ended request enters the ReportQueue, and does not expire while it is there.
   std::string delivery_context;
   std::optional<Duration> timeout;  // Absent: the configured timeout of the priority.
+  Caller caller;
+  // They find the request. For an upload of a DICOM file, the file's own values take precedence.
+  wire::ImageIdentifiers identifiers;
 };
 
 // Thread-safe. Every method may block, so none may be called on the event loop's thread.
@@ -44,6 +48,9 @@ class RequestService {
   // After an error, the sender must send the image again.
   virtual Status apply_refused_image(const Submission& submission, std::string_view file_contents) = 0;
 
+  // Stores why an image has no request, unless the spool fails.
+  virtual void record_exclusion(const Submission& submission, const Error& cause) = 0;
+
   virtual Result<std::shared_ptr<const model::ModelVersion>> resolve_model(
       const std::string& name, std::optional<ModelVersionId> version_id) = 0;
 
@@ -57,10 +64,14 @@ class RequestService {
   // event loop's thread and must not block or release a handle. It does not run after the handle's destruction.
   [[nodiscard]] virtual std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended) = 0;
 
+  // Ends the watches of erased requests with kNotFound. Does not block.
+  virtual void notify_erasure(std::vector<RequestId> ids) = 0;
+
   // Does not block.
   virtual SpoolPosition get_spool_position() const = 0;
 
   virtual ReportQueue& get_report_queue() = 0;
+  virtual AccessLog& get_access_log() = 0;
 };
 
 }  // namespace twinfer::gateway

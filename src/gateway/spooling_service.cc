@@ -2,6 +2,8 @@
 
 #include <future>
 
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/identifier_index.h"
 #include "model/contract.h"
 #include "model/scan_input.h"
 
@@ -24,6 +26,7 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
       spool_(std::move(spool)),
       telemetry_(telemetry),
       decoder_quota_(options.decoder_process_count),
+      access_log_(options.access_log_file),
       dispatcher_(loop, disk_executor, get_system_random(), client, spool_,
                   [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {}
 
@@ -83,6 +86,9 @@ Result<Acceptance> SpoolingService::submit_input(const Submission& submission, B
   Result<Acceptance> acceptance =
       is_draining_ ? make_draining_error() : accept_input(submission, contents, create_input);
   telemetry_.record_submission(submission.interface, acceptance, loop_.get_time() - start_time);
+  access_log_.record_event(
+      submission.caller, {"submit", acceptance.is_ok() ? std::vector{acceptance->record.id} : std::vector<RequestId>(),
+                          get_outcome_name(acceptance)});
   if (acceptance.is_ok() && !acceptance->is_duplicate) {
     loop_.post(lifetime_.bind_callback([this, priority = submission.priority] {
       dispatcher_.notify_acceptance(priority);
@@ -96,6 +102,7 @@ Result<Acceptance> SpoolingService::submit_input(const Submission& submission, B
 
 Result<Acceptance> SpoolingService::accept_input(const Submission& submission, Bytes contents,
                                                  const InputFactory& create_input) {
+  const TimePoint submission_time = std::chrono::steady_clock::now();
   const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity,
                                            submission.version_id, contents);
   if (!key.key_digest.empty() && key.instance_digest.empty()) {  // A replay needs neither a server nor a decoder.
@@ -109,6 +116,7 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
   if (version == nullptr) {
     TWINFER_ASSIGN_OR_RETURN(version, resolve_model(submission.model_name, submission.version_id));
   }
+  TWINFER_ASSIGN_OR_RETURN(wire::RequestOrigin origin, create_origin(submission, contents));
   const Duration timeout =
       submission.priority == Priority::kBackfill ? options_.backfill_timeout : options_.live_timeout;
   return spool_->add_request({.record = {.id = RequestId::generate(get_system_random()),
@@ -120,7 +128,46 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
                               .delivery_context = submission.delivery_context,
                               .resend_key = key,
                               .receipt = submission.receipt,
-                              .create_input = create_input});
+                              .create_input = create_input,
+                              .origin = std::move(origin),
+                              .submission_time = submission_time});
+}
+
+Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& submission, Bytes contents) {
+  wire::RequestOrigin origin;
+  origin.set_client_name(submission.caller.name);
+  *origin.mutable_identifiers() = submission.identifiers;
+  if (submission.interface == Interface::kUpload && imaging::is_dicom(model::view_as_text(contents))) {
+    const ResourceQuota::Reservation decoder = reserve_decoder({submission.priority, submission.sender});
+    TWINFER_ASSIGN_OR_RETURN(const auto attributes, decoders_.read_dicom_attributes(model::view_as_text(contents)));
+    origin.mutable_identifiers()->MergeFrom(get_image_identifiers(attributes));
+  }
+  return origin;
+}
+
+void SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
+  SpoolDatabase& database = spool_->get_database();
+  if (!database.get_health().is_ok()) {  // A second wait for the database could exceed the sender's timeout.
+    return;
+  }
+  wire::Exclusion exclusion;
+  exclusion.set_model_name(submission.model_name);
+  exclusion.set_cause(cause.message);
+  exclusion.set_client_name(submission.caller.name);
+  *exclusion.mutable_identifiers() = submission.identifiers;
+  std::ignore = database.run_write([&](Transaction& transaction) {
+    store_exclusion(transaction, exclusion);
+    return Status();
+  });
+}
+
+void SpoolingService::notify_erasure(std::vector<RequestId> ids) {
+  loop_.post(lifetime_.bind_callback([this, ids = std::move(ids)] {
+    for (const RequestId& id : ids) {
+      notify_watchers(
+          std::array{EndedRequest{id, make_error(ErrorCode::kNotFound, "request {} is erased", id.to_hex())}});
+    }
+  }));
 }
 
 client::VersionResult SpoolingService::resolve_model(const std::string& name,
@@ -154,8 +201,12 @@ void SpoolingService::handle_assignment(const WorkAssignment& assignment) {
   for (const RequestRecord& record : assignment.stored_records) {
     telemetry_.record_outcome(record);
   }
+  notify_watchers(assignment.ended_requests);
+}
+
+void SpoolingService::notify_watchers(std::span<const EndedRequest> requests) {
   const std::lock_guard lock(watches_->mutex);
-  for (const auto& [id, record] : assignment.ended_requests) {
+  for (const auto& [id, record] : requests) {
     for (auto [position, end] = watches_->callbacks.equal_range(id); position != end; ++position) {
       if (position->second) {
         std::exchange(position->second, nullptr)(record);

@@ -17,6 +17,7 @@ struct ServiceOptions {
   // Applies to DICOM files from every interface: for the model with this name, or for all if the name is empty.
   imaging::SiteFilter site_filter;
   std::string filtered_model_name;
+  std::filesystem::path access_log_file;
 };
 
 // Created and destroyed on the event loop's thread. The references outlive it.
@@ -37,6 +38,9 @@ class SpoolingService final : public RequestService {
   }
   SpoolPosition get_spool_position() const override { return spool_->get_database().get_position(); }
   ReportQueue& get_report_queue() override { return spool_->get_reports(); }
+  AccessLog& get_access_log() override { return access_log_; }
+  void record_exclusion(const Submission& submission, const Error& cause) override;
+  void notify_erasure(std::vector<RequestId> ids) override;
 
   // The following are called on the event loop's thread.
   const Dispatcher& get_dispatcher() const { return dispatcher_; }
@@ -62,6 +66,8 @@ class SpoolingService final : public RequestService {
                                  const Claimant& claimant);
   ImageInspection inspect_image(std::string_view file_contents, const model::Manifest& manifest,
                                 const Claimant& claimant);
+  Result<wire::RequestOrigin> create_origin(const Submission& submission, Bytes contents);
+  void notify_watchers(std::span<const EndedRequest> requests);
   void handle_assignment(const WorkAssignment& assignment);
 
   const ServiceOptions options_;
@@ -71,6 +77,7 @@ class SpoolingService final : public RequestService {
   const std::shared_ptr<Spool> spool_;
   Telemetry& telemetry_;
   ResourceQuota decoder_quota_;
+  AccessLog access_log_;
 
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> are_waits_cancelled_ = false;

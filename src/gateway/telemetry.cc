@@ -12,6 +12,11 @@ prometheus::Gauge& add_gauge(prometheus::Registry& registry, const std::string& 
   return add_family(prometheus::BuildGauge(), registry, name, help).Add({});
 }
 
+int64_t get_interval_index(WallTime time) { return time.time_since_epoch() / Telemetry::kIntervalDuration; }
+WallTime get_interval_start(int64_t index) { return WallTime(index * Telemetry::kIntervalDuration); }
+
+}  // namespace
+
 prometheus::Histogram::BucketBoundaries get_bucket_boundaries_s() {
   return {0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.25, 0.5, 1, 1.5, 2, 2.5, 3, 5, 10, 60, 600};
 }
@@ -37,11 +42,6 @@ const char* get_outcome_name(const Result<Acceptance>& acceptance) {
   }
 }
 
-int64_t get_interval_index(WallTime time) { return time.time_since_epoch() / Telemetry::kIntervalDuration; }
-WallTime get_interval_start(int64_t index) { return WallTime(index * Telemetry::kIntervalDuration); }
-
-}  // namespace
-
 Telemetry::Telemetry(prometheus::Registry& registry)
     : submissions_(add_family(prometheus::BuildCounter(), registry, "submissions_total", "Submitted scans")),
       skipped_instances_(
@@ -54,8 +54,11 @@ Telemetry::Telemetry(prometheus::Registry& registry)
           add_family(prometheus::BuildHistogram(), registry, "request_seconds", "From acceptance to the outcome")),
       pending_request_count_(add_family(prometheus::BuildGauge(), registry, "pending_request_count",
                                         "Accepted requests without an outcome")),
+      oldest_pending_age_seconds_(add_family(prometheus::BuildGauge(), registry, "oldest_pending_age_seconds",
+                                             "Since the acceptance of the oldest request without an outcome")),
       ready_pair_count_(add_gauge(registry, "ready_pair_count", "Connected pairs that take scans")),
       spool_used_bytes_(add_gauge(registry, "spool_used_bytes", "Counted against spool_limit_mib")),
+      spool_limit_bytes_(add_gauge(registry, "spool_limit_bytes", "spool_limit_mib")),
       undelivered_result_count_(add_gauge(registry, "undelivered_result_count", "Results that await delivery")),
       refused_report_count_(
           add_gauge(registry, "refused_report_count", "Undelivered reports that the PACS keeps refusing")),
@@ -112,10 +115,13 @@ void Telemetry::record_http_response(int status) {
 void Telemetry::set_state(GatewayState state) {
   for (const Priority priority : kPriorities) {
     pending_request_count_.Add({{"priority", get_name(priority)}}).Set(double(state.pending_counts[size_t(priority)]));
+    oldest_pending_age_seconds_.Add({{"priority", get_name(priority)}})
+        .Set(to_seconds(state.spool.oldest_pending_ages[size_t(priority)]));
   }
   ready_pair_count_.Set(
       double(std::ranges::count_if(state.pairs, [](const PairHealth& pair) { return pair.readiness.is_ok(); })));
   spool_used_bytes_.Set(double(state.spool.used_bytes));
+  spool_limit_bytes_.Set(double(state.spool_limit_bytes));
   undelivered_result_count_.Set(double(state.spool.undelivered_count));
   refused_report_count_.Set(double(state.spool.refused_count));
   held_report_count_.Set(double(state.spool.held_count));

@@ -29,6 +29,7 @@ struct GatewayState {
   std::set<ModelVersionId> servable_version_ids;  // By any of `pairs`.
   ByPriority<size_t> pending_counts{};
   SpoolUsage spool;
+  size_t spool_limit_bytes = 0;
   bool is_spool_healthy = true;
   bool is_spool_damaged = false;
   bool lacks_standby = false;  // The spool is in PostgreSQL, whose commits wait for no standby.
@@ -40,6 +41,10 @@ struct HistoryInterval {
   size_t failed_count = 0;
   std::vector<float> live_latencies_s;  // Of the succeeded urgent and live requests.
 };
+
+// Of every histogram of the gateway.
+prometheus::Histogram::BucketBoundaries get_bucket_boundaries_s();
+const char* get_outcome_name(const Result<Acceptance>& acceptance);
 
 // Thread-safe.
 class Telemetry {
@@ -68,8 +73,10 @@ class Telemetry {
   prometheus::Family<prometheus::Histogram>& acceptance_seconds_;
   prometheus::Family<prometheus::Histogram>& request_seconds_;
   prometheus::Family<prometheus::Gauge>& pending_request_count_;
+  prometheus::Family<prometheus::Gauge>& oldest_pending_age_seconds_;
   prometheus::Gauge& ready_pair_count_;
   prometheus::Gauge& spool_used_bytes_;
+  prometheus::Gauge& spool_limit_bytes_;
   prometheus::Gauge& undelivered_result_count_;
   prometheus::Gauge& refused_report_count_;
   prometheus::Gauge& held_report_count_;

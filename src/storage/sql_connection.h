@@ -87,6 +87,9 @@ class SqlConnection {
 
   // Outside a transaction. Removes deleted rows from the files, as far as the database allows.
   virtual Status erase_deleted_rows() { return {}; }
+  // Likewise for the copies of rows that the database has moved, which takes a pass over the whole file. One call does
+  // a short step from `position`, which starts at 0, and returns the next position, or 0 at the end.
+  virtual Result<uint64_t> erase_stale_copies(uint64_t /*position*/) { return 0; }
   // Outside a transaction. Fails if the disk is known to be unable to take a few MiB.
   virtual Status check_free_space() { return {}; }
 };

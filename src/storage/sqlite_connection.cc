@@ -71,6 +71,7 @@ class SqliteConnection final : public SqlConnection {
   bool is_replicated() override { return false; }
 
   Status erase_deleted_rows() override { return database_.truncate_log(); }
+  Result<uint64_t> erase_stale_copies(uint64_t position) override { return database_.zero_unallocated_space(position); }
 
   // A write also detects a quota and a failing device, which the file system's count of free blocks does not.
   Status check_free_space() override {

@@ -62,6 +62,10 @@ class SqliteDatabase {
   Status run_transaction(const std::function<Status()>& body);
   // Syncs the write-ahead log into the main file and empties it. Waits for readers, such as an audit.
   Status truncate_log();
+  // secure_delete leaves the old copy of a cell that a rebalancing has moved. This zeroes the unallocated space of the
+  // B-tree pages from `offset`, a multiple of 64 KiB, in a few MiB. Returns the next offset, or 0 at the file's end.
+  // Requires the only connection to the file, no transaction, and no auto_vacuum.
+  Result<uint64_t> zero_unallocated_space(uint64_t offset);
 
   // Reads the whole file. kDataLoss if the structure of a page is damaged.
   Status check_pages();

@@ -15,6 +15,7 @@
 #include <list>
 
 #include "base/buffer.h"
+#include "identity/certificate.h"
 #include "transport/socket_acceptor.h"
 
 namespace twinfer::transport {
@@ -110,6 +111,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       TWINFER_CHECK(session != nullptr);
       net::ssl::stream<beast::tcp_stream&> tls_stream(tcp_stream_, session);
       co_await tls_stream.async_handshake(net::ssl::stream_base::server, use_awaitable);
+      const identity::Certificate certificate(SSL_get1_peer_certificate(session), X509_free);
+      certificate_name_ = certificate != nullptr ? identity::get_subject(certificate).name : "";
       co_await serve_requests(tls_stream);
       beast::error_code ignored;
       co_await tls_stream.async_shutdown(net::redirect_error(use_awaitable, ignored));
@@ -225,7 +228,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   HttpRequestHead convert_head(const Parser& parser) const {
-    HttpRequestHead head = {.method = parser.get().method_string(), .peer_address = peer_address_};
+    HttpRequestHead head = {
+        .method = parser.get().method_string(), .peer_address = peer_address_, .certificate_name = certificate_name_};
     head.set_target(parser.get().target());
     for (const auto& field : parser.get()) {
       std::string& value = head.headers[absl::AsciiStrToLower(std::string(field.name_string()))];
@@ -258,6 +262,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::tcp_stream tcp_stream_;
   net::steady_timer timer_;
   const std::string peer_address_;
+  std::string certificate_name_;
   Buffer storage_{kReadBufferBytes};  // Wiped at destruction, since it holds parts of scans.
   beast::flat_static_buffer_base buffer_{storage_.data(), storage_.size()};
   std::atomic<TimePoint> idle_start_time_ = get_time();

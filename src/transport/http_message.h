@@ -13,7 +13,8 @@ struct HttpRequestHead {
   std::multimap<std::string, std::string> parameters;  // Of the query, percent-decoded.
   std::map<std::string, std::string> headers;          // Names in lower case. Repeated headers are joined with ", ".
   std::optional<size_t> content_length;
-  std::string peer_address;  // Without the port.
+  std::string peer_address;      // Without the port.
+  std::string certificate_name;  // The common name of the client's verified certificate, if any.
 
   // Sets `path` and `parameters` from a request target.
   void set_target(std::string_view target);

@@ -7,6 +7,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/request_body.h"
+#include "identity/certificate.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -143,11 +144,21 @@ class Association {
   }
 
  private:
+  std::string get_certificate_name() const {
+    std::vector<uint8_t> encoded(ASC_getPeerCertificateLength(association_));
+    const auto byte_count =
+        int64_t(encoded.empty() ? 0 : ASC_getPeerCertificate(association_, encoded.data(), encoded.size()));
+    const uint8_t* data = encoded.data();
+    const identity::Certificate certificate(byte_count > 0 ? d2i_X509(nullptr, &data, byte_count) : nullptr, X509_free);
+    return certificate != nullptr ? identity::get_subject(certificate).name : "";
+  }
+
   bool admit_peer(const std::string& peer_address) {
     const DUL_ASSOCIATESERVICEPARAMETERS& request = association_->params->DULparams;
     const std::string calling_title(absl::StripAsciiWhitespace(request.callingAPTitle));
     const std::string called_title(absl::StripAsciiWhitespace(request.calledAPTitle));
     claimant_ = {context_.config.get_priority(calling_title), calling_title + '@' + peer_address};
+    caller_ = {"dicom", calling_title, peer_address, get_certificate_name()};
     T_ASC_RejectParameters rejection = {ASC_RESULT_REJECTEDPERMANENT, ASC_SOURCE_SERVICEUSER};
     std::string cause;
     if (!context_.config.calling_ae_titles.contains(calling_title)) {
@@ -164,6 +175,7 @@ class Association {
       return true;
     }
     spdlog::warn("rejected a DICOM association from '{}': {}", absl::CEscape(calling_title), cause);
+    context_.intake.get_access_log().record_event(caller_, {.action = "connect", .outcome = "denied"});
     ASC_rejectAssociation(association_, &rejection);
     return false;
   }
@@ -229,8 +241,9 @@ class Association {
     }
     const Result<std::string_view> contents = buffer.get_contents();
     const auto is_abandoned = [this] { return connection_.layer.has_peer_closed(); };
-    const StoreOutcome outcome = contents.is_ok() ? context_.intake.store_instance(*contents, claimant, is_abandoned)
-                                                  : context_.intake.refuse_instance(contents.get_error());
+    const StoreOutcome outcome = contents.is_ok()
+                                     ? context_.intake.store_instance(*contents, claimant, caller_, is_abandoned)
+                                     : context_.intake.refuse_unidentified_instance(contents.get_error(), caller_);
     T_DIMSE_C_StoreRSP response{};
     response.DimseStatus = static_cast<uint16_t>(outcome.status);
     return DIMSE_sendStoreResponse(association_, context_id, &request, &response, create_status_detail(outcome).get());
@@ -247,7 +260,7 @@ class Association {
       return condition;
     }
     const Error error = {ErrorCode::kInvalidArgument, "a UID of the command is missing or exceeds 64 characters"};
-    const StoreOutcome outcome = context_.intake.refuse_instance(error);
+    const StoreOutcome outcome = context_.intake.refuse_unidentified_instance(error, caller_);
     T_DIMSE_Message message = {DIMSE_C_STORE_RSP};
     message.msg.CStoreRSP = {.MessageIDBeingRespondedTo = message_id,
                              .DataSetType = DIMSE_DATASET_NULL,
@@ -260,6 +273,7 @@ class Association {
   IncomingConnection& connection_;
   T_ASC_Network* network_ = nullptr;
   T_ASC_Association* association_ = nullptr;
+  Caller caller_;
   Claimant claimant_;
   std::optional<ResourceQuota::Reservation> reservation_;
 };

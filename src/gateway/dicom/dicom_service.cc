@@ -24,7 +24,8 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
   if (const auto& destination = config_.report_destination) {
     TWINFER_ASSIGN_OR_RETURN(auto tls_layer,
                              create_tls_layer(destination->tls, NET_REQUESTOR, destination->address.host));
-    report_sender_ = std::make_unique<ReportSender>(config_, tls_layer, service_.get_report_queue(), metrics_);
+    report_sender_ = std::make_unique<ReportSender>(config_, tls_layer, service_.get_report_queue(),
+                                                    service_.get_access_log(), metrics_);
   }
   if (!config_.listen_address) {
     return {};

@@ -3,8 +3,10 @@
 #include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
+#include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
+#include "gateway/telemetry.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
@@ -37,7 +39,7 @@ DicomIntake::DicomIntake(const DicomConfig& config, RequestService& service, ima
       decoders_(decoders),
       instances_(metrics, "twinfer_gateway_dicom_instances_total", "Instances received by C-STORE or STOW-RS") {}
 
-StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const Claimant& claimant,
+StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
                                          std::function<bool()> is_abandoned, std::string_view study_instance_uid) {
   const Receipt receipt = {service_.get_spool_position(), std::move(is_abandoned)};
   const Result<DicomAttributes> attributes = [&] {
@@ -45,14 +47,15 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     return decoders_.read_dicom_attributes(file_contents);
   }();
   if (!attributes.is_ok()) {
-    return refuse_instance(attributes.get_error());
+    return refuse_unidentified_instance(attributes.get_error(), caller);
   }
   StoreOutcome outcome;
   if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
     instances_.count_outcome("wrong_study");
     outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
+    record_refusal({ErrorCode::kInvalidArgument, outcome.comment}, caller);
   } else {
-    outcome = submit_instance(*attributes, file_contents, claimant, receipt);
+    outcome = submit_instance(*attributes, file_contents, claimant, caller, receipt);
   }
   outcome.sop_class_uid = attributes->sop_class_uid;
   outcome.sop_instance_uid = attributes->sop_instance_uid;
@@ -60,7 +63,7 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
 }
 
 StoreOutcome DicomIntake::submit_instance(const DicomAttributes& attributes, std::string_view file_contents,
-                                          const Claimant& claimant, const Receipt& receipt) {
+                                          const Claimant& claimant, const Caller& caller, const Receipt& receipt) {
   const bool is_urgent_order = claimant.priority == Priority::kLive && attributes.requested_priority == "STAT";
   const Submission submission = {
       .model_name = config_.model_name,
@@ -69,19 +72,31 @@ StoreOutcome DicomIntake::submit_instance(const DicomAttributes& attributes, std
       .sender = claimant.sender,
       .identity = get_resend_identity(attributes),
       .receipt = receipt,
-      .delivery_context = config_.report_destination ? encode_delivery_context(attributes) : ""};
+      .delivery_context = config_.report_destination ? encode_delivery_context(attributes) : "",
+      .caller = caller,
+      .identifiers = get_image_identifiers(attributes)};
   const Status uid_status = check_uids(attributes);
-  const Result<Acceptance> acceptance =
-      uid_status.is_ok() ? service_.submit_image(submission, file_contents) : uid_status.get_error();
+  const Result<Acceptance> acceptance = uid_status.is_ok() ? service_.submit_image(submission, file_contents)
+                                                           : record_refusal(uid_status.get_error(), caller);
   if (!acceptance.is_ok()) {
     // The sender repeats the image after kUnavailable, and a second wait for the database could exceed its timeout.
     const bool can_correct =
         !attributes.sop_instance_uid.empty() && acceptance.get_error().code != ErrorCode::kUnavailable;
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
+    service_.record_exclusion(submission, acceptance.get_error());
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());
   }
   instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");
   return {.request_id = acceptance->record.id};
+}
+
+StoreOutcome DicomIntake::refuse_unidentified_instance(const Error& error, const Caller& caller) {
+  return refuse_instance(record_refusal(error, caller));
+}
+
+Error DicomIntake::record_refusal(const Error& error, const Caller& caller) const {
+  get_access_log().record_event(caller, {.action = "submit", .outcome = get_outcome_name(error)});
+  return error;
 }
 
 StoreOutcome DicomIntake::refuse_instance(const Error& error) {

@@ -34,14 +34,19 @@ class DicomIntake {
 
   // Blocks until the request is durable or refused. If `study_instance_uid` is not empty, the file must be in that
   // study. See Receipt for `is_abandoned`.
-  StoreOutcome store_instance(std::string_view file_contents, const Claimant& claimant,
+  StoreOutcome store_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
                               std::function<bool()> is_abandoned, std::string_view study_instance_uid = {});
-  // Counts and logs a refusal.
-  StoreOutcome refuse_instance(const Error& error);
+  // For an instance whose attributes are unknown.
+  StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller);
+  const AccessLog& get_access_log() const { return service_.get_access_log(); }
 
  private:
+  // Counts and logs a refusal.
+  StoreOutcome refuse_instance(const Error& error);
+  // For an instance that is not submitted to the service.
+  Error record_refusal(const Error& error, const Caller& caller) const;
   StoreOutcome submit_instance(const imaging::DicomAttributes& attributes, std::string_view file_contents,
-                               const Claimant& claimant, const Receipt& receipt);
+                               const Claimant& claimant, const Caller& caller, const Receipt& receipt);
 
   const DicomConfig& config_;
   RequestService& service_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/dicom/report.h"
+#include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -36,9 +37,15 @@ void log_queue_error(const Status& status) {
 }  // namespace
 
 ReportSender::ReportSender(const DicomConfig& config, const std::shared_ptr<DcmTLSTransportLayer>& tls_layer,
-                           ReportQueue& queue, prometheus::Registry& metrics)
+                           ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
       queue_(queue),
+      access_log_(access_log),
+      pacs_{"dicom", config.report_destination->ae_title, config.report_destination->address.host},
+      report_seconds_(prometheus::BuildHistogram()
+                          .Name("twinfer_gateway_report_seconds")
+                          .Help("From acceptance to the report's delivery")
+                          .Register(metrics)),
       attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS") {
   while (workers_.size() < max_association_count_) {
     workers_.emplace_back(config, tls_layer);
@@ -112,7 +119,7 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
     const Result<bool> is_current = queue_.start_delivery(*report, get_reference(*report));
     return is_current.is_ok() && *is_current ? std::move(report) : std::nullopt;
   }
-  log_queue_error(queue_.release_report(*report));
+  log_queue_error(queue_.release_report(*report, {}, status.get_error().message));
   attempts_.count_outcome("no_association");
   outage_delay_ = std::clamp(2 * outage_delay_, kMinOutageDelay, kMaxOutageDelay);
   spdlog::warn("cannot deliver reports, retrying in {} s: {}", to_seconds(outage_delay_), status.get_error().message);
@@ -180,6 +187,9 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   }
   attempts_.count_outcome(status.is_ok() ? "delivered" : "failed");
   if (status.is_ok()) {
+    access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
+    report_seconds_.Add({{"priority", get_name(report.record.priority)}}, get_bucket_boundaries_s())
+        .Observe(to_seconds(get_wall_time() - report.record.acceptance_time));
     return queue_.mark_delivered(report);
   }
   spdlog::warn("attempt {} to deliver the report of request {} failed: {}", report.refusal_count + 1,

@@ -6,10 +6,13 @@
 // further association, since the PACS may allow only one. See journal/report-delivery.md.
 #pragma once
 
+#include <prometheus/histogram.h>
+
 #include <condition_variable>
 #include <list>
 #include <thread>
 
+#include "gateway/access_log.h"
 #include "gateway/dicom/outcome_counter.h"
 #include "gateway/dicom/pacs_association.h"
 #include "gateway/spool/report_queue.h"
@@ -20,7 +23,7 @@ class ReportSender {
  public:
   // Starts the workers. `config` has a report destination. The references outlive this object.
   ReportSender(const DicomConfig& config, const std::shared_ptr<DcmTLSTransportLayer>& tls_layer, ReportQueue& queue,
-               prometheus::Registry& metrics);
+               const AccessLog& access_log, prometheus::Registry& metrics);
   ~ReportSender();
 
  private:
@@ -49,6 +52,9 @@ class ReportSender {
 
   const size_t max_association_count_;
   ReportQueue& queue_;
+  const AccessLog& access_log_;
+  const Caller pacs_;
+  prometheus::Family<prometheus::Histogram>& report_seconds_;
   OutcomeCounter attempts_;
   std::stop_source stop_source_;
 

@@ -35,8 +35,9 @@ bool is_loopback_host(const std::string& host) {
   return absl::EqualsIgnoreCase(host, "localhost") || host == "::1";
 }
 
-AccessPolicy::AccessPolicy(bool uses_tls, const std::vector<std::string>& tokens) : uses_tls_(uses_tls) {
-  for (const std::string& token : tokens) {
+AccessPolicy::AccessPolicy(bool uses_tls, const std::vector<ClientToken>& tokens) : uses_tls_(uses_tls) {
+  for (const auto& [client_name, token] : tokens) {
+    client_names_.push_back(client_name);
     token_digests_.push_back(model::compute_digest({model::view_as_bytes(token)}));
   }
 }
@@ -65,6 +66,12 @@ bool AccessPolicy::is_authenticated(const transport::HttpRequestHead& request) c
 
 std::string AccessPolicy::identify_sender(const transport::HttpRequestHead& request) const {
   return fmt::format("{} {}", request.peer_address, find_token(request));
+}
+
+Caller AccessPolicy::identify_caller(const transport::HttpRequestHead& request) const {
+  const size_t index = find_token(request);
+  const std::string& name = index < client_names_.size() ? client_names_[index] : request.certificate_name;
+  return {"http", name.empty() ? "anonymous" : name, request.peer_address, request.certificate_name};
 }
 
 size_t AccessPolicy::find_token(const transport::HttpRequestHead& request) const {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "gateway/access_log.h"
 #include "model/digest.h"
 #include "transport/http_message.h"
 
@@ -18,15 +19,22 @@ namespace twinfer::gateway {
 // "localhost", an address in 127.0.0.0/8, or "::1".
 bool is_loopback_host(const std::string& host);
 
+struct ClientToken {
+  std::string client_name;
+  std::string secret;
+};
+
 class AccessPolicy {
  public:
-  AccessPolicy(bool uses_tls, const std::vector<std::string>& tokens);
+  AccessPolicy(bool uses_tls, const std::vector<ClientToken>& tokens);
 
   Status check_origin(const transport::HttpRequestHead& request) const;
   // Accepts "Bearer TOKEN", and Basic credentials with any user name and a token as the password.
   bool is_authenticated(const transport::HttpRequestHead& request) const;
   // Tells clients apart by their address and, if tokens are configured, by their token.
   std::string identify_sender(const transport::HttpRequestHead& request) const;
+  // The name is that of the token, or else of the client certificate, or else "anonymous".
+  Caller identify_caller(const transport::HttpRequestHead& request) const;
 
  private:
   // The size of `token_digests_` if the request has none of the tokens.
@@ -34,6 +42,7 @@ class AccessPolicy {
 
   bool uses_tls_;
   std::vector<model::Digest> token_digests_;  // Comparing digests reveals nothing about a token through timing.
+  std::vector<std::string> client_names_;
 };
 
 }  // namespace twinfer::gateway

@@ -20,7 +20,7 @@ Result<HttpResponse> handle_readmission(const RouteContext& context, HttpRequest
                       request.path_groups[0]);
   }
   TWINFER_RETURN_IF_ERROR(readmit_pair(context.spool, pair_id));
-  spdlog::warn("the client at {} readmitted pair {}", request.peer_address, pair_id);
+  spdlog::warn("the client {} at {} readmitted pair {}", request.caller.name, request.peer_address, pair_id);
   return describe_verdicts(context, request);
 }
 

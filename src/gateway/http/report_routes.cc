@@ -1,6 +1,5 @@
 // The reports that await the PACS: list, retry, release and drop.
 #include <absl/strings/numbers.h>
-#include <spdlog/spdlog.h>
 
 #include "gateway/dicom/report.h"
 #include "gateway/http/routes.h"
@@ -26,6 +25,12 @@ Result<std::optional<RequestId>> parse_optional_id(const HttpRequest& request) {
     TWINFER_ASSIGN_OR_RETURN(id, RequestId::parse_hex(request.path_groups[0]));
   }
   return id;
+}
+
+void record_action(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                   std::optional<RequestId> id) {
+  context.service.get_access_log().record_event(request.caller,
+                                                {action, id ? std::vector{*id} : std::vector<RequestId>()});
 }
 
 HttpResponse make_page_response(Json descriptions) {
@@ -61,26 +66,30 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
   TWINFER_ASSIGN_OR_RETURN(const std::vector<HeldReport> reports,
                            context.service.get_report_queue().list_held_reports(after_id, kMaxListedCount));
   Json descriptions = Json::array();
+  AccessEvent event = {"list_held_reports"};
   for (const HeldReport& report : reports) {
+    event.request_ids.push_back(report.request_id);
     const Result<imaging::DicomAttributes> image = decode_delivery_context(report.delivery_context);
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
                             {"cause", get_name(report.cause)},
                             {"study_instance_uid", image.is_ok() ? Json(image->study_instance_uid) : Json()},
                             {"sop_instance_uid", image.is_ok() ? Json(image->sop_instance_uid) : Json()}});
   }
+  context.service.get_access_log().record_event(request.caller, event);
   return make_page_response(std::move(descriptions));
 }
 
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_holds(id));
-  spdlog::warn("the client at {} released {} held reports", request.peer_address, report_count);
+  record_action(context, request, "release_reports", id);
   return make_json_response({{"report_count", report_count}});
 }
 
 Result<HttpResponse> retry_reports(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().retry_reports(id));
+  record_action(context, request, "retry_reports", id);
   return make_json_response({{"report_count", report_count}});
 }
 
@@ -88,7 +97,7 @@ Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& reque
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
   TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().drop_report(id));
-  spdlog::warn("the client at {} dropped the report of request {}", request.peer_address, id.to_hex());
+  record_action(context, request, "drop_report", id);
   return make_json_response({{"report_count", 1}});
 }
 

@@ -1,17 +1,11 @@
 #include "gateway/http/routes.h"
 
-#include <fmt/chrono.h>
+#include "gateway/dicom/image_identifiers.h"
 
 namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kMaxIdempotencyKeyLength = 256;
-
-// RFC 3339.
-std::string format_time(WallTime time) {
-  const int64_t milliseconds = time.time_since_epoch() / std::chrono::milliseconds(1);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{milliseconds / 1000}), milliseconds % 1000);
-}
 
 }  // namespace
 
@@ -46,7 +40,10 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
                            .priority = request.claimant.priority,
                            .interface = interface,
                            .sender = request.claimant.sender,
-                           .identity = {request.get_header("Idempotency-Key")}};
+                           .identity = {request.get_header("Idempotency-Key")},
+                           .caller = request.caller};
+  submission.identifiers.set_patient_id(normalize_identifier(request.get_header("Patient-ID")));
+  submission.identifiers.set_issuer_of_patient_id(normalize_identifier(request.get_header("Issuer-Of-Patient-ID")));
   if (submission.identity.key.size() > kMaxIdempotencyKeyLength) {
     return make_error(ErrorCode::kInvalidArgument, "Idempotency-Key has {} bytes, limit {}",
                       submission.identity.key.size(), kMaxIdempotencyKeyLength);
@@ -54,15 +51,27 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
   return submission;
 }
 
+void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record) {
+  if (record.state != RequestState::kPending) {
+    access_log.record_event(caller, {"read", {record.id}});
+  }
+}
+
 HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& request, const RequestRecord& record,
                                 Duration timeout, std::function<HttpResponse(const RequestRecord&)> create_response) {
+  const AccessLog& access_log = context.service.get_access_log();
   if (record.state != RequestState::kPending || timeout == Duration::zero()) {
+    record_read(access_log, request.caller, record);
     return create_response(record);
   }
   // The request is accepted, so the client gets `record` after the timeout even if the spool cannot be read.
-  const auto send_outcome = [responder = request.responder, create_response](const Result<RequestRecord>& current) {
+  const auto send_outcome = [&access_log, caller = request.caller, responder = request.responder,
+                             create_response](const Result<RequestRecord>& current) {
     if (current.is_ok() && current->state != RequestState::kPending) {
+      record_read(access_log, caller, *current);
       responder->send_response(create_response(*current));
+    } else if (!current.is_ok() && current.get_error().code == ErrorCode::kNotFound) {
+      responder->send_response(make_error_response(current.get_error()));
     }
   };
   request.wait_timeout = timeout;

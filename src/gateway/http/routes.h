@@ -23,6 +23,8 @@ void add_upload_routes(HttpServer& server, const RouteContext& context);
 void add_inference_protocol_routes(HttpServer& server, const RouteContext& context);
 // /v1/reports/...
 void add_report_routes(HttpServer& server, const RouteContext& context);
+// /v1/requests/find, cancel and erase.
+void add_patient_routes(HttpServer& server, const RouteContext& context);
 // /v1/canaries...
 void add_canary_routes(HttpServer& server, const RouteContext& context);
 // The status page, its data, and /openapi.json.
@@ -39,6 +41,8 @@ Status check_parameter_names(const HttpRequest& request, std::initializer_list<s
 // `priority` and `extra_parameter`. The model's name is the first path group.
 Result<Submission> parse_submission(const HttpRequest& request, Interface interface,
                                     std::string_view extra_parameter = {});
+// Precedes every response that holds the outcome of `record`. respond_when_ended() calls it.
+void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record);
 // Returns the response for `record`. If that is pending, the server instead sends the response for the ended request
 // if it ends within `timeout`. No thread waits meanwhile.
 HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& request, const RequestRecord& record,

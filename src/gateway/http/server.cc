@@ -77,7 +77,13 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
 
   std::optional<HttpResponse> check_head(const transport::HttpRequestHead& head) override {
     static_cast<transport::HttpRequestHead&>(request_) = head;
+    request_.caller = server_.access_policy_.identify_caller(request_);
+    const auto& administrators = server_.options_.administrators;
+    request_.is_administrator = !administrators || std::ranges::count(*administrators, request_.caller.name) > 0;
     std::optional<HttpResponse> refusal = check_headers();
+    if (refusal && (refusal->status == 401 || refusal->status == 403)) {
+      server_.access_log_.record_event(request_.caller, {.action = "connect", .outcome = "denied"});
+    }
     refusal = refusal ? refusal : find_route();
     return refusal ? refusal : reserve_resources();
   }
@@ -232,10 +238,11 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
   std::unique_ptr<ContentDecoder> decoder_;
 };
 
-HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response)
+HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log)
     : options_(std::move(options)),
       access_policy_(options_.tls_credentials.has_value(), options_.tokens),
       on_response_(std::move(on_response)),
+      access_log_(access_log),
       memory_quota_(options_.max_buffered_bytes),
       request_quota_(options_.max_connection_count * 3 / 4),
       thread_quota_(options_.thread_count),

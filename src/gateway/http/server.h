@@ -16,8 +16,9 @@ namespace twinfer::gateway {
 struct HttpOptions {
   config::Address address = {"127.0.0.1", 8000};
   std::optional<identity::CredentialFiles> tls_credentials;
-  std::filesystem::path client_ca_certificate;  // If set, clients must present a certificate from this CA.
-  std::vector<std::string> tokens;              // If not empty, clients must present one.
+  std::filesystem::path client_ca_certificate;             // If set, clients must present a certificate from this CA.
+  std::vector<ClientToken> tokens;                         // If not empty, clients must present one.
+  std::optional<std::vector<std::string>> administrators;  // The clients that may cancel and erase. Absent: all.
   size_t max_body_bytes = size_t{128} << 20;
   size_t max_buffered_bytes = size_t{1} << 30;  // Of all request bodies together.
   size_t max_connection_count = 1024;           // Three quarters of them may upload or wait.
@@ -27,7 +28,9 @@ struct HttpOptions {
 struct HttpRequest : transport::HttpRequestHead {
   std::vector<std::string> path_groups;  // The route's capture groups, from index 0. Empty if not matched.
   Claimant claimant;                     // From the query parameter `priority`, the client's address and its token.
-  RequestBody body;                      // Decompressed. Of multipart/form-data, the one file.
+  Caller caller;
+  bool is_administrator = false;
+  RequestBody body;  // Decompressed. Of multipart/form-data, the one file.
   std::optional<ResourceQuota::Reservation> reservation;
 
   // A handler that waits for an event sets these two, and sends the event's response through `responder`. The response
@@ -55,7 +58,7 @@ class HttpServer {
   enum class Method { kGet, kPost };
   using ResponseObserver = std::function<void(int status)>;
 
-  HttpServer(HttpOptions options, ResponseObserver on_response);
+  HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log);
   // Waits for the running handlers.
   ~HttpServer();
 
@@ -77,6 +80,7 @@ class HttpServer {
   const HttpOptions options_;
   const AccessPolicy access_policy_;
   const ResponseObserver on_response_;
+  const AccessLog& access_log_;
   std::vector<Route> routes_;
   ResourceQuota memory_quota_;
   ResourceQuota request_quota_;

@@ -6,8 +6,10 @@ namespace twinfer::gateway {
 namespace {
 
 TEST(HttpServerTest, KeepsListeningAfterAnAcceptError) {
-  transport::testing::expect_service_after_accept_errors([](const config::Address& address) {
-    auto server = std::make_unique<HttpServer>(HttpOptions{.address = address, .thread_count = 8}, [](int) {});
+  const AccessLog access_log("");
+  transport::testing::expect_service_after_accept_errors([&](const config::Address& address) {
+    auto server = std::make_unique<HttpServer>(
+        HttpOptions{.address = address, .thread_count = 8}, [](int) {}, access_log);
     EXPECT_TRUE(server->start_listening().is_ok());
     return server;
   });

@@ -37,7 +37,7 @@ Json describe_history(const std::vector<HistoryInterval>& intervals) {
           {"intervals", std::move(descriptions)}};
 }
 
-Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest&) {
+Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const std::vector<RequestRecord> records, context.spool.list_recent(kRecentRequestCount));
   TWINFER_ASSIGN_OR_RETURN(const Json verdicts, describe_canary_verdicts(context.spool));
   const GatewayState state = context.telemetry.get_state();
@@ -63,9 +63,14 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest&) 
     status["pairs"].push_back(describe_readiness(pair.readiness));
     status["pairs"].back().update({{"id", pair.pair_id}, {"scan_count", pair.scan_count}});
   }
+  std::vector<RequestId> ended_ids;
   for (const RequestRecord& record : records) {
+    if (record.state != RequestState::kPending) {
+      ended_ids.push_back(record.id);
+    }
     status["recent_requests"].push_back(describe_request(record));
   }
+  context.service.get_access_log().record_listing(request.caller, std::move(ended_ids));
   return make_json_response(status);
 }
 

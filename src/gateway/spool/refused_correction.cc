@@ -64,14 +64,14 @@ Status apply_refused_correction(Transaction& transaction, const RefusedImage& im
   for (auto& [id, stored] : match.predecessors) {
     const size_t previous_size = stored->ByteSizeLong();
     const bool is_withdrawn = actions[id] == Action::kWithdraw;
+    stored->set_is_withdrawn(stored->is_withdrawn() || is_withdrawn);
+    stored->set_refused_correction_number(transaction.allocate_event_number());
+    update_request(transaction, id, *stored, previous_size);
     if (is_withdrawn) {
-      ReportQueue::erase_report(transaction, id);
-      stored->set_is_withdrawn(true);
+      ReportQueue::erase_report(transaction, id, wire::REPORT_OUTCOME_WITHDRAWN);
     } else {
       ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
     }
-    stored->set_refused_correction_number(transaction.allocate_event_number());
-    update_request(transaction, id, *stored, previous_size);
     spdlog::warn("a refused image {} the report of request {:02x}{}", is_withdrawn ? "withdraws" : "holds",
                  fmt::join(model::view_as_bytes(id), ""),
                  stored->report_reference().empty() ? "" : ", which may already have reached the PACS");

@@ -11,7 +11,7 @@ constexpr const char* kTable = "reports";
 constexpr uint64_t kNeverUs = INT64_MAX;
 constexpr const char* kEraseStatement =
     "DELETE FROM reports WHERE request_id = ?1 {} RETURNING lane IS NOT NULL, refusal_count, hold_cause IS NOT NULL, "
-    "length(context)";
+    "length(context), (SELECT record FROM requests WHERE id = ?1)";
 // The damaged reports that one claim passes over.
 constexpr size_t kMaxDamagedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
@@ -80,13 +80,23 @@ size_t hold_reports(Transaction& transaction, std::string_view condition, const 
 }
 
 // `rows` come from kEraseStatement.
-bool record_erasure(Transaction& transaction, const std::string& id, const SqlRows& rows) {
+bool record_erasure(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome, const SqlRows& rows) {
   if (rows.empty()) {
     return false;
   }
   subtract_from_counters(transaction, rows[0]);
   transaction.add_used_bytes(-int64_t(rows[0][3].integer));
   start_retention(transaction, id);
+  if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
+    const size_t previous_size = stored->ByteSizeLong();
+    stored->set_report_outcome(outcome);
+    stored->set_report_end_time_us(transaction.get_state().database_time_us());
+    stored->set_report_refusal_count(uint32_t(rows[0][1].integer));
+    if (outcome == wire::REPORT_OUTCOME_CANCELLED) {  // A resend then gets a report.
+      stored->set_is_withdrawn(true);
+    }
+    update_request(transaction, id, *stored, previous_size);
+  }
   return true;
 }
 
@@ -189,7 +199,8 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
 Status ReportQueue::mark_delivered(const LeasedReport& report) {
   return database_.run_write([&](Transaction& transaction) {
     const LeaseGrant& lease = *report.lease;
-    record_erasure(transaction, lease.id,
+    transaction.get_state().clear_report_outage();
+    record_erasure(transaction, lease.id, wire::REPORT_OUTCOME_DELIVERED,
                    transaction.update_rows(fmt::format(kEraseStatement, "AND lease_token = ?2 AND due_us > ?3"),
                                            {lease.id, lease.token, transaction.get_clock_us()}));
     return Status();
@@ -199,14 +210,18 @@ Status ReportQueue::mark_delivered(const LeasedReport& report) {
 Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view cause) {
   return database_.run_write([&](Transaction& transaction) {
     if (check_lease(transaction, report.lease)) {
+      transaction.get_state().clear_report_outage();
       record_refusals(transaction, report.lease->id, report.refusal_count, uint64_t{report.refusal_count} + 1, cause);
     }
     return Status();
   });
 }
 
-Status ReportQueue::release_report(const LeasedReport& report, Duration delay) {
+Status ReportQueue::release_report(const LeasedReport& report, Duration delay, std::string_view outage) {
   return database_.run_write([&](Transaction& transaction) {
+    if (!outage.empty()) {
+      transaction.get_state().set_report_outage(std::string(outage));
+    }
     transaction.end_lease(report.lease, transaction.get_clock_us() + to_microseconds(delay));
     return Status();
   });
@@ -251,7 +266,8 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
 
 Status ReportQueue::drop_report(RequestId id) {
   return database_.run_write([&](Transaction& transaction) {
-    return erase_report(transaction, id.to_bytes()) ? Status() : make_unknown_report_error(id);
+    return erase_report(transaction, id.to_bytes(), wire::REPORT_OUTCOME_DROPPED) ? Status()
+                                                                                  : make_unknown_report_error(id);
   });
 }
 
@@ -344,8 +360,8 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
   return true;
 }
 
-bool ReportQueue::erase_report(Transaction& transaction, const std::string& id) {
-  return record_erasure(transaction, id, transaction.update_rows(fmt::format(kEraseStatement, ""), {id}));
+bool ReportQueue::erase_report(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome) {
+  return record_erasure(transaction, id, outcome, transaction.update_rows(fmt::format(kEraseStatement, ""), {id}));
 }
 
 }  // namespace twinfer::gateway

@@ -77,7 +77,8 @@ class ReportQueue {
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
   Status mark_refused(const LeasedReport& report, std::string_view cause);
   // Counts no refusal, as after a failure to associate. The report is due again after `delay`.
-  Status release_report(const LeasedReport& report, Duration delay = {});
+  // `outage` is the cause of such a failure.
+  Status release_report(const LeasedReport& report, Duration delay = {}, std::string_view outage = {});
 
   // The reports with at least `min_refusal_count` refusals whose request id is above `after_id`, by request id.
   Result<std::vector<ReportSummary>> list_reports(uint32_t min_refusal_count, std::optional<RequestId> after_id,
@@ -107,8 +108,8 @@ class ReportQueue {
   static void hold_all_reports(Transaction& transaction);
   // Returns whether the report was held.
   static bool release_hold(Transaction& transaction, const std::string& id);
-  // Returns whether there was one.
-  static bool erase_report(Transaction& transaction, const std::string& id);
+  // Returns whether there was one. Also updates the request's record, so an earlier copy of that is stale.
+  static bool erase_report(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome);
 
  private:
   SpoolDatabase& database_;

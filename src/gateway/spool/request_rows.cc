@@ -2,8 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/identifier_index.h"
+
 namespace twinfer::gateway {
 namespace {
+
+// Of a request's attempts, the history keeps these.
+constexpr int kFirstAttemptCount = 4;
+constexpr int kLastAttemptCount = 8;
+
+void append_history(const wire::EvaluationHistory& addition, wire::EvaluationHistory& history) {
+  if (!history.has_dispatch_us() && addition.has_dispatch_us()) {
+    history.set_dispatch_us(addition.dispatch_us());
+  }
+  if (!addition.last_error_message().empty()) {
+    history.set_last_error_message(addition.last_error_message());
+  }
+  history.set_attempt_count(history.attempt_count() + addition.attempt_count());
+  history.mutable_attempts()->MergeFrom(addition.attempts());
+  if (const int excess_count = history.attempts_size() - kFirstAttemptCount - kLastAttemptCount; excess_count > 0) {
+    history.mutable_attempts()->DeleteSubrange(kFirstAttemptCount, excess_count);
+  }
+}
 
 std::string format_id(const std::string& id) { return fmt::format("{:02x}", fmt::join(model::view_as_bytes(id), "")); }
 
@@ -35,7 +55,7 @@ constexpr const char* kEndQuery =
 enum EndColumn { kSender = 2, kByteCount, kLeaseToken, kDueTime, kNumber, kRecord, kHasReport, kIsReportWaiting };
 
 std::optional<RequestRecord> end_request(Transaction& transaction, const std::string& id, const Result<Logits>& outcome,
-                                         const SqlRow& row) {
+                                         const wire::EvaluationHistory& history, const SqlRow& row) {
   if (!row[kSender].bytes.empty()) {
     transaction.execute_statement("DELETE FROM pending WHERE request_id = ?1", {id});
     adjust_queue(transaction, read_queue_key(row), -uint64_t{1}, -row[kByteCount].integer);
@@ -48,6 +68,7 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
   const bool is_first_outcome = stored.is_ok() && RequestState(stored->state()) == RequestState::kPending;
   if (is_first_outcome) {
     const size_t previous_size = stored->ByteSizeLong();
+    append_history(history, *stored->mutable_history());
     stored->set_state(uint32_t(outcome.is_ok() ? RequestState::kSucceeded : RequestState::kFailed));
     stored->set_end_time_us(std::max(transaction.get_state().database_time_us(), stored->acceptance_time_us()));
     if (outcome.is_ok()) {
@@ -98,6 +119,10 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
        compute_index_key(stored.instance_digest()), compute_index_key(stored.input_digest()), record,
        stored.rendering()});
   transaction.add_used_bytes(int64_t(record.size()) + kRowOverheadBytes);
+  index_identifiers(transaction, contents.id, stored.origin().identifiers());
+  if (!stored.has_origin()) {
+    transaction.get_state().set_unindexed_event_count(number);
+  }
   if (!contents.delivery_context.empty()) {
     ReportQueue::insert_report(transaction, contents.id, contents.delivery_context);
   }
@@ -155,17 +180,27 @@ std::vector<RequestRecord> end_requests(Transaction& transaction, std::span<cons
   }
   std::vector<RequestRecord> records;
   for (size_t index = 0; index < outcomes.size(); ++index) {
-    const auto& [id, result, lease] = outcomes[index];
+    const auto& [id, result, lease, history] = outcomes[index];
     for (const SqlRow& row : rows[index]) {
       if (lease != nullptr && !transaction.is_lease_valid(lease, row[kLeaseToken].integer, row[kDueTime].integer)) {
         continue;
       }
-      if (std::optional<RequestRecord> record = end_request(transaction, id, result, row)) {
+      if (std::optional<RequestRecord> record = end_request(transaction, id, result, history, row)) {
         records.push_back(*std::move(record));
       }
     }
   }
   return records;
+}
+
+void release_request(Transaction& transaction, const Lease& lease, const wire::EvaluationHistory& history) {
+  transaction.end_lease(lease, 0);
+  Result<wire::SpooledRequest> stored = load_request(transaction, lease->id);
+  if (stored.is_ok() && RequestState(stored->state()) == RequestState::kPending) {
+    const size_t previous_size = stored->ByteSizeLong();
+    append_history(history, *stored->mutable_history());
+    update_request(transaction, lease->id, *stored, previous_size);
+  }
 }
 
 void start_retention(Transaction& transaction, const std::string& id) {
@@ -238,6 +273,12 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
   return record;
 }
 
+bool has_unindexed_requests(Transaction& transaction) {
+  const uint64_t last_number = transaction.get_state().unindexed_event_count();
+  return last_number > 0 &&
+         !transaction.query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1", {last_number}).empty();
+}
+
 QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored) {
   return {stored.priority(), stored.version_id(),
           transaction.get_key().compute_keyed_digest("sender:" + stored.sender_digest())};
@@ -250,6 +291,22 @@ std::vector<Queue> list_queues(Transaction& transaction) {
     queues.push_back({read_queue_key(row), row[3].integer, row[4].integer});
   }
   return queues;
+}
+
+ByPriority<Duration> read_oldest_ages(Transaction& transaction) {
+  ByPriority<Duration> ages{};
+  for (const SqlRow& row : transaction.query_rows(
+           "SELECT priority, first_id, (SELECT record FROM requests WHERE id = first_id) FROM (SELECT priority, "
+           "(SELECT request_id FROM pending WHERE pending.priority = queues.priority AND pending.version_id = "
+           "queues.version_id AND pending.sender = queues.sender ORDER BY number LIMIT 1) AS first_id FROM queues) "
+           "AS heads")) {
+    if (const auto stored = open_request(transaction, row[1].bytes, row[2].bytes); stored.is_ok()) {
+      Duration& age = ages[size_t(QueueKey{row[0].integer}.get_priority())];
+      age = std::max<Duration>(
+          age, std::chrono::microseconds(transaction.get_state().database_time_us() - stored->acceptance_time_us()));
+    }
+  }
+  return ages;
 }
 
 void rebuild_queues(Transaction& transaction) {

@@ -55,10 +55,13 @@ void raise_priority(Transaction& transaction, const std::string& id, Priority pr
 struct Outcome {
   std::string request_id;
   Result<Logits> result;
-  Lease lease;  // If not null, the outcome is discarded unless this is valid.
+  Lease lease;                      // If not null, the outcome is discarded unless this is valid.
+  wire::EvaluationHistory history;  // Of this lease.
 };
 // Deletes the inputs, and stores each outcome unless its request has one. Returns the records of those stored.
 std::vector<RequestRecord> end_requests(Transaction& transaction, std::span<const Outcome> outcomes);
+// Returns a request without an outcome to its queue, and adds the history of `lease` to its own.
+void release_request(Transaction& transaction, const Lease& lease, const wire::EvaluationHistory& history);
 // Lets an ended request expire.
 void start_retention(Transaction& transaction, const std::string& id);
 // Deletes every row of a request that has ended and has no undelivered report.
@@ -71,8 +74,12 @@ Result<wire::SpooledRequest> open_request(Transaction& transaction, const std::s
 Result<RequestRecord> convert_request(Transaction& transaction, const std::string& id,
                                       const Result<wire::SpooledRequest>& stored);
 
+bool has_unindexed_requests(Transaction& transaction);
+
 QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored);
 std::vector<Queue> list_queues(Transaction& transaction);
+// Of the oldest pending request, or zero.
+ByPriority<Duration> read_oldest_ages(Transaction& transaction);
 // Counts the pending requests again, and fails those that a damaged row has removed from their queue.
 void rebuild_queues(Transaction& transaction);
 

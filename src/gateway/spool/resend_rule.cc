@@ -157,7 +157,6 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
   for (auto& [id, stored] : match.predecessors) {
     transaction.execute_statement(
         "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {id});
-    ReportQueue::erase_report(transaction, id);
     if (RequestId::parse_bytes(id).is_ok()) {
       successor.stored.add_superseded_ids(id);
     }
@@ -172,6 +171,9 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_superseding_id(successor.id);
     update_request(transaction, id, *stored, previous_size);
+  }
+  for (const auto& [id, stored] : match.predecessors) {
+    ReportQueue::erase_report(transaction, id, wire::REPORT_OUTCOME_SUPERSEDED);
   }
 }
 

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/spool_transfer.h"
 
@@ -60,6 +61,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
       std::make_shared<Spool>(options, std::move(connection), std::move(key), load_watermark(options.data_directory));
   TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
+  TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
 }
 
@@ -79,6 +81,7 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, input));
+  *stored.mutable_origin() = request.origin;
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
   return contents;
 }
@@ -130,6 +133,8 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     }
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
+    contents.stored.mutable_origin()->set_intake_us(
+        int64_t(to_microseconds(std::chrono::steady_clock::now() - request.submission_time)));
     supersede_requests(transaction, std::move(match), contents);
     if (has_related_request) {
       hold_incomparable_reports(transaction, request.resend_key, input_digests);
@@ -277,10 +282,11 @@ SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
     }
     delete_requests(transaction, ids);
   }
+  delete_expired_exclusions(transaction, options_.retention);
   const wire::SpoolState& state = transaction.get_state();
   const auto to_size = [](int64_t count) { return size_t(std::max<int64_t>(count, 0)); };
-  return {to_size(state.used_bytes()), to_size(state.undelivered_count()), to_size(state.refused_count()),
-          to_size(state.held_count()), transaction.get_connection().is_replicated()};
+  return {to_size(state.used_bytes()), to_size(state.undelivered_count()),           to_size(state.refused_count()),
+          to_size(state.held_count()), transaction.get_connection().is_replicated(), read_oldest_ages(transaction)};
 }
 
 }  // namespace twinfer::gateway

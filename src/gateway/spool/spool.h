@@ -20,6 +20,8 @@ struct NewRequest {
   std::optional<Receipt> receipt;
   // The input for the record's version. It is called again if the same instance has a request under another version.
   std::function<Result<RingArray>(const model::Manifest&)> create_input;
+  wire::RequestOrigin origin;  // The spool sets `intake_us`.
+  TimePoint submission_time = std::chrono::steady_clock::now();
 };
 
 // Of all gateways.
@@ -29,6 +31,7 @@ struct SpoolUsage {
   size_t refused_count = 0;  // See ReportQueue::kAlertRefusalCount.
   size_t held_count = 0;     // Not part of `undelivered_count`.
   bool is_replicated = false;
+  ByPriority<Duration> oldest_pending_ages{};
 };
 
 // Thread-safe. Methods block on the database, and return only what is durable.

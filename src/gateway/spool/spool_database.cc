@@ -151,6 +151,17 @@ Status SpoolDatabase::erase_deleted_rows() {
   return status;
 }
 
+Status SpoolDatabase::erase_stale_copies() {
+  uint64_t position = 0;
+  do {
+    // Waiting writes go first, and a damaged file is not written.
+    TWINFER_RETURN_IF_ERROR(run_write([](Transaction&) { return Status(); }));
+    const std::lock_guard lock(transaction_mutex_);
+    TWINFER_ASSIGN_OR_RETURN(position, transaction_.connection_->erase_stale_copies(position));
+  } while (position != 0);
+  return {};
+}
+
 Status SpoolDatabase::get_health() const {
   const std::lock_guard lock(mutex_);
   return damage_.is_ok() || transaction_.connection_->is_shared() ? health_ : damage_;
@@ -319,6 +330,7 @@ void SpoolDatabase::rebuild_state() {
       std::max(query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests")));
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports"));
+  state.set_exclusion_count(query_integer("max(number)", "exclusions"));
   state.set_undelivered_count(query_integer("count(lane)", "reports"));
   state.set_held_count(query_integer("count(hold_cause)", "reports"));
   state.set_refused_count(

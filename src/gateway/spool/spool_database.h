@@ -121,6 +121,8 @@ class SpoolDatabase {
   }
 
   Status erase_deleted_rows();
+  // Also erases their stale copies. Reads the whole file, while other operations continue.
+  Status erase_stale_copies();
 
   // The last failure of a write, until the database works again. Does not block.
   Status get_health() const;

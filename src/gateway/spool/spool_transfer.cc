@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 
 namespace twinfer::gateway {
@@ -112,6 +115,27 @@ bool convert_format1_batch(Transaction& transaction) {
   return !rows.empty();
 }
 
+// Returns the last request id of the batch, which is empty if none follows `after_id`.
+std::string index_report_batch(Transaction& transaction, const std::string& after_id) {
+  const SqlRows rows = transaction.query_rows(
+      "SELECT request_id, context, (SELECT record FROM requests WHERE id = request_id) FROM reports "
+      "WHERE request_id > ?1 ORDER BY request_id LIMIT ?2",
+      {after_id, has_unindexed_requests(transaction) ? kCopyBatchSize : 0});
+  for (const SqlRow& row : rows) {
+    const std::string& id = row[0].bytes;
+    Result<wire::SpooledRequest> stored = open_request(transaction, id, row[2].bytes);
+    const auto image =
+        decode_delivery_context(transaction.get_key().open_value("reports", id, row[1].bytes).value_or(""));
+    if (stored.is_ok() && !stored->has_origin() && image.is_ok()) {
+      const size_t previous_size = stored->ByteSizeLong();
+      *stored->mutable_origin()->mutable_identifiers() = get_image_identifiers(*image);
+      update_request(transaction, id, *stored, previous_size);
+      index_identifiers(transaction, id, stored->origin().identifiers());
+    }
+  }
+  return rows.empty() ? "" : rows.back()[0].bytes;
+}
+
 // Advances `last_number`.
 std::vector<RequestContents> export_batch(Transaction& transaction, uint64_t& last_number, TransferSummary& summary) {
   std::vector<RequestContents> batch;
@@ -168,6 +192,15 @@ Status convert_format1_rows(SpoolDatabase& database) {
     }));
   }
   return database.erase_deleted_rows();
+}
+
+Status index_undelivered_reports(SpoolDatabase& database) {
+  for (std::string id(1, '\0'); !id.empty();) {
+    TWINFER_ASSIGN_OR_RETURN(id, database.run_write([&](Transaction& transaction) -> Result<std::string> {
+      return index_report_batch(transaction, id);
+    }));
+  }
+  return {};
 }
 
 Result<TransferSummary> copy_spool(Spool& source, Spool& target) {

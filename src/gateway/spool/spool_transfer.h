@@ -9,6 +9,8 @@
 namespace twinfer::gateway {
 
 Status convert_format1_rows(SpoolDatabase& database);
+// Formats 1 and 2 hold a request's identifiers only in its undelivered report. Makes such requests findable.
+Status index_undelivered_reports(SpoolDatabase& database);
 
 struct TransferSummary {
   size_t request_count = 0;

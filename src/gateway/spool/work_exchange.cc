@@ -81,8 +81,10 @@ void lease_requests(Transaction& transaction, std::vector<Claim> claims, WorkAss
     }
     const uint64_t remaining_us =
         std::min(deadline_us - std::min(deadline_us, transaction.get_clock_us()), to_microseconds(record->timeout));
+    const WallTime now(WallTime::duration(transaction.get_state().database_time_us()));
+    const Duration age = std::max(now, record->acceptance_time) - record->acceptance_time;
     assignment.requests.push_back({transaction.acquire_lease("pending", id), queue, *std::move(record),
-                                   *std::move(input), std::chrono::microseconds(remaining_us)});
+                                   *std::move(input), std::chrono::microseconds(remaining_us), age});
   }
   store_outcomes(transaction, failures, assignment);
 }
@@ -141,8 +143,8 @@ void add_ended_requests(Transaction& transaction, const SqlRows& rows, WorkAssig
 WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report, uint64_t acceptor_token) {
   WorkAssignment assignment;
   store_outcomes(transaction, report.outcomes, assignment);
-  for (const Lease& lease : report.released_leases) {
-    transaction.end_lease(lease, 0);
+  for (const auto& [lease, history] : report.released_leases) {
+    release_request(transaction, lease, history);
   }
   // A leased request is left to its holder.
   SqlRows expired_rows;

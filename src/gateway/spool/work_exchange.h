@@ -5,9 +5,14 @@
 
 namespace twinfer::gateway {
 
+struct ReleasedLease {
+  Lease lease;
+  wire::EvaluationHistory history;
+};
+
 struct WorkReport {
   std::vector<Outcome> outcomes;
-  std::vector<Lease> released_leases;
+  std::vector<ReleasedLease> released_leases;
   // Absent: claims nothing.
   std::optional<SlotTable> slots;
   // Claims only the urgent and live requests that this gateway has accepted and that no gateway has claimed before.
@@ -24,6 +29,7 @@ struct LeasedRequest {
   RequestRecord record;
   std::string encoded_input;
   Duration remaining_time{};
+  Duration age{};  // Since the acceptance, by the database's clock.
 };
 
 struct EndedRequest {

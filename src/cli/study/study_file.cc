@@ -1,0 +1,177 @@
+#include "cli/study/study_file.h"
+
+#include <absl/strings/str_replace.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "base/file.h"
+#include "cli/field_output.h"
+#include "model/digest.h"
+
+namespace twinfer::cli {
+namespace {
+
+// Without it, Excel reads the file in the system's code page.
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr const char* kChecksumColumn = "row_checksum";
+constexpr size_t kChecksumBytes = 6;
+constexpr size_t kMaxFileBytes = size_t{1} << 30;
+
+// RFC 4180.
+std::string format_line(std::vector<std::string> values) {
+  for (std::string& value : values) {
+    if (value.find_first_of("\",; ") != std::string::npos) {
+      value = '"' + absl::StrReplaceAll(value, {{"\"", "\"\""}}) + '"';
+    }
+  }
+  return fmt::format("{}\r\n", fmt::join(values, ","));
+}
+
+std::vector<std::string> split_line(std::string_view line) {
+  std::vector<std::string> values(1);
+  bool is_quoted = false;
+  char previous = 0;
+  for (const char character : line) {
+    is_quoted ^= character == '"';
+    if (character == ',' && !is_quoted) {
+      values.emplace_back();
+    } else if (character != '"' || (is_quoted && previous == '"')) {
+      values.back() += character;
+    }
+    previous = character;
+  }
+  return values;
+}
+
+// Starts with a letter, so that a spreadsheet never reads it as a number.
+std::string compute_checksum(const std::vector<std::string>& values) {
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(format_line(values))});
+  return fmt::format("c{:02x}", fmt::join(std::span(digest).first(kChecksumBytes), ""));
+}
+
+Error make_write_error(const std::filesystem::path& path) {
+  return make_error(ErrorCode::kIoFailure, "cannot write {}: {}", path.string(),
+                    std::generic_category().message(errno));
+}
+
+}  // namespace
+
+std::string format_text_cell(std::string_view text) {
+  std::string cell;
+  bool may_start_cell =
+      true;  // In many locales, a spreadsheet splits the line at semicolons, and ignores these quotes.
+  for (const char character : escape_text(text, /*escapes_controls=*/true)) {
+    if (may_start_cell && std::string_view("=+-@'").find(character) != std::string_view::npos) {
+      cell += '\'';
+    }
+    cell += character;
+    may_start_cell = character == ';' || (may_start_cell && (character == ' ' || character == '"'));
+  }
+  return cell;
+}
+
+Result<StudyFile> StudyFile::open_file(const std::filesystem::path& path) {
+  StudyFile study;
+  study.path_ = path;
+  const int descriptor = open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  study.file_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "a"));
+  if (study.file_ == nullptr) {
+    return make_write_error(path);
+  }
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK
+               ? make_error(ErrorCode::kFailedPrecondition, "another study is writing {}", path.string())
+               : make_write_error(path);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, kMaxFileBytes));
+  if (contents.find_first_of("\r\n") == std::string::npos) {
+    study.incomplete_header_ = contents.substr(0, contents.find_last_not_of('\0') + 1);
+  } else {
+    TWINFER_RETURN_IF_ERROR(study.parse_lines(contents));
+  }
+  return study;
+}
+
+Status StudyFile::parse_lines(std::string_view contents) {
+  intact_byte_count_ = contents.size();
+  std::string_view rest = contents.substr(contents.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  for (size_t line_number = 1; !rest.empty(); ++line_number) {
+    const std::string_view line = rest.substr(0, rest.find_first_of("\r\n"));
+    const bool has_line_end = line.size() < rest.size();
+    rest.remove_prefix(line.size());
+    rest.remove_prefix(rest.starts_with("\r\n") ? 2 : size_t{has_line_end});
+    if (line.find_first_not_of(", \"") == std::string_view::npos && has_line_end) {
+      continue;
+    }
+    if (columns_.empty()) {
+      columns_ = split_line(line);
+      if (columns_.back() != kChecksumColumn) {
+        return make_change_error(fmt::format("line {} is not a study's comma-separated header", line_number));
+      }
+    } else if (!parse_row(split_line(line))) {
+      // A power loss may also leave zeros in the last line.
+      if (has_line_end && (!rest.empty() || line.find('\0') == std::string_view::npos)) {
+        return make_change_error(fmt::format("line {} does not match its {}", line_number, kChecksumColumn));
+      }
+      intact_byte_count_ = size_t(line.data() - contents.data());
+    }
+  }
+  lacks_line_end_ = !columns_.empty() && contents[intact_byte_count_ - 1] != '\n';
+  return {};
+}
+
+bool StudyFile::parse_row(std::vector<std::string> values) {
+  const std::string checksum = std::move(values.back());
+  values.pop_back();
+  if (values.size() + 1 != columns_.size() || checksum != compute_checksum(values)) {
+    return false;
+  }
+  StudyRow& row = rows_.emplace_back();
+  for (size_t index = 0; index < values.size(); ++index) {
+    row[columns_[index]] = std::move(values[index]);
+  }
+  return true;
+}
+
+Error StudyFile::make_change_error(std::string_view problem) const {
+  return make_error(ErrorCode::kFailedPrecondition,
+                    "cannot resume {}: {}. A spreadsheet that saves the file can change its separators, numbers and "
+                    "identifiers. Name a new --output: the gateway evaluates no scan again whose result it still has",
+                    path_.string(), problem);
+}
+
+Status StudyFile::start_appending(std::vector<std::string> columns) {
+  columns.emplace_back(kChecksumColumn);
+  const std::string header = std::string(kByteOrderMark) + format_line(columns);
+  const bool is_new = columns_.empty();
+  if (is_new ? !header.starts_with(incomplete_header_) : columns != columns_) {
+    return make_change_error("its header differs from this model version's");
+  }
+  columns_ = std::move(columns);
+  if (ftruncate(fileno(file_.get()), is_new ? 0 : off_t(intact_byte_count_)) != 0) {
+    return make_write_error(path_);
+  }
+  TWINFER_RETURN_IF_ERROR(append_text(is_new ? header : lacks_line_end_ ? "\n" : ""));
+  return sync_directory(std::filesystem::absolute(path_).parent_path());
+}
+
+Status StudyFile::append_row(StudyRow row) {
+  std::vector<std::string> values;
+  std::transform(columns_.begin(), columns_.end() - 1, std::back_inserter(values),
+                 [&](const std::string& column) { return row[column]; });
+  values.push_back(compute_checksum(values));
+  return append_text(format_line(values));
+}
+
+Status StudyFile::append_text(std::string_view text) {
+  // After a failure the last line may be cut, so nothing may follow it.
+  FILE* file = file_.get();
+  if (std::ferror(file) != 0 || std::fwrite(text.data(), 1, text.size(), file) != text.size() ||
+      std::fflush(file) != 0 || fdatasync(fileno(file)) != 0) {
+    return make_write_error(path_);
+  }
+  return {};
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,49 @@
+// The CSV file of a validation study, which is also its only state.
+//
+// A row is one line, and ends with a checksum of its values. So a row that a spreadsheet has rounded or reformatted is
+// never taken for a result.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "base/result.h"
+
+namespace twinfer::cli {
+
+using StudyRow = std::map<std::string, std::string>;  // By column. An absent value is empty.
+
+// One line of UTF-8 that no spreadsheet evaluates as a formula.
+std::string format_text_cell(std::string_view text);
+
+// Not thread-safe.
+class StudyFile {
+ public:
+  // Creates the file if it is absent, locks it, and checks its rows. Changes no existing file.
+  static Result<StudyFile> open_file(const std::filesystem::path& path);
+
+  // Those that the file had when it was opened.
+  const std::vector<StudyRow>& get_rows() const { return rows_; }
+  // Writes the header or checks it, and removes a last line that an interruption has cut.
+  Status start_appending(std::vector<std::string> columns);
+  // The row is durable after a success. Its values have no line break.
+  Status append_row(StudyRow row);
+
+ private:
+  Status parse_lines(std::string_view contents);
+  bool parse_row(std::vector<std::string> values);
+  Error make_change_error(std::string_view problem) const;
+  Status append_text(std::string_view text);
+
+  std::filesystem::path path_;
+  std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
+  std::vector<std::string> columns_;
+  std::vector<StudyRow> rows_;
+  size_t intact_byte_count_ = 0;
+  bool lacks_line_end_ = false;
+  std::string incomplete_header_;
+};
+
+}  // namespace twinfer::cli

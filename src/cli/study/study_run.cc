@@ -1,0 +1,273 @@
+#include "cli/study/study_run.h"
+
+#include <set>
+#include <thread>
+
+#include "base/file.h"
+#include "base/ids.h"
+#include "cli/field_output.h"
+#include "cli/progress_bar.h"
+#include "cli/study/study_file.h"
+#include "gateway/dicom/image_identifiers.h"
+#include "imaging/decoder_pool.h"
+#include "imaging/scan_list.h"
+#include "model/version.h"
+
+namespace twinfer::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using imaging::DicomAttributes;
+using Json = nlohmann::ordered_json;
+
+constexpr Duration kResponseTimeout = 120s;
+constexpr Duration kRetryDelay = 500ms;
+constexpr int kPollSeconds = 10;
+constexpr size_t kDecoderProcessCount = 2;
+
+constexpr std::pair<const char*, std::string DicomAttributes::*> kAttributeColumns[] = {
+    {"patient_id", &DicomAttributes::patient_id},
+    {"issuer_of_patient_id", &DicomAttributes::issuer_of_patient_id},
+    {"patient_name", &DicomAttributes::patient_name},
+    {"patient_birth_date", &DicomAttributes::patient_birth_date},
+    {"patient_sex", &DicomAttributes::patient_sex},
+    {"accession_number", &DicomAttributes::accession_number},
+    {"study_date", &DicomAttributes::study_date},
+    {"study_instance_uid", &DicomAttributes::study_instance_uid},
+    {"series_instance_uid", &DicomAttributes::series_instance_uid},
+    {"sop_instance_uid", &DicomAttributes::sop_instance_uid}};
+
+std::string format_column(std::string_view prefix, const std::string& label) {
+  return format_text_cell(fmt::format("{}_{}", prefix, label));
+}
+
+std::vector<std::string> list_columns(const Json& metadata) {
+  std::vector<std::string> columns = {"scan", "status"};
+  for (const auto& [name, member] : kAttributeColumns) {
+    columns.emplace_back(name);
+  }
+  for (const Json& label : metadata.at("labels")) {
+    columns.push_back(format_column("score", label));
+  }
+  for (const Json thresholds = metadata.value("thresholds", Json::object()); const auto& entry : thresholds.items()) {
+    columns.push_back(format_column("finding", entry.key()));
+  }
+  columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256"});
+  return columns;
+}
+
+void add_result(const Json& request, StudyRow& row) {
+  row["status"] = "succeeded";
+  row["request_id"] = request.at("request_id");
+  for (const auto& score : request.at("scores").items()) {
+    row[format_column("score", score.key())] = score.value().dump();
+  }
+  for (const Json findings = request.value("findings", Json::object()); const auto& finding : findings.items()) {
+    row[format_column("finding", finding.key())] = finding.value().get<bool>() ? "1" : "0";
+  }
+}
+
+void add_exclusion(const Error& cause, StudyRow& row) {
+  row["status"] = "excluded";
+  row["error"] = format_text_cell(cause.message);
+}
+
+// The path of the model's metadata.
+Result<std::string> select_version(const StudyOptions& options, const std::vector<StudyRow>& rows) {
+  TWINFER_RETURN_IF_ERROR(model::validate_model_name(options.model_name));
+  std::string version;
+  if (options.version) {
+    const Result<ModelVersionId> id = ModelVersionId::parse_hex(*options.version);
+    if (!id.is_ok()) {
+      return add_context(id.get_error(), "--version");
+    }
+    version = id->to_hex();
+  }
+  for (StudyRow row : rows) {
+    version = version.empty() ? row["model_version"] : version;
+    if (row["model"] != format_text_cell(options.model_name) || row["model_version"] != version) {
+      return make_error(ErrorCode::kFailedPrecondition, "{} belongs to version {} of model {}; name another --output",
+                        options.output_path.string(), row["model_version"], row["model"]);
+    }
+  }
+  return fmt::format("/v2/models/{}{}{}", options.model_name, version.empty() ? "" : "/versions/", version);
+}
+
+class StudyRun {
+ public:
+  StudyRun(const StudyOptions& options, const GatewayClient& gateway, StudyFile& file, std::string version,
+           const std::set<std::filesystem::path>& scans)
+      : options_(options), gateway_(gateway), file_(file), version_(std::move(version)), scans_(scans) {
+    std::set<std::string> names;
+    for (const std::filesystem::path& scan : scans) {
+      names.insert(format_text_cell(scan.string()));
+    }
+    for (const StudyRow& row : file.get_rows()) {
+      unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
+    }
+  }
+
+  Status evaluate_scans() {
+    {
+      std::vector<std::jthread> threads(std::min(options_.concurrency, scans_.size()));
+      std::ranges::generate(threads, [this] { return std::jthread([this] { run_worker(); }); });
+    }
+    progress_.erase_line();
+    fmt::print("{} scans with version {} of {}: {} already in {}, {} succeeded, {} excluded\n", scans_.size(), version_,
+               options_.model_name, counts_[""], options_.output_path.string(), counts_["succeeded"],
+               counts_["excluded"]);
+    if (const size_t missing_count = scans_.size() - row_count_; missing_count > 0) {
+      return make_error(ErrorCode::kUnavailable, "{}{} scans have no row; run the command again to resume",
+                        fatal_status_.is_ok() ? "" : fatal_status_.get_error().message + "; ", missing_count);
+    }
+    return {};
+  }
+
+ private:
+  void run_worker() {
+    for (std::unique_lock lock(mutex_); next_scan_ != scans_.end() && fatal_status_.is_ok();) {
+      const std::filesystem::path& scan = *next_scan_++;
+      lock.unlock();
+      Result<StudyRow> row = create_row(scan);
+      lock.lock();
+      if (!fatal_status_.is_ok()) {
+        return;
+      }
+      if (!row.is_ok()) {
+        ++error_count_;
+        progress_.erase_line();
+        const std::string line = escape_text(scan.string() + ": " + row.get_error().message, /*escapes_controls=*/true);
+        std::fprintf(stderr, "%s\n", line.c_str());
+      } else if (fatal_status_ = row->empty() ? Status() : file_.append_row(*row); fatal_status_.is_ok()) {
+        ++row_count_;
+        ++counts_[(*row)["status"]];
+      }
+      progress_.show_progress(row_count_ + error_count_, error_count_);
+    }
+  }
+
+  // Empty if the file already has the row.
+  Result<StudyRow> create_row(const std::filesystem::path& scan) {
+    StudyRow row = {{"scan", format_text_cell(scan.string())},
+                    {"model", format_text_cell(options_.model_name)},
+                    {"model_version", version_}};
+    Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
+    if (contents.is_ok()) {
+      row["file_sha256"] =
+          fmt::format("{:02x}", fmt::join(model::compute_digest({model::view_as_bytes(*contents)}), ""));
+    } else if (contents.get_error().code != ErrorCode::kInvalidArgument) {
+      return contents.get_error();
+    }
+    if (match_existing_row(row["file_sha256"], row["scan"])) {
+      return StudyRow();
+    }
+    if (contents.is_ok()) {
+      TWINFER_RETURN_IF_ERROR(add_attributes(*contents, row));
+    }
+    Result<Json> request =
+        contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();
+    if (!request.is_ok() && request.get_error().code == ErrorCode::kInvalidArgument) {
+      add_exclusion(request.get_error(), row);
+      return row;
+    }
+    TWINFER_RETURN_IF_ERROR(request);
+    TWINFER_ASSIGN_OR_RETURN(const Json result, wait_for_result(*std::move(request)));
+    add_result(result, row);
+    return row;
+  }
+
+  // A row also matches under another path if its own is not listed, as after a move of the directory.
+  bool match_existing_row(const std::string& digest, const std::string& name) {
+    const std::lock_guard lock(mutex_);
+    return !unmatched_rows_.extract({digest, name}).empty() || !unmatched_rows_.extract({digest, ""}).empty();
+  }
+
+  Status add_attributes(std::string_view contents, StudyRow& row) {
+    if (!imaging::is_dicom(contents)) {
+      return {};
+    }
+    const Result<DicomAttributes> attributes = decoders_.read_dicom_attributes(contents);
+    if (!attributes.is_ok()) {  // The gateway names the cause of an unreadable file.
+      return attributes.get_error().code == ErrorCode::kInvalidArgument ? Status() : attributes.get_error();
+    }
+    const DicomAttributes text = gateway::convert_attributes_to_utf8(*attributes);
+    for (const auto& [name, member] : kAttributeColumns) {
+      row[name] = format_text_cell(text.*member);
+    }
+    return {};
+  }
+
+  Result<Json> submit_scan(std::string contents, const std::string& digest) {
+    return send_with_retries(
+        fmt::format("/v1/models/{}/requests?priority=backfill&version={}", options_.model_name, version_),
+        {{{"Idempotency-Key", fmt::format("study:{}:{}", version_, digest)}}, std::move(contents)},
+        ErrorCode::kInvalidArgument);
+  }
+
+  Result<Json> wait_for_result(Json request) {
+    const std::string target = fmt::format("/v1/requests/{}?wait_s={}", request.value("request_id", ""), kPollSeconds);
+    while (request["status"] == "pending") {
+      TWINFER_ASSIGN_OR_RETURN(request, send_with_retries(target, {.is_post = false}, ErrorCode::kNotFound));
+    }
+    if (request["status"] != "succeeded") {
+      return Error{ErrorCode::kUnavailable, request.value("error", "")};
+    }
+    return request;
+  }
+
+  // Any error but `scan_error_code` concerns every scan, and ends the run.
+  Result<Json> send_with_retries(const std::string& target, const transport::HttpUpload& upload,
+                                 ErrorCode scan_error_code) {
+    for (;; std::this_thread::sleep_for(kRetryDelay)) {
+      Result<Json> response = gateway_.send_request(target, "request_id", kResponseTimeout, upload);
+      const std::lock_guard lock(mutex_);
+      TWINFER_RETURN_IF_ERROR(fatal_status_);
+      const TimePoint now = std::chrono::steady_clock::now();
+      if (response.is_ok() || response.get_error().code == scan_error_code) {
+        last_response_time_ = now;
+        return response;
+      }
+      if (response.get_error().code != ErrorCode::kUnavailable ||
+          now > last_response_time_ + from_seconds(options_.outage_timeout_s)) {
+        fatal_status_ = response.get_error();
+        return response;
+      }
+    }
+  }
+
+  const StudyOptions& options_;
+  const GatewayClient& gateway_;
+  StudyFile& file_;
+  const std::string version_;
+  const std::set<std::filesystem::path>& scans_;
+  imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
+
+  std::mutex mutex_;  // Also guards `file_`.
+  std::set<std::filesystem::path>::const_iterator next_scan_ = scans_.begin();
+  std::multiset<std::pair<std::string, std::string>> unmatched_rows_;  // The digest, and the path if it is listed.
+  TimePoint last_response_time_ = std::chrono::steady_clock::now();
+  Status fatal_status_;
+  std::map<std::string, size_t> counts_;  // By status, which is empty for an existing row.
+  size_t row_count_ = 0;
+  size_t error_count_ = 0;
+  ProgressBar progress_{scans_.size()};
+};
+
+}  // namespace
+
+Status run_study(const StudyOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const GatewayClient gateway, GatewayClient::create(options.gateway));
+  TWINFER_ASSIGN_OR_RETURN(const auto paths, imaging::list_scans(options.paths));
+  std::set scans(paths.begin(), paths.end());
+  TWINFER_ASSIGN_OR_RETURN(StudyFile file, StudyFile::open_file(options.output_path));
+  std::erase_if(scans, [&](const std::filesystem::path& scan) {
+    std::error_code ignored;
+    return std::filesystem::equivalent(scan, options.output_path, ignored);
+  });
+  TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
+  TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kResponseTimeout));
+  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
+  return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
+}
+
+}  // namespace twinfer::cli

@@ -1,0 +1,84 @@
+#include "gateway/access_log.h"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <spdlog/sinks/sink.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "gateway/http/response.h"
+
+namespace twinfer::gateway {
+namespace {
+
+// Keeps a line below journald's limit of 48 KiB.
+constexpr size_t kMaxIdCountPerLine = 1000;
+// A later poll counts as a new read of every result.
+constexpr Duration kMaxPollInterval = std::chrono::minutes(1);
+
+Status append_text(const std::filesystem::path& path, std::string_view text, bool is_synced) {
+  const int descriptor = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  errno = descriptor < 0 ? errno : ENOSPC;  // A short write sets none.
+  const bool is_written = descriptor >= 0 && write(descriptor, text.data(), text.size()) == std::ssize(text) &&
+                          (!is_synced || fdatasync(descriptor) == 0);
+  const int error_number = errno;
+  if (descriptor >= 0) {
+    close(descriptor);
+  }
+  return is_written ? Status()
+                    : make_error(ErrorCode::kIoFailure, "cannot write access_log_file {}: {}", path.string(),
+                                 std::generic_category().message(error_number));
+}
+
+// Bypasses the logger, so that `log_level` drops no entry.
+void write_to_process_log(const std::string& line) {
+  const std::string text = "access " + line;
+  for (const spdlog::sink_ptr& sink : spdlog::default_logger()->sinks()) {
+    sink->log({spdlog::default_logger()->name(), spdlog::level::info, text});
+  }
+}
+
+}  // namespace
+
+std::string format_time(WallTime time) {
+  const int64_t milliseconds = time.time_since_epoch() / std::chrono::milliseconds(1);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(std::time_t{milliseconds / 1000}), milliseconds % 1000);
+}
+
+Status AccessLog::create_file() const { return path_.empty() ? Status() : append_text(path_, "", /*is_synced=*/false); }
+
+void AccessLog::record_event(const Caller& caller, const AccessEvent& event) const {
+  Json entry = {{"time", format_time(get_wall_time())}, {"client", caller.name},  {"address", caller.address},
+                {"protocol", caller.protocol},          {"action", event.action}, {"outcome", event.outcome}};
+  if (!caller.certificate_name.empty()) {
+    entry["certificate"] = caller.certificate_name;
+  }
+  size_t index = 0;
+  do {
+    Json& ids = entry["request_ids"] = Json::array();
+    for (; index < event.request_ids.size() && ids.size() < kMaxIdCountPerLine; ++index) {
+      ids.push_back(event.request_ids[index].to_hex());
+    }
+    const std::string line = format_json(entry);
+    if (path_.empty()) {
+      write_to_process_log(line);
+    } else if (const Status status = append_text(path_, line + '\n', event.is_synced); !status.is_ok()) {
+      spdlog::error("{}", status.get_error().message);
+      write_to_process_log(line);
+    }
+  } while (index < event.request_ids.size());
+}
+
+void AccessLog::record_listing(const Caller& caller, std::vector<RequestId> request_ids) {
+  const TimePoint now = std::chrono::steady_clock::now();
+  std::unique_lock lock(mutex_);
+  std::erase_if(listings_, [&](const auto& entry) { return now > entry.second.time + kMaxPollInterval; });
+  const Listing previous = std::exchange(listings_[caller], {now, request_ids});
+  lock.unlock();
+  std::erase_if(request_ids, [&](RequestId id) { return std::ranges::count(previous.request_ids, id) > 0; });
+  if (!request_ids.empty()) {
+    record_event(caller, {"read", std::move(request_ids)});
+  }
+}
+
+}  // namespace twinfer::gateway

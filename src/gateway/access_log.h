@@ -1,0 +1,54 @@
+// Records who has submitted, read, cancelled or erased which request. It holds no patient identifier and no result.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <mutex>
+
+#include "gateway/request.h"
+
+namespace twinfer::gateway {
+
+struct Caller {
+  std::string protocol;
+  std::string name;  // A token's name, a certificate's common name, or an AE title.
+  std::string address;
+  std::string certificate_name;  // Empty without a client certificate.
+
+  auto operator<=>(const Caller&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
+};
+
+struct AccessEvent {
+  std::string_view action;
+  std::vector<RequestId> request_ids;
+  std::string_view outcome = "ok";
+  bool is_synced = false;  // The entry is on the disk when record_event() returns, if the log has its own file.
+};
+
+// RFC 3339.
+std::string format_time(WallTime time);
+
+// Thread-safe.
+class AccessLog {
+ public:
+  // Entries go to the process's log if `path` is empty or cannot be written. The file is opened for each entry, so it
+  // can be rotated at any time.
+  explicit AccessLog(std::filesystem::path path) : path_(std::move(path)) {}
+
+  Status create_file() const;
+  void record_event(const Caller& caller, const AccessEvent& event) const;
+  // For a list of results that `caller` polls. Records a read of those that its previous poll did not return.
+  void record_listing(const Caller& caller, std::vector<RequestId> request_ids);
+
+ private:
+  struct Listing {
+    TimePoint time;
+    std::vector<RequestId> request_ids;
+  };
+
+  const std::filesystem::path path_;
+  std::mutex mutex_;
+  std::map<Caller, Listing> listings_;
+};
+
+}  // namespace twinfer::gateway

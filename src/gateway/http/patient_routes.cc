@@ -1,0 +1,109 @@
+// Finds, cancels and erases the requests of a patient or study. Identifiers go in the body, since proxies log URLs.
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/http/explanation.h"
+#include "gateway/http/routes.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMaxSelectorBytes = 4096;
+// By IdentifierKind.
+constexpr std::array<std::string_view, 4> kSelectorKeys = {"patient_id", "study_instance_uid", "accession_number",
+                                                           "request_id"};
+constexpr const char* kIssuerKey = "issuer_of_patient_id";
+
+Result<RequestSelector> parse_selector(std::string_view text) {
+  Json body = text.size() <= kMaxSelectorBytes ? Json::parse(text, nullptr, /*allow_exceptions=*/false) : Json();
+  RequestSelector selector;
+  if (body.contains("patient_id") && body.contains(kIssuerKey) && body[kIssuerKey].is_string()) {
+    selector.issuer = normalize_identifier(body[kIssuerKey]);
+    body.erase(kIssuerKey);
+  }
+  const bool has_one_string = body.is_object() && body.size() == 1 && body.front().is_string();
+  const auto* key = has_one_string ? std::ranges::find(kSelectorKeys, body.begin().key()) : kSelectorKeys.end();
+  if (key == kSelectorKeys.end()) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "expected a JSON object of at most {} bytes with one of the strings {}; patient_id may come with {}",
+        kMaxSelectorBytes, fmt::join(kSelectorKeys, ", "), kIssuerKey);
+  }
+  selector.kind = IdentifierKind(key - kSelectorKeys.begin());
+  selector.value = normalize_identifier(body.front());
+  if (selector.value.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} is empty", *key);
+  }
+  if (selector.kind == IdentifierKind::kRequestId) {
+    TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(selector.value));
+    selector.value = id.to_bytes();
+  }
+  return selector;
+}
+
+Result<SearchResult> find_matches(const RouteContext& context, const HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
+  TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
+  return find_requests(context.spool.get_database(), selector);
+}
+
+Result<SearchResult> find_matches_to_change(const RouteContext& context, const HttpRequest& request,
+                                            std::string_view action) {
+  if (!request.is_administrator) {
+    context.service.get_access_log().record_event(request.caller, {.action = action, .outcome = "denied"});
+    return make_error(ErrorCode::kPermissionDenied, "the client {} is not in http.administrators", request.caller.name);
+  }
+  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request));
+  TWINFER_RETURN_IF_ERROR(matches.check_single_patient());
+  return matches;
+}
+
+HttpResponse make_matches_response(const RouteContext& context, const SearchResult& matches) {
+  return make_json_response(explain_matches(matches, context.telemetry.get_state().readiness));
+}
+
+// The log entry precedes the change, so that a crash leaves no change without one.
+Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
+                                  const SearchResult& matches, const std::function<Status()>& change_spool) {
+  const AccessLog& access_log = context.service.get_access_log();
+  access_log.record_event(request.caller, {action, matches.list_request_ids(), "ok", /*is_synced=*/true});
+  if (const Status status = change_spool(); !status.is_ok()) {
+    access_log.record_event(request.caller, {action, matches.list_request_ids(), "incomplete"});
+    return add_context(status.get_error(), "the change may be incomplete, so repeat it");
+  }
+  return make_matches_response(context, matches);
+}
+
+Result<HttpResponse> handle_search(const RouteContext& context, HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches(context, request));
+  context.service.get_access_log().record_event(request.caller, {"find", matches.list_request_ids()});
+  return make_matches_response(context, matches);
+}
+
+Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches_to_change(context, request, "cancel"));
+  matches.exclusions.clear();
+  std::erase_if(matches.requests, [](const FoundRequest& match) { return !match.is_pending() && !match.report; });
+  return apply_change(context, request, "cancel", matches, [&] {
+    return cancel_requests(context.spool.get_database(), matches.list_request_ids(),
+                           make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name));
+  });
+}
+
+Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
+  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
+  return apply_change(context, request, "erase", matches, [&]() -> Status {
+    TWINFER_RETURN_IF_ERROR(erase_requests(context.spool.get_database(), matches));
+    context.service.notify_erasure(matches.list_request_ids());
+    return {};
+  });
+}
+
+}  // namespace
+
+void add_patient_routes(HttpServer& server, const RouteContext& context) {
+  using enum HttpServer::Method;
+  server.add_route(kPost, "/v1/requests/find", create_handler(context, handle_search));
+  server.add_route(kPost, "/v1/requests/cancel", create_handler(context, handle_cancellation));
+  server.add_route(kPost, "/v1/requests/erase", create_handler(context, handle_erasure));
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,87 @@
+#include "gateway/spool/identifier_index.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr uint64_t kMaxExpiredCount = 250;
+
+std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
+  return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
+}
+
+std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
+  const wire::ImageIdentifiers& image = exclusion.identifiers();
+  std::string text = "exclusion";
+  for (const std::string& part : {image.patient_id(), image.issuer_of_patient_id(), image.study_instance_uid(),
+                                  image.accession_number(), exclusion.model_name(), exclusion.cause()}) {
+    text += fmt::format(":{}:{}", part.size(), part);
+  }
+  return transaction.get_key().compute_keyed_digest(text);
+}
+
+}  // namespace
+
+void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  for (const auto& [kind, value] : {std::pair(IdentifierKind::kPatientId, identifiers.patient_id()),
+                                    {IdentifierKind::kStudyInstanceUid, identifiers.study_instance_uid()},
+                                    {IdentifierKind::kAccessionNumber, identifiers.accession_number()}}) {
+    if (!value.empty()) {
+      transaction.execute_statement("INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING",
+                                    {compute_identifier_digest(transaction, kind, value), id});
+    }
+  }
+}
+
+std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
+                                          const std::string& after_id, size_t max_count) {
+  std::vector<std::string> ids;
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT id FROM identifiers WHERE digest = ?1 AND id > ?2 ORDER BY id LIMIT ?3",
+                              {compute_identifier_digest(transaction, kind, value),
+                               std::max(after_id, std::string(1, '\0')), max_count})) {
+    ids.push_back(row[0].bytes);
+  }
+  return ids;
+}
+
+void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
+  wire::SpoolState& state = transaction.get_state();
+  const std::string id = compute_exclusion_id(transaction, exclusion);
+  const SqlRows rows = transaction.query_rows("SELECT record FROM exclusions WHERE id = ?1", {id});
+  const auto previous = rows.empty() ? std::nullopt : open_exclusion(transaction, id, rows[0][0].bytes);
+  if (rows.empty()) {
+    state.set_exclusion_count(state.exclusion_count() + 1);
+    index_identifiers(transaction, id, exclusion.identifiers());
+  }
+  exclusion.set_submission_count(previous ? previous->submission_count() + 1 : 1);
+  exclusion.set_time_us(state.database_time_us());
+  transaction.execute_statement(
+      "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
+      {id, state.exclusion_count(), transaction.get_clock_us(),
+       transaction.get_key().seal_value("exclusions", id, exclusion.SerializeAsString())});
+}
+
+std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id,
+                                              std::string_view sealed) {
+  const std::optional<std::string> serialized = transaction.get_key().open_value("exclusions", id, sealed);
+  wire::Exclusion exclusion;
+  return serialized && exclusion.ParseFromString(*serialized) ? std::optional(exclusion) : std::nullopt;
+}
+
+void delete_exclusion(Transaction& transaction, const std::string& id) {
+  transaction.execute_statement("DELETE FROM exclusions WHERE id = ?1", {id});
+  transaction.execute_statement("DELETE FROM identifiers WHERE id = ?1", {id});
+}
+
+void delete_expired_exclusions(Transaction& transaction, Duration retention) {
+  // A difference that wraps around is bound as a negative integer.
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT id FROM exclusions WHERE time_us < ?1 UNION ALL SELECT id FROM exclusions WHERE "
+                              "number <= ?2 LIMIT ?3",
+                              {transaction.get_clock_us() - to_microseconds(retention),
+                               transaction.get_state().exclusion_count() - kMaxExclusionCount, kMaxExpiredCount})) {
+    delete_exclusion(transaction, row[0].bytes);
+  }
+}
+
+}  // namespace twinfer::gateway

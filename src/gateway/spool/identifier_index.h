@@ -1,0 +1,27 @@
+// The table `identifiers`, which finds requests and exclusions by keyed digests, and the table `exclusions`.
+#pragma once
+
+#include "gateway/spool/spool_database.h"
+
+namespace twinfer::gateway {
+
+// The values are part of the stored digests.
+enum class IdentifierKind : uint8_t { kPatientId = 0, kStudyInstanceUid = 1, kAccessionNumber = 2, kRequestId = 3 };
+
+inline constexpr uint64_t kMaxExclusionCount = 100'000;
+
+// `id` is that of a request or of an exclusion.
+void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
+// The first ids above `after_id`.
+std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
+                                          const std::string& after_id, size_t max_count);
+
+// Sets the time and the count.
+void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
+// Absent if it is damaged.
+std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);
+void delete_exclusion(Transaction& transaction, const std::string& id);
+// Deletes some of those that are older than `retention`, or than the last kMaxExclusionCount.
+void delete_expired_exclusions(Transaction& transaction, Duration retention);
+
+}  // namespace twinfer::gateway

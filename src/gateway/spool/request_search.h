@@ -1,0 +1,52 @@
+// Finds, cancels and erases the requests of one patient or study. See docs/patients.md.
+//
+// Each function runs in short transactions, so that other scans are not delayed. After an error, repeat the search.
+#pragma once
+
+#include "gateway/spool/identifier_index.h"
+#include "gateway/spool/report_queue.h"
+
+namespace twinfer::gateway {
+
+struct RequestSelector {
+  IdentifierKind kind = IdentifierKind::kPatientId;
+  std::string value;                  // With kRequestId, the id's bytes.
+  std::optional<std::string> issuer;  // Of the patient ID. Absent: any.
+};
+
+struct UndeliveredReport {
+  std::optional<HoldCause> hold_cause;
+  uint64_t refusal_count = 0;
+  std::string last_error;
+};
+
+struct FoundRequest {
+  RequestId id;
+  bool is_damaged = false;      // `stored` is then empty.
+  wire::SpooledRequest stored;  // Without its logits.
+  std::string model_name;
+  bool is_leased = false;
+  std::optional<UndeliveredReport> report;
+
+  bool is_pending() const { return !is_damaged && RequestState(stored.state()) == RequestState::kPending; }
+};
+
+struct SearchResult {
+  // Oldest first. Unless a request id is selected, also those that they supersede, which may name a wrong patient.
+  std::vector<FoundRequest> requests;
+  std::map<std::string, wire::Exclusion> exclusions;  // By id.
+  bool has_unindexed_requests = false;                // The spool has some from an earlier format.
+  std::string report_outage;
+
+  std::vector<RequestId> list_request_ids() const;
+  // kFailedPrecondition if the matches belong to several patients.
+  Status check_single_patient() const;
+};
+
+Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector);
+// Fails those that are pending with `cause`, and deletes the undelivered reports. No failure is reported to the PACS.
+Status cancel_requests(SpoolDatabase& database, std::span<const RequestId> ids, const Error& cause);
+// Deletes every row of the requests and exclusions. The outcome of a running request is then discarded.
+Status erase_requests(SpoolDatabase& database, const SearchResult& matches);
+
+}  // namespace twinfer::gateway

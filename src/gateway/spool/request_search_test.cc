@@ -1,0 +1,166 @@
+#include "gateway/spool/request_search.h"
+
+#include "base/file.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+class RequestSearchTest : public testing::SpoolFixture {
+ protected:
+  RequestId add_scan(const std::string& patient_id, const RequestOptions& options, const std::string& issuer = "") {
+    NewRequest request = create_request(options);
+    request.origin.mutable_identifiers()->set_patient_id(patient_id);
+    request.origin.mutable_identifiers()->set_issuer_of_patient_id(issuer);
+    return spool_->add_request(request)->record.id;
+  }
+  RequestId add_scan(const std::string& patient_id) { return add_scan(patient_id, {.delivery_context = patient_id}); }
+
+  void add_exclusion(const std::string& patient_id) {
+    wire::Exclusion exclusion;
+    exclusion.mutable_identifiers()->set_patient_id(patient_id);
+    run_in_transaction([&](Transaction& transaction) { store_exclusion(transaction, exclusion); });
+  }
+
+  SearchResult find_patient(const std::string& patient_id, const std::optional<std::string>& issuer = {}) {
+    return *find_requests(spool_->get_database(), {IdentifierKind::kPatientId, patient_id, issuer});
+  }
+  void erase_patient(const std::string& patient_id) {
+    ASSERT_TRUE(erase_requests(spool_->get_database(), find_patient(patient_id)).is_ok());
+  }
+  SqlRows query_rows(const std::string& query) {
+    SqlRows rows;
+    run_in_transaction([&](Transaction& transaction) { rows = transaction.query_rows(query); });
+    return rows;
+  }
+};
+
+TEST_F(RequestSearchTest, ErasureRemovesRequestsInEveryStateAndRestoresTheCounters) {
+  add_scan("erased");
+  deliver_reports();
+  add_scan("erased");
+  const RequestId held_id = add_scan("erased");
+  run_in_transaction([&](Transaction& transaction) {
+    ReportQueue::hold_report(transaction, held_id.to_bytes(), HoldCause::kPossibleCorrection);
+  });
+  end_pending_requests();
+  const LeasedReport leased_report = claim_report().value();
+  for (size_t index = 0; index < 70; ++index) {  // Several batches.
+    add_scan("erased");
+  }
+  const LeasedRequest running = claim_requests().at(0);
+  add_exclusion("erased");
+  ASSERT_EQ(find_patient("erased").requests.size(), 73);
+
+  erase_patient("erased");
+  EXPECT_FALSE(store_outcome(running, compute_reference(running.record)));
+  EXPECT_FALSE(*spool_->get_reports().start_delivery(leased_report, "reference"));
+  for (const char* table : {"requests", "pending", "inputs", "queues", "reports", "identifiers", "exclusions"}) {
+    EXPECT_THAT(query_rows(fmt::format("SELECT 1 FROM {}", table)), IsEmpty()) << table;
+  }
+  const SpoolUsage usage = *spool_->run_maintenance();
+  EXPECT_THAT((std::array{usage.undelivered_count, usage.held_count}), ElementsAre(0, 0));
+  run_in_transaction([](Transaction& transaction) { EXPECT_EQ(transaction.get_state().used_bytes(), 0); });
+}
+
+TEST_F(RequestSearchTest, CorrectionIsFoundWithTheRequestThatNamedTheWrongPatient) {
+  const RequestId wrong_id = add_scan("wrong", {.identity = {"wrong", "1.2.3"}, .input_seed = 1});
+  const RequestId correct_id = add_scan("correct", {.identity = {"correct", "1.2.3"}, .input_seed = 1});
+  EXPECT_THAT(find_patient("correct").list_request_ids(), UnorderedElementsAre(wrong_id, correct_id));
+  EXPECT_TRUE(find_patient("correct").check_single_patient().is_ok());
+  EXPECT_THAT(find_patient("wrong").list_request_ids(), ElementsAre(wrong_id));
+}
+
+TEST_F(RequestSearchTest, IssuersDistinguishPatientsWithOneId) {
+  const RequestId first_id = add_scan("1", {}, "");
+  const RequestId second_id = add_scan("1", {}, "clinic");
+  EXPECT_EQ(find_patient("1").check_single_patient().get_error().code, ErrorCode::kFailedPrecondition);
+  EXPECT_THAT(find_patient("1", "").list_request_ids(), ElementsAre(first_id));
+  EXPECT_THAT(find_patient("1", "clinic").list_request_ids(), ElementsAre(second_id));
+}
+
+TEST_F(RequestSearchTest, IndexAndExclusionsExpireWithTheResults) {
+  add_scan("patient");
+  deliver_reports();
+  add_exclusion("patient");
+  add_exclusion("patient");
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  ASSERT_EQ(find_patient("patient").exclusions.size(), 1);
+  EXPECT_EQ(find_patient("patient").exclusions.begin()->second.submission_count(), 2);
+  advance_clock(options_.retention + std::chrono::seconds(1));
+  EXPECT_EQ(spool_->run_maintenance()->used_bytes, 0);
+  EXPECT_THAT(query_rows("SELECT id FROM identifiers UNION ALL SELECT id FROM exclusions"), IsEmpty());
+}
+
+TEST_F(RequestSearchTest, OnlyTheLastExclusionsAreKept) {
+  add_exclusion("old");
+  run_in_transaction([](Transaction& transaction) {
+    transaction.get_state().set_exclusion_count(kMaxExclusionCount);
+    transaction.renew_leases();
+  });
+  add_exclusion("new");
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  EXPECT_EQ(find_patient("old").exclusions.size(), 0);
+  EXPECT_EQ(find_patient("new").exclusions.size(), 1);
+}
+
+TEST_F(RequestSearchTest, HistoryKeepsTheFirstAndLastAttemptsOfAllLeases) {
+  add_scan("patient");
+  for (uint32_t pair_id = 0; pair_id < 20; ++pair_id) {
+    wire::EvaluationHistory history;
+    history.set_attempt_count(1);
+    history.add_attempts()->set_pair_id(pair_id);
+    ASSERT_TRUE(spool_->exchange_work({.released_leases = {{claim_requests().at(0).lease, history}}}).is_ok());
+  }
+  const wire::EvaluationHistory history = find_patient("patient").requests.at(0).stored.history();
+  std::vector<uint32_t> pair_ids;
+  std::ranges::transform(history.attempts(), std::back_inserter(pair_ids), &wire::EvaluationHistory::Attempt::pair_id);
+  EXPECT_EQ(history.attempt_count(), 20);
+  EXPECT_THAT(pair_ids, ElementsAre(0, 1, 2, 3, 12, 13, 14, 15, 16, 17, 18, 19));
+}
+
+using SqliteErasureTest = RequestSearchTest;
+
+// Records grow with their outcomes and reports, so SQLite moves them between pages before they are erased.
+TEST_F(SqliteErasureTest, NoFileKeepsARecordOrAnIdentifierDigest) {
+  constexpr size_t kPatientCount = 600;
+  std::multimap<std::string, std::string> values;  // By request id.
+  const auto collect_values = [&] {
+    for (const SqlRow& row :
+         query_rows("SELECT id, digest FROM identifiers UNION ALL SELECT id, substr(record, 13, 16) "
+                    "FROM requests UNION ALL SELECT request_id, context FROM reports")) {
+      values.emplace(row[0].bytes, row[1].bytes);
+    }
+  };
+  for (size_t index = 0; index < kPatientCount; ++index) {
+    add_scan(std::to_string(index));
+  }
+  collect_values();
+  end_pending_requests();
+  collect_values();
+  deliver_reports();
+  collect_values();
+  for (size_t index = 0; index < kPatientCount; index += 2) {
+    erase_patient(std::to_string(index));
+  }
+  for (const SqlRow& row : query_rows("SELECT id FROM requests")) {
+    values.erase(row[0].bytes);
+  }
+  ASSERT_GE(values.size(), kPatientCount);
+  for (const auto& entry : std::filesystem::directory_iterator(directory_)) {
+    const std::string contents = *read_file(entry.path(), 1 << 30);
+    EXPECT_EQ(std::ranges::count_if(
+                  values, [&](const auto& value) { return contents.find(value.second) != std::string::npos; }),
+              0)
+        << entry.path();
+  }
+  reopen_spool();  // Checks every page.
+  EXPECT_EQ(spool_->list_recent(kPatientCount)->size(), kPatientCount / 2);
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

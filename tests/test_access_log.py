@@ -1,0 +1,78 @@
+"""Named clients and the access log."""
+
+import json
+
+from conftest import wait_until
+from harness.dicom_files import encode_dataset
+from harness.json_lines import parse_json_lines
+from mock_pacs import create_scan, start_reporting_gateway
+
+TOKENS = {name: f"secret-of-the-client-{name}" for name in ["ris", "privacy.officer", "token-3"]}
+
+
+def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cluster_on_each_spool, tmp_path):
+    token_lines = [f"{name} {token}".removeprefix("token-3 ") for name, token in TOKENS.items()]
+    (tmp_path / "tokens").write_text("\n".join(token_lines))
+    log_file = tmp_path / "access.jsonl"
+    settings = [f"http.token_file={tmp_path}/tokens", f"access_log_file={log_file}"]
+    settings.append('http.administrators=["privacy.officer"]')
+    with start_reporting_gateway(run_twinfer, start_cluster_on_each_spool, tmp_path, settings) as gateway:
+
+        def send_request(client, path, body=None):
+            headers = {"Authorization": f"Bearer {TOKENS[client]}", "Content-Type": "application/dicom"}
+            return gateway.send_request(path, body, headers)
+
+        def run_command(client, operation):
+            (tmp_path / "token").write_text(f"{client} {TOKENS[client]}\r\n")
+            arguments = ["--patient-id", "TESTID4711", "--token-file", tmp_path / "token", "--json"]
+            return gateway.run_requests_command(operation, *arguments, check=False)
+
+        def take_entries():
+            """Moves the file, as logrotate does."""
+            text = log_file.rename(tmp_path / "rotated").read_text()
+            assert not any(secret in text for secret in ["TESTID4711", "secret-of", "1.2.826"])
+            entries = parse_json_lines(text)
+            assert all(entry["address"] == "127.0.0.1" for entry in entries)
+            return [
+                (*(entry[key] for key in ["client", "protocol", "action", "outcome"]), *entry["request_ids"])
+                for entry in entries
+            ]
+
+        upload_id = send_request("ris", "/v1/models/chest/infer", encode_dataset(create_scan())).json["request_id"]
+        send_request("token-3", f"/v1/requests/{upload_id}")
+        for _ in range(3):
+            send_request("privacy.officer", "/v1/status")
+        assert gateway.send_request(f"/v1/requests/{upload_id}").status == 401
+        with gateway.open_association("UNKNOWN") as association:
+            assert not association.is_established
+        assert take_entries() == [
+            ("ris", "http", "submit", "accepted", upload_id),
+            ("ris", "http", "read", "ok", upload_id),
+            ("token-3", "http", "read", "ok", upload_id),
+            ("privacy.officer", "http", "read", "ok", upload_id),
+            ("anonymous", "http", "connect", "denied"),
+            ("UNKNOWN", "dicom", "connect", "denied"),
+        ]
+
+        gateway.store_scans([create_scan(1)])
+        wait_until(lambda: "deliver_report" in log_file.read_text())
+        gateway.cluster.kill_node("pair0-party0")
+        send_request("ris", "/dicomweb/studies", encode_dataset(create_scan(2)))
+        send_request("ris", "/dicomweb/studies", b"unreadable")
+        ids = [request["request_id"] for request in json.loads(run_command("ris", "find").stdout)["requests"]]
+        assert "not in http.administrators" in run_command("ris", "erase").stderr
+        assert [run_command("privacy.officer", operation).returncode for operation in ["cancel", "erase"]] == [0, 0]
+        assert sorted(take_entries()) == [
+            ("PACS", "dicom", "deliver_report", "ok", ids[1]),
+            ("STORESCU", "dicom", "submit", "accepted", ids[1]),
+            ("privacy.officer", "http", "cancel", "ok", ids[2]),
+            ("privacy.officer", "http", "erase", "ok", *ids),
+            ("ris", "http", "erase", "denied"),
+            ("ris", "http", "find", "ok", *ids),
+            ("ris", "http", "submit", "accepted", ids[2]),
+            ("ris", "http", "submit", "invalid"),
+        ]
+
+        log_file.mkdir()
+        send_request("ris", "/dicomweb/studies", b"unreadable")
+        assert [entry["client"] for entry in gateway.read_access_entries()] == ["ris"]

@@ -1,0 +1,173 @@
+"""`twinfer study`: interruptions, versions, and the text in its CSV file."""
+
+import csv
+import io
+import shutil
+import signal
+import subprocess
+
+import pytest
+from conftest import wait_until
+from gateway_client import compute_references
+from harness.dicom_files import write_dataset
+from mock_pacs import create_scan, start_reporting_gateway
+from small_models import compile_linear_model, write_scans
+
+SCAN_COUNT = 310
+SERVER = "pair0-party0"
+
+
+def list_arguments(gateway, scans, output, *flags):
+    return ["study", scans, "--model", "chest", "--output", output, "--gateway-url", gateway.url, *flags]
+
+
+def read_rows(path):
+    with path.open(encoding="utf-8-sig", newline="") as file:
+        return list(csv.DictReader(file, strict=True))
+
+
+def select_scores(row):
+    return {name.removeprefix("score_"): float(value) for name, value in row.items() if name.startswith("score_")}
+
+
+def check_interrupted_study(run_twinfer, twinfer_binary, gateway, model, scans, directory):
+    """Kills the command twice and the gateway once, and activates another version meanwhile. Returns the rows."""
+    cluster, output = gateway.cluster, directory / "study.csv"
+    version = cluster.publish_model(model)
+    arguments = list_arguments(gateway, scans, output, "--concurrency", "8")
+    for row_count in [40, 120]:
+        with subprocess.Popen([twinfer_binary, *arguments]) as study:
+            try:
+                wait_until(lambda count=row_count: output.exists() and output.read_bytes().count(b"\n") > count, 600)
+            finally:
+                study.kill()
+        assert study.returncode == -signal.SIGKILL
+        output.write_bytes(output.read_bytes()[:-700])  # As after a power loss.
+    wait_until(
+        lambda: (
+            gateway.get_metric("ended_requests_total") == gateway.get_metric('submissions_total{outcome="accepted"}')
+        ),
+        120,
+    )
+    cluster.kill_node("gateway0")
+    assert "Connection refused" in run_twinfer(*arguments, check=False).stderr
+    cluster.publish_model(compile_linear_model(run_twinfer, directory, "chest", seed=2))
+    cluster.restart_node("gateway0")
+    run_twinfer(*arguments)
+    assert f"{SCAN_COUNT} already in" in run_twinfer(*arguments).stdout
+
+    rows = read_rows(output)
+    references = compute_references(run_twinfer, model, [scans])
+    assert len(rows) == SCAN_COUNT
+    assert {row["scan"]: select_scores(row) for row in rows} == {
+        str(path): result["scores"] for path, result in references.items()
+    }
+    assert {row["model_version"] for row in rows} == {version}
+    assert cluster.get_metric(SERVER, "twinfer_accepted_attempts_total") == SCAN_COUNT
+    assert {gateway.wait_for_result(row["request_id"])["priority"] for row in rows} == {"backfill"}
+    assert (gateway.pacs.offered_reports, gateway.get_metric("undelivered_result_count")) == ([], 0)
+    return rows
+
+
+def test_interrupted_study_repeats_no_scan(run_twinfer, twinfer_binary, start_cluster_on_each_spool, tmp_path):
+    (tmp_path / "scans").mkdir()
+    datasets = [create_scan(seed, PatientID=f"{seed:05}") for seed in range(SCAN_COUNT)]
+    for dataset in datasets:
+        write_dataset(dataset, tmp_path / "scans" / dataset.PatientID)
+    model = compile_linear_model(run_twinfer, tmp_path, "chest", seed=1)
+
+    def start_slow_cluster(**flags):
+        return start_cluster_on_each_spool(**flags | {"round_trip_ms": 40})
+
+    with start_reporting_gateway(run_twinfer, start_slow_cluster, tmp_path, ["canary_fraction=0"]) as gateway:
+        rows = check_interrupted_study(run_twinfer, twinfer_binary, gateway, model, tmp_path / "scans", tmp_path)
+    assert {
+        (row["scan"][-5:], row["patient_id"], row["study_instance_uid"], row["sop_instance_uid"]) for row in rows
+    } == {
+        (dataset.PatientID, dataset.PatientID, dataset.StudyInstanceUID, dataset.SOPInstanceUID) for dataset in datasets
+    }
+
+
+@pytest.fixture(scope="module")
+def gateway(run_twinfer, start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("study")
+    settings = ["canary_fraction=0", "http.max_body_mib=1"]
+    with start_reporting_gateway(run_twinfer, start_cluster, directory, settings) as running_gateway:
+        yield running_gateway
+
+
+@pytest.mark.filterwarnings("ignore:Invalid value for VR")
+def test_patient_text_stays_text_and_bad_files_get_their_cause(run_twinfer, gateway, tmp_path):
+    cases = [  # The character set, the name, and its cell if that differs.
+        ("ISO_IR 100", 'Müller, "Jo"^O\'Neil', None),
+        ("ISO_IR 144", "Иванов^Иван", None),
+        (["", "ISO 2022 IR 87"], "Yamada^Tarou=山田^太郎", None),
+        ("GB18030", "王^小东", None),
+        ("ISO_IR 192", "=1+1", "'=1+1"),
+        ("ISO_IR 192", "@SUM(1);-2", "'@SUM(1);'-2"),
+        ("ISO_IR 192", "a\r\n=b", "a\\x0d\\x0a=b"),
+    ]
+    for index, (character_set, name, _) in enumerate(cases):
+        write_dataset(create_scan(index, SpecificCharacterSet=character_set, PatientName=name), tmp_path / str(index))
+    write_dataset(create_scan(ViewPosition="LL", PatientID="+49"), tmp_path / "a_lateral")
+    for name, contents in [("b_empty", b""), ("c_large", bytes(20 << 20)), ("d_text", b"notes")]:
+        (tmp_path / name).write_bytes(contents)
+    arguments = list_arguments(gateway, tmp_path, tmp_path / "study.csv")
+    assert "7 succeeded, 4 excluded" in run_twinfer(*arguments).stdout
+    assert "11 scans" in run_twinfer(*arguments).stdout
+    *rows, lateral, empty, large, text = sorted(read_rows(tmp_path / "study.csv"), key=lambda row: row["scan"])
+    assert [row["patient_name"] for row in rows] == [cell or name for _, name, cell in cases]
+    assert (lateral["status"], lateral["patient_id"], lateral["score_finding_0"]) == ("excluded", "'+49", "")
+    for row, cause in [(lateral, "ineligible (view)"), (empty, "empty"), (large, "max_body_mib"), (text, "PNG")]:
+        assert cause in row["error"]
+    assert (tmp_path / "study.csv").stat().st_mode & 0o077 == 0
+
+
+def test_file_that_was_saved_again_resumes_or_is_refused_unchanged(run_twinfer, gateway, tmp_path):
+    scans, output = write_scans(tmp_path / "scans", 4), tmp_path / "study.csv"
+    shutil.copy(scans / "000.png", scans / "copy.png")
+    run_twinfer(*list_arguments(gateway, scans, output))
+    rows = read_rows(output)
+    attempt_count = gateway.cluster.get_metric(SERVER, "twinfer_accepted_attempts_total")
+    arguments = list_arguments(gateway, scans.rename(tmp_path / "moved"), output)
+
+    def save_rows(saved_rows, encoding="utf-8", **dialect):
+        text = io.StringIO()
+        csv.writer(text, **dialect).writerows([rows[0].keys(), *(row.values() for row in saved_rows)])
+        output.write_bytes(text.getvalue().rstrip().encode(encoding))
+
+    save_rows(reversed(rows[1:]), quoting=csv.QUOTE_ALL, lineterminator="\n")
+    assert "4 already in" in run_twinfer(*arguments).stdout
+    assert sorted(row["request_id"] for row in read_rows(output)) == sorted(row["request_id"] for row in rows)
+    for changed_rows, options, message in [
+        ([rows[0] | {"score_finding_0": "0.1"}, *rows[1:]], {}, "line 2 does not match"),
+        (rows, {"delimiter": ";"}, "comma-separated header"),
+        (rows, {"encoding": "utf-16"}, "comma-separated header"),
+    ]:
+        save_rows(changed_rows, **options)
+        contents = output.read_bytes()
+        assert message in run_twinfer(*arguments, check=False).stderr
+        assert output.read_bytes() == contents
+    output.unlink()
+    assert "5 succeeded" in run_twinfer(*arguments).stdout
+    assert gateway.cluster.get_metric(SERVER, "twinfer_accepted_attempts_total") == attempt_count
+
+
+def test_running_study_outlasts_a_restart_and_resumes_a_cancelled_scan(run_twinfer, twinfer_binary, gateway, tmp_path):
+    for seed in range(3):
+        write_dataset(create_scan(seed, PatientID=f"RESTART{seed}"), tmp_path / str(seed))
+    arguments = list_arguments(gateway, tmp_path, tmp_path / "study.csv")
+    assert gateway.send_request("/v2/models/chest").status == 200
+    gateway.cluster.kill_node(SERVER)
+    with subprocess.Popen([twinfer_binary, *arguments], stderr=subprocess.PIPE, text=True) as study:
+        try:
+            wait_until(lambda: gateway.get_metric("pending_request_count") == 3)
+            gateway.run_requests_command("cancel", "--patient-id", "RESTART1")
+            gateway.cluster.kill_node("gateway0")
+            gateway.cluster.restart_nodes([SERVER, "gateway0"])
+            error = study.communicate(timeout=120)[1]
+        finally:
+            study.kill()
+    assert all(text in error for text in [f"{tmp_path}/1: cancelled by anonymous", "1 scans have no row"])
+    assert "2 already in" in run_twinfer(*arguments).stdout
+    assert len(read_rows(tmp_path / "study.csv")) == 3
