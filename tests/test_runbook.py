@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 from conftest import edit_file, parse_logits, wait_until
-from gateway_client import send_http_request
+from gateway_client import create_certificate, send_http_request
 from runbook_fleet import SECTIONS, Fleet
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
@@ -323,6 +323,10 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
     clients = Clients(fleet, run_twinfer, tmp_path)
     first_file_flags = ["--cluster", fleet.root / "ward/cluster.toml", *fleet.get_client_flags("ward")[2:]]
 
+    def infer_with_first_file():
+        output = run_twinfer("infer", clients.scans, "--model", "linear", "--json", *first_file_flags).stdout
+        assert parse_logits(output) == clients.expected_logits
+
     def wait_for_gateway(serial_number):
         expected = {"hospital": "clinic", "name": "ward", "software_version": run_twinfer("--version").stdout.strip()}
         expected |= {"pairs_serial_number": serial_number, "pair_update_error": ""}
@@ -338,8 +342,7 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
         wait_until(lambda: clients.query_nodes()["pair1-party0"]["pool_bundle_count"] > 0)
         fleet.run_section("Drain a pair", "editor", PAIR_ID="0")
         fleet.apply_cluster_file(old_names)
-        output = run_twinfer("infer", clients.scans, "--model", "linear", "--json", *first_file_flags).stdout
-        assert parse_logits(output) == clients.expected_logits
+        infer_with_first_file()
         fleet.run_section("Apply a cluster file", "ward")  # A reload of the first file keeps the update.
         fleet.stop_nodes(*old_names)
         wait_for_results()
@@ -349,6 +352,7 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
         wait_for_gateway(3)
     fleet.run_section("Restart a node", "ward")
     assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
+    infer_with_first_file()
     assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
     assert (fleet.root / "ward/data").exists() == (spool == "sqlite")
 
@@ -385,6 +389,24 @@ def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_an
     edit_file(fleet.cluster_file, f'{cluster_id}"\nserial_number = 1', 'staging"\nserial_number = 7')
     fleet.sign_pairs()
     apply_and_expect(2, f"the update is for another cluster than {cluster_id}")
+
+
+def test_pairs_are_signed_by_a_replaced_ca_and_by_an_intermediate_ca(fleet):
+    def sign_pairs():
+        fleet.send_file("editor", "cluster.toml", "operator0")
+        assert "signed by both operators" in fleet.run_section("Sign the pairs", "operator0").stdout
+
+    fleet.sign_pairs()
+    fleet.edit_cluster_file("Replace a CA", "operator0")
+    fleet.edit_cluster_file("Remove the previous CA", "operator0")
+    sign_pairs()
+
+    directory = fleet.root / "operator0"
+    root_files = [shutil.move(directory / name, directory / f"root-{name}") for name in ("ca.key", "ca.crt")]
+    _, certificate = create_certificate(directory, "ca", issuer=root_files)
+    sign_pairs()
+    edit_file(fleet.cluster_file, re.escape(root_files[1].read_text()), certificate.read_text())
+    sign_pairs()
 
 
 def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, run_twinfer, tmp_path):

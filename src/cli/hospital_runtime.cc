@@ -1,9 +1,15 @@
 #include "cli/hospital_runtime.h"
 
+#include "base/file.h"
 #include "cli/client_credentials.h"
 #include "cli/scan_output.h"
 
 namespace twinfer::cli {
+namespace {
+
+constexpr size_t kMaxPairUpdateBytes = size_t{1} << 20;
+
+}  // namespace
 
 Result<client::Client*> HospitalRuntime::add_client(const identity::CredentialFiles& credential_files,
                                                     const client::ClientOptions& options) {
@@ -36,7 +42,21 @@ Status HospitalRuntime::reload_cluster(const std::filesystem::path& cluster_path
 
 Status HospitalRuntime::apply_pair_update(const std::string& signed_update) {
   TWINFER_ASSIGN_OR_RETURN(config::ClusterConfig cluster, config::apply_pair_update(cluster_, signed_update));
+  const Status storage =
+      pair_update_path_.empty() ? Status() : write_file_durably(pair_update_path_, signed_update, 0644);
+  if (!storage.is_ok()) {
+    fmt::print(stderr, "warning: the pairs have changed, and only this run knows the new ones: {}\n",
+               storage.get_error().message);
+  }
   return set_cluster(std::move(cluster));
+}
+
+void HospitalRuntime::keep_pair_updates(const std::filesystem::path& cluster_path) {
+  const std::filesystem::path path = cluster_path.string() + ".pairs";
+  if (const Result<std::string> stored_update = read_file(path, kMaxPairUpdateBytes); stored_update.is_ok()) {
+    std::ignore = apply_pair_update(*stored_update);  // The cluster file may be newer.
+  }
+  pair_update_path_ = path;
 }
 
 Status HospitalRuntime::set_cluster(config::ClusterConfig cluster) {

@@ -23,6 +23,8 @@ class HospitalRuntime final : public config::ClusterOwner {
   Status apply_pair_update(const std::string& signed_update) override;
   SystemEventLoop& get_loop() { return loop_; }
 
+  // Applies the pair update that an earlier run stored in `<cluster_path>.pairs`, and stores later ones there.
+  void keep_pair_updates(const std::filesystem::path& cluster_path);
   // The client lives as long as the runtime.
   Result<client::Client*> add_client(const identity::CredentialFiles& credential_files,
                                      const client::ClientOptions& options);
@@ -40,6 +42,7 @@ class HospitalRuntime final : public config::ClusterOwner {
   Status set_cluster(config::ClusterConfig cluster);
 
   config::ClusterConfig cluster_;
+  std::filesystem::path pair_update_path_;
   SystemEventLoop loop_;
   transport::IoThreads io_threads_;
   std::vector<Hospital> hospitals_;

@@ -170,6 +170,7 @@ Status run_infer(const InferOptions& options) {
                                  ? options.concurrency
                                  : std::min(kScansPerPair * cluster.pairs.size(), kMaxDefaultConcurrency);
   HospitalRuntime runtime(std::move(cluster), 1);
+  runtime.keep_pair_updates(options.hospital.cluster_path);
   const client::ClientOptions client_options = {.max_request_count = concurrency};
   TWINFER_ASSIGN_OR_RETURN(client::Client * client, runtime.add_client(credentials.front(), client_options));
   return InferRun(options, runtime.get_loop(), *client, std::move(scans), concurrency).classify_scans(version_id);

@@ -56,6 +56,7 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
   }
   node::SignalWatcher signals({SIGHUP});
   HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
+  runtime.keep_pair_updates(options.hospital.cluster_path);
   const size_t request_count = requests.size();
   LoadRun run(runtime, models, std::move(requests), from_seconds(options.hospital.deadline_s), std::move(gateways));
   TWINFER_RETURN_IF_ERROR(run.connect_clients(credentials));
