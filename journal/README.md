@@ -58,6 +58,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Background traffic](background-traffic.md)
 - [An idle pair's first scan](first-scan.md)
 - [The shaper lost link time on a busy machine](link-shaper.md)
+- [A packet-level link for the benchmarks](packet-link.md)
 - [One bounded cache for large buffers](buffer-cache.md)
 - [Bounding a plan's memory](plan-memory.md)
 - [Choosing a dealer, and when an order fails](dealer-selection.md)
@@ -100,6 +101,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [What the audit can see](ledger-audit.md)
 - [Slow recovery, and second copies](recovery.md)
 - [The unit and the dashboard, on real services](systemd-unit.md)
+- [The layout of the server, and one Python harness](source-layout.md)
 - [A clean Debian 12, and the guides as written](clean-install.md)
 
 ## Tests and reviews

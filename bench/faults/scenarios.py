@@ -238,10 +238,10 @@ def run_cut(settings: Settings) -> Json:
     }
 
 
-def run_schedules(settings: Settings, pair_count: int, load_share: float, schedules: list[list[Json]]) -> Json:
+def run_schedules(settings: Settings, pair_count: int, load_fraction: float, schedules: list[list[Json]]) -> Json:
     """Runs the schedules at the same time. Each starts a fault about every 16 s."""
     duration_s = 24 + 16 * len(schedules[0])
-    trace = generate_trace(load_share * pair_count * settings.capacity_scans_per_s, duration_s, settings.seed)
+    trace = generate_trace(load_fraction * pair_count * settings.capacity_scans_per_s, duration_s, settings.seed)
     with (
         settings.start_cluster(pair_count, "--dealers", 4, has_taps=settings.has_taps) as cluster,
         ThreadPoolExecutor() as executor,
