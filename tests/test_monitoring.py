@@ -63,6 +63,7 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
     sample_names = set(re.findall(r"(?m)^\w+", pages))
     sample_names.add("twinfer_gateway_certificate_expiry_timestamp_seconds")  # See test_gateway_access.py.
     sample_names.add("twinfer_gateway_dicom_report_attempts_total")  # Needs a PACS, so test_gateway_dicom.py reads it.
+    sample_names |= {"twinfer_model_servable", "twinfer_gateway_request_seconds_bucket"}  # The next test has a model.
     sample_names.add("twinfer_gateway_canary_verdict")  # Needs a fault, so faults/test_canaries.py reads it.
     assert (
         set(re.findall(r"(?<![:\w])(?:twinfer|process)_\w+", (PROMETHEUS_FILES / "rules.yml").read_text()))
@@ -84,6 +85,9 @@ def test_prometheus_counts_the_scans_and_answers_every_dashboard_query(cluster, 
         364 < seconds / 86400 < 365 for seconds in query("twinfer_certificate_expiry_timestamp_seconds - time()")
     )
 
+    for expected_count in (1, 2):  # A rate needs two samples.
+        Gateway(cluster).send_request("/v1/models/linear/infer", (scans / f"00{expected_count}.png").read_bytes())
+        wait_until(lambda count=expected_count: query("sum(twinfer_gateway_request_seconds_count)") == [count])
     dashboard = json.loads((REPOSITORY / "deploy/grafana/dashboard.json").read_text())
     for target in [target for panel in dashboard["panels"] for target in panel["targets"]]:
         expression = target["expr"].replace("$instance", ".+").replace("$__rate_interval", "5m")
@@ -94,5 +98,11 @@ def test_prometheus_counts_the_scans_and_answers_every_dashboard_query(cluster, 
         os.kill(cluster.get_node(dealer)["pid"], signal.SIGKILL)
     assert "the triple pool is empty" in run_twinfer(*arguments, "--deadline-s", 1, "--json", check=False).stdout
     wait_until(lambda: query('ALERTS{alertname="TwinferTripleSupplyShort"}'))
+    wait_until(lambda: query('ALERTS{alertname="TwinferModelLacksSupply", model="linear"}'), timeout_s=60)
+    Gateway(cluster).submit_scan(scans / "000.png", model="linear")
     wait_until(lambda: query("min(instance:twinfer_pool_time_to_empty:seconds)") == [0], timeout_s=90)
     wait_until(lambda: len(query('ALERTS{alertname="TwinferNodeDown"}')) == 2)
+    wait_until(lambda: query('ALERTS{alertname="TwinferGatewayBacklog"}'), timeout_s=120)
+    cluster.restart_nodes(["dealer0", "dealer1"])
+    wait_until(lambda: query('ALERTS{alertname="TwinferGatewayLatencyHigh"}'), timeout_s=60)
+    wait_until(lambda: not query('ALERTS{alertname=~"TwinferGatewayBacklog|TwinferModelLacksSupply"}'))

@@ -205,3 +205,12 @@ def test_a_model_is_ready_only_with_both_shares_and_supply_and_a_node_needs_no_m
         (cluster.get_node_directory("pair0-party1") / f"data/models/{version}.share").unlink()
         cluster.restart_node("pair0-party1")
         wait_for_model_state(503, [0, 0])
+
+
+def test_models_that_a_pair_loads_only_on_demand_are_ready(start_cluster, run_twinfer, tmp_path):
+    names = [f"linear{index}" for index in range(6)]
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        for name in names:
+            cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, name))
+        gateway = Gateway(cluster)
+        wait_until(lambda: all(gateway.send_request(f"/v2/models/{name}/ready").status == 200 for name in names))

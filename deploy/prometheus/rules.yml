@@ -17,6 +17,9 @@ groups:
           < -deriv(twinfer_pool_bundle_count[1m]) / 2
       - record: instance:twinfer_attempt_seconds:p99_5m
         expr: histogram_quantile(0.99, rate(twinfer_attempt_seconds_bucket[5m]))
+      - record: instance:twinfer_gateway_request_seconds:p99_5m
+        expr: >
+          histogram_quantile(0.99, sum without (priority) (rate(twinfer_gateway_request_seconds_bucket{priority!="backfill"}[5m])))
       - record: instance:twinfer_cpu_utilisation:rate1m
         expr: rate(process_cpu_seconds_total[1m]) / twinfer_available_cores
 
@@ -116,6 +119,21 @@ groups:
         expr: twinfer_unserved_model_count > 0
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} does not serve a model whose activation is revoked or rejected"}
+      - alert: TwinferModelLacksSupply
+        expr: twinfer_model_servable == 0 and ignoring (model) twinfer_ready == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks the share or the bundles for model {{ $labels.model }}"}
+      - alert: TwinferGatewayLatencyHigh
+        expr: instance:twinfer_gateway_request_seconds:p99_5m > 3
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 time from acceptance to result at {{ $labels.instance }} exceeds 3 s"}
+      - alert: TwinferGatewayBacklog
+        expr: max without (priority) (twinfer_gateway_oldest_pending_age_seconds{priority!="backfill"}) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A live scan has waited at {{ $labels.instance }} for {{ $value | humanizeDuration }}"}
       - alert: TwinferGatewayLacksModel
         expr: sum without (interface) (increase(twinfer_gateway_submissions_total{outcome="unknown_model"}[15m])) > 0
         labels: {severity: critical}

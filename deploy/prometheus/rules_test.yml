@@ -19,6 +19,47 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The triple pool of a will be empty in 1m 0s"}
 
+  - name: a model without supply alerts only on a ready server
+    interval: 10s
+    input_series:
+      - {series: 'twinfer_model_servable{instance="a", model="chest"}', values: '1x5 0x20'}
+      - {series: 'twinfer_model_servable{instance="a", model="knee"}', values: '0x5 1x20'}
+      - {series: 'twinfer_model_servable{instance="b", model="chest"}', values: '0x25'}
+      - {series: 'twinfer_ready{instance="a"}', values: '1x25'}
+      - {series: 'twinfer_ready{instance="b"}', values: '0x25'}
+    alert_rule_test:
+      - {alertname: TwinferModelLacksSupply, eval_time: 150s}
+      - alertname: TwinferModelLacksSupply
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: a, model: chest, severity: critical}
+            exp_annotations: {summary: "a lacks the share or the bundles for model chest"}
+
+  - name: slow and waiting live scans alert, and a backfill does not
+    interval: 1m
+    input_series:
+      - {series: 'twinfer_gateway_request_seconds_bucket{instance="g", priority="live", le="3"}', values: '0+95x10'}
+      - {series: 'twinfer_gateway_request_seconds_bucket{instance="g", priority="live", le="5"}', values: '0+100x10'}
+      - {series: 'twinfer_gateway_request_seconds_bucket{instance="g", priority="live", le="+Inf"}', values: '0+100x10'}
+      - {series: 'twinfer_gateway_request_seconds_bucket{instance="h", priority="backfill", le="5"}', values: '0x10'}
+      - {series: 'twinfer_gateway_request_seconds_bucket{instance="h", priority="backfill", le="+Inf"}', values: '0+100x10'}
+      - {series: 'twinfer_gateway_oldest_pending_age_seconds{instance="g", priority="live"}', values: '0+60x10'}
+      - {series: 'twinfer_gateway_oldest_pending_age_seconds{instance="h", priority="live"}', values: '2x10'}
+      - {series: 'twinfer_gateway_oldest_pending_age_seconds{instance="h", priority="backfill"}', values: '0+60x10'}
+    alert_rule_test:
+      - {alertname: TwinferGatewayLatencyHigh, eval_time: 4m}
+      - alertname: TwinferGatewayLatencyHigh
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {instance: g, severity: warning}
+            exp_annotations: {summary: "The p99 time from acceptance to result at g exceeds 3 s"}
+      - {alertname: TwinferGatewayBacklog, eval_time: 2m}
+      - alertname: TwinferGatewayBacklog
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: {instance: g, severity: critical}
+            exp_annotations: {summary: "A live scan has waited at g for 4m 0s"}
+
   - name: a revoked activation and a failed canary alert at once
     interval: 10s
     input_series:
