@@ -85,6 +85,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Resends, and sharing the pairs among a gateway's requests](resends-and-dispatch.md)
 - [Priorities and quotas at the gateway's interfaces](gateway-quotas.md)
 - [The gateway's HTTP server](gateway-http.md)
+- [Finding, explaining and erasing a patient's requests](patient-requests.md)
+- [A validation study that resumes](validation-study.md)
 - [The HTTP library](http-library.md)
 - [The gateway's DICOM interface](dicom-gateway.md)
 - [Delivering reports](report-delivery.md)

@@ -214,7 +214,6 @@ def test_explanation_of_a_failover_has_both_attempts_and_no_result(run_twinfer, 
         assert (first["pair_id"], first["acceptance_s"], last["pair_id"], last["error"]) == (0, None, 1, None)
         output = gateway.run_requests_command("explain", "--request-id", slow["request_id"]).stdout
         assert all(text in output for text in ["attempt on pair 0", "attempt on pair 1", "<- longest"])
-        print(output)
 
 
 def test_invalid_selector_changes_nothing(run_twinfer, start_cluster, tmp_path):

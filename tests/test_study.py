@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from conftest import wait_until
-from gateway_client import compute_references
+from gateway_client import compile_chest_model, compute_references
 from harness.dicom_files import write_dataset
 from mock_pacs import create_scan, start_reporting_gateway
 from small_models import compile_linear_model, write_scans
@@ -86,6 +86,14 @@ def test_interrupted_study_repeats_no_scan(run_twinfer, twinfer_binary, start_cl
     } == {
         (dataset.PatientID, dataset.PatientID, dataset.StudyInstanceUID, dataset.SOPInstanceUID) for dataset in datasets
     }
+
+
+def test_interrupted_study_of_the_real_scans(
+    run_twinfer, twinfer_binary, start_cluster_on_each_spool, shared_data, tmp_path
+):
+    model, _ = compile_chest_model(run_twinfer, tmp_path, 16)
+    with start_reporting_gateway(run_twinfer, start_cluster_on_each_spool, tmp_path, ["canary_fraction=0"]) as gateway:
+        check_interrupted_study(run_twinfer, twinfer_binary, gateway, model, shared_data / "scans/test", tmp_path)
 
 
 @pytest.fixture(scope="module")

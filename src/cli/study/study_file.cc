@@ -1,6 +1,7 @@
 #include "cli/study/study_file.h"
 
 #include <absl/strings/str_replace.h>
+#include <csv.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
@@ -29,18 +30,17 @@ std::string format_line(std::vector<std::string> values) {
 }
 
 std::vector<std::string> split_line(std::string_view line) {
-  std::vector<std::string> values(1);
-  bool is_quoted = false;
-  char previous = 0;
-  for (const char character : line) {
-    is_quoted ^= character == '"';
-    if (character == ',' && !is_quoted) {
-      values.emplace_back();
-    } else if (character != '"' || (is_quoted && previous == '"')) {
-      values.back() += character;
-    }
-    previous = character;
-  }
+  const auto add_value = [](void* data, size_t size, void* values) {
+    static_cast<std::vector<std::string>*>(values)->emplace_back(static_cast<const char*>(data), size);
+  };
+  std::vector<std::string> values;
+  csv_parser parser{};
+  TWINFER_CHECK(csv_init(&parser, 0) == 0);
+  csv_set_space_func(&parser, [](unsigned char) { return 0; });  // Spaces belong to the value.
+  csv_parse(&parser, line.data(), line.size(), add_value, nullptr, &values);
+  csv_fini(&parser, add_value, nullptr, &values);
+  csv_free(&parser);
+  values.resize(std::max<size_t>(values.size(), 1));
   return values;
 }
 
