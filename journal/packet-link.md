@@ -27,8 +27,9 @@ least round trip of 30.0 to 30.4 ms, and lost the stated fraction of the packets
 | 0.1%, 2 ms | 79, 83, 79 | 87, 78, 75 | 72, 75, 66 |
 | Packets over 1 ms late | At most 0.25% | At most 0.32% | 0.4 to 9.2% |
 
-On the middle row this link is a quarter slower. We did not find the cause. Our guess is that kernel timestamps keep an unpaced
-sender's bursts, which a reader that takes the time itself spreads out.
+On the middle row this link is a quarter slower, and we did not find the cause. Two guesses were wrong. Over six more seeds the
+means were 201 Mbit/s for this link and 257 for the prototype. Taking each frame's time at its read, in place of the kernel's
+timestamp, gave 200. Coalescing 16 packets as the prototype does, in place of 9, gave 175.
 
 The product paces its traffic. Its build with BBR, without dealers, ran ResNet-18 at 0.5 scans/s for 60 s on shared cores:
 
