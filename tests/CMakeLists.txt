@@ -31,7 +31,7 @@ endfunction()
 
 if(NOT TWINFER_SANITIZERS)
   add_mutant_binary(reversed_digits protocol/gates/comparison.cc "(bit_count + index)" "(bit_count + digit_count - 1 - index)")
-  add_mutant_binary(reversed_ot_digits protocol/ot_gates/digit_planner.cc "(rest + index)" "(rest + count - 1 - index)")
+  add_mutant_binary(reversed_ot_digits protocol/ot_gates/digit_planner.cc "rise + index" "rise + count - 1 - index")
   # Differs only for tensors with 7 rows, which the known answer's program lacks.
   add_mutant_binary(rare_gate protocol/steps/nonlinear_steps.cc "uses_adder(builder) ? create_adder_requantize"
                     "input.value.shape.height == 7 ? create_adder_requantize")

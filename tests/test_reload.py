@@ -74,6 +74,18 @@ def test_dealers_are_added_drained_and_removed_without_a_failure(cluster, run_lo
     assert cluster.get_metric("pair0-party0", "twinfer_sessions_total") == 1
 
 
+def test_another_link_profile_needs_a_restart_of_the_servers_but_not_of_the_dealers(cluster, run_load):
+    edit_file(cluster.file, r"round_trip_ms = .*", "round_trip_ms = 500")
+    assert "refused the reload" in cluster.run_command("reload", check=False).stderr
+    assert "a change of [link]" in (cluster.get_node_directory("pair0-party0") / "log").read_text()
+    with run_load():
+        names = ["pair0-party0", "pair0-party1"]
+        cluster.stop_nodes(names, signal.SIGTERM)
+        cluster.restart_nodes(names)
+        for leader in ("pair0-party0", "pair1-party0"):
+            wait_for_increase(cluster, leader, SUCCEEDED)
+
+
 def test_a_pair_drains_and_returns_without_a_failure(cluster, run_load, run_twinfer):
     with run_load():
         wait_for_increase(cluster, "pair1-party0", SUCCEEDED)

@@ -56,11 +56,11 @@ void compare_requantize_gates(const std::map<size_t, Layer>& layers_by_node) {
     });
   };
   print_table_header("The other requantize layers");
-  for (const uint64_t weight : {0, 4, 6, 12, 32}) {
-    print_gate(fmt::format("Tables, online bit weight {}{}", weight, weight == kOnlineBitWeight ? " (default)" : ""),
-               [&](const RequantizeWidths& widths) {
-                 return create_requantize_gate(widths, choose_requantize_digits(widths, weight));
-               });
+  for (const uint64_t weight : {2, 4, 6, 12, 24}) {
+    const CostWeights weights{.dealer_bit = 2 * kOnlineBitCost / weight};
+    print_gate(fmt::format("Tables, online bit weight {}{}", weight,
+                           weights.dealer_bit == CostWeights().dealer_bit ? " (default)" : ""),
+               [&](const RequantizeWidths& widths) { return create_requantize_gate(widths, weights); });
   }
   print_uses("Narrow output, then extend", create_narrow_gate_and_extension);
   for (const unsigned digit_bits : {4, 3, 2, 1}) {
@@ -131,7 +131,7 @@ void compare_pooling_forms(const Layer& layer, const model::Node& pool, const ri
 
   const unsigned shift = layer.widths.shift;
   const unsigned truncated_bits = raw_bits - shift;
-  const GateUse truncate{create_truncate_gate(shift, truncated_bits), layer.element_count, kAllowed};
+  const GateUse truncate{create_truncate_gate({shift, truncated_bits}), layer.element_count, kAllowed};
   const GateUse clamp{
       create_requantize_gate({layer.widths.input_bits - shift, 0, layer.widths.activation_bits, wide_bits}), row_count};
   const auto [column, row] = use_rectify(truncated_bits, truncated_bits, kPropagated);
@@ -154,7 +154,7 @@ void measure_narrow_pool(const Layer& layer, const ring::Shape& pool_shape, cons
   relu.is_parallel = true;
   print_table_header("Max pool and its requantize layer");
   print_table_row("Narrow pool",
-                  {{create_truncate_gate(layer.widths.shift, bits), layer.element_count, kAllowed},
+                  {{create_truncate_gate({layer.widths.shift, bits}), layer.element_count, kAllowed},
                    column,
                    relu,
                    column,

@@ -53,7 +53,8 @@ std::vector<BuildDifference> compare_builds(const std::vector<const wire::NodeSt
     } else {
       for (const auto& [version, digest] : nodes[index]->plan_digests()) {
         if (!is_most_common(plan_counts.at({evaluation.known_answer(), version}), digest, false)) {
-          differences[index].description = fmt::format("its build derives another plan for model version {}", version);
+          differences[index].description =
+              fmt::format("its build derives another plan for model version {}, or its [link] differs", version);
         }
       }
     }

@@ -100,10 +100,10 @@ void print_table(const model::Manifest& manifest, const protocol::Plan& plan, co
 
 Status run_inspect(const InspectOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto model, model::read_model_file(options.model_path));
-  TWINFER_ASSIGN_OR_RETURN(const auto plan, protocol::create_plan(model.manifest.program));
-  TWINFER_ASSIGN_OR_RETURN(const auto two_party,
-                           create_planned_model(model, protocol::Mode::kPair, options.hardware.server_core_count));
-  (options.prints_json ? print_json : print_table)(model.manifest, *plan, *two_party, options);
+  TWINFER_ASSIGN_OR_RETURN(const auto with_dealers,
+                           create_planned_model(model, protocol::Mode::kDealer, options.hardware));
+  TWINFER_ASSIGN_OR_RETURN(const auto two_party, create_planned_model(model, protocol::Mode::kPair, options.hardware));
+  (options.prints_json ? print_json : print_table)(model.manifest, *with_dealers->served->plan, *two_party, options);
   return {};
 }
 

@@ -68,6 +68,7 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   };
   add_number("--round-trip-ms", hardware.round_trip_ms, 0, 1e4, "Between the servers of a pair");
   add_number("--bandwidth-mbit-s", hardware.bandwidth_mbit_s, 0.1, 1e6, "Payload rate within a pair, each way");
+  add_number("--latency-target-s", hardware.latency_target_s, 0.001, 1e9, "For the p99 at the peak");
   add_number("--loss-percent", hardware.loss_percent, 0, 1, "Packet loss within a pair, each way");
   add_number("--dealer-bandwidth-mbit-s", hardware.dealer_bandwidth_mbit_s, 0.1, 1e6,
              "Payload rate that one dealer can send, and that one server can receive from dealers");
@@ -139,8 +140,8 @@ double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware) {
 
 // A pair is two queues. Scans wait for each other's online phase. They wait for bundles and weight masks only once the
 // backlog of those exceeds the pool.
-double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, double latency_target_s) {
-  const double max_wait_s = latency_target_s - predict_idle_latency_s(cost, hardware);
+double predict_pair_rate(const ScanCost& cost, const Hardware& hardware) {
+  const double max_wait_s = hardware.latency_target_s - predict_idle_latency_s(cost, hardware);
   if (max_wait_s <= 0) {
     return 0;
   }

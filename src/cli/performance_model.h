@@ -11,6 +11,7 @@ namespace twinfer::cli {
 struct Hardware {
   double round_trip_ms = 30;
   double bandwidth_mbit_s = 1000;
+  double latency_target_s = 3;
   double loss_percent = 0;  // Of the packets, each way.
   size_t server_core_count = 8;
   size_t dealer_core_count = 8;
@@ -46,7 +47,7 @@ double predict_idle_latency_s(const ScanCost& cost, const Hardware& hardware);
 // Scans per second at saturation, whatever the latency.
 double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware);
 double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware);
-// The highest rate of Poisson arrivals at which one pair's p99 latency is within `latency_target_s`; 0 if none is.
-double predict_pair_rate(const ScanCost& cost, const Hardware& hardware, double latency_target_s);
+// The highest rate of Poisson arrivals at which one pair's p99 latency is within the target; 0 if none is.
+double predict_pair_rate(const ScanCost& cost, const Hardware& hardware);
 
 }  // namespace twinfer::cli

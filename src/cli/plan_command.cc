@@ -26,7 +26,6 @@ struct PlanOptions {
   double peak_scans_per_s = 0;
   std::optional<size_t> pair_count;
   double scans_per_day = 200'000;
-  double latency_target_s = 3;
   double transfer_price_per_gb = 0.02;
   double dealer_transfer_price_per_gb = 0;
   bool prints_json = false;
@@ -43,7 +42,7 @@ double predict_server_memory_bytes(const supply::SuppliedModel& model, const Pla
   const config::ServerConfig defaults;
   const double capacity = predict_pair_capacity(cost, options.hardware);
   const double running_count =
-      std::clamp<double>(std::ceil(capacity * options.latency_target_s), 1, defaults.max_running_scan_count);
+      std::clamp<double>(std::ceil(capacity * options.hardware.latency_target_s), 1, defaults.max_running_scan_count);
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());
   const double bundle_bytes =
       (cost.bundle_bytes[0] + cost.bundle_bytes[1]) / 2.0 + mask_bytes / options.hardware.scans_per_weight_mask;
@@ -65,13 +64,13 @@ double predict_dealer_memory_bytes(const protocol::Plan& plan, size_t pair_count
 
 Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mode, const PlanOptions& options) {
   const Hardware& hardware = options.hardware;
-  TWINFER_ASSIGN_OR_RETURN(const auto model, create_planned_model(compiled, mode, hardware.server_core_count));
+  TWINFER_ASSIGN_OR_RETURN(const auto model, create_planned_model(compiled, mode, hardware));
   const ScanCost cost(*model);
-  const double pair_rate = predict_pair_rate(cost, hardware, options.latency_target_s);
+  const double pair_rate = predict_pair_rate(cost, hardware);
   if (pair_rate * kMaxPairCount < options.peak_scans_per_s) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "no fleet meets --latency-target-s {}: one scan on an idle pair takes {:.2f} s, with {} flights",
-                      options.latency_target_s, predict_idle_latency_s(cost, hardware), cost.flight_count);
+                      options.hardware.latency_target_s, predict_idle_latency_s(cost, hardware), cost.flight_count);
   }
   const auto min_pair_count = static_cast<size_t>(std::ceil(options.peak_scans_per_s / pair_rate));
   const size_t pair_count = options.pair_count.value_or(add_spares(min_pair_count));
@@ -139,7 +138,6 @@ void add_plan_command(CLI::App& parent) {
   command.add_option("--pairs", options->pair_count, "Plan for this many pairs, instead of the minimum and its spares")
       ->check(CLI::Range(1.0, kMaxPairCount).description(""));
   add_number("--scans-per-day", options->scans_per_day, 0, "For the daily traffic")->capture_default_str();
-  add_number("--latency-target-s", options->latency_target_s, 0.001, "For the p99 at the peak")->capture_default_str();
   add_number("--price-per-gb", options->transfer_price_per_gb, 0, "Between the regions, in any currency")
       ->capture_default_str();
   add_number("--dealer-price-per-gb", options->dealer_transfer_price_per_gb, 0,

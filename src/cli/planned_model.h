@@ -1,13 +1,15 @@
 // A model's plan in one mode, with what the supply of its bundles adds, for `model inspect` and `plan`.
 #pragma once
 
+#include "cli/performance_model.h"
 #include "model/manifest.h"
 #include "supply/supplied_model.h"
 
 namespace twinfer::cli {
 
-// As a server with default settings and `worker_count` workers would hold the model.
+// As a server with default settings on `hardware` would hold the model.
 Result<std::shared_ptr<const supply::SuppliedModel>> create_planned_model(const model::CompiledModel& compiled,
-                                                                          protocol::Mode mode, size_t worker_count);
+                                                                          protocol::Mode mode,
+                                                                          const Hardware& hardware);
 
 }  // namespace twinfer::cli

@@ -5,5 +5,5 @@ add_library(twinfer_onnx INTERFACE)
 target_compile_definitions(twinfer_onnx INTERFACE ONNX_NAMESPACE=onnx ONNX_ML=1)
 target_link_libraries(twinfer_onnx INTERFACE ${ONNX_PROTO_LIBRARY} protobuf::libprotobuf)
 find_library(CSV_LIBRARY csv REQUIRED)
-twinfer_add_module(compiler LIBRARIES twinfer_model twinfer_onnx Eigen3::Eigen ${CSV_LIBRARY}
+twinfer_add_module(compiler LIBRARIES twinfer_protocol twinfer_onnx Eigen3::Eigen ${CSV_LIBRARY}
                    TEST_LIBRARIES twinfer_base_testing)

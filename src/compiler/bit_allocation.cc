@@ -4,14 +4,12 @@
 #include <cmath>
 #include <map>
 
-#include "compiler/gate_costs.h"
 #include "compiler/rewrites.h"
+#include "protocol/cost_model.h"
 
 namespace twinfer::compiler {
 namespace {
 
-// In the unit of gate_costs.h.
-constexpr double kConvolutionInputCost = 8.8;
 constexpr int kExactInputBits = 8;
 constexpr int kMaxActivationBits = 20;
 // Layers with at least this share of the largest weight variance get residuals in one step.
@@ -79,13 +77,14 @@ int estimate_residual_bit_budget(const Graph& graph, const GraphNode& convolutio
   for (NodeIndex input = convolution.inputs[0]; graph.nodes[input].is_pool(); input = graph.nodes[input].inputs[0]) {
     sum *= graph.nodes[input].kind == NodeKind::kAveragePool ? get_common_divisor(graph.nodes[input]) : 1;
   }
-  return get_max_residual_sum_bits(convolution) - std::ilogb(sum) - 1;
+  return kMaxResidualSumBits - std::ilogb(sum) - 1;
 }
 
 std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity) {
   const std::vector<NodeIndex> roots = find_roots(graph);
   const std::vector<std::vector<NodeIndex>> channel_sources = find_channel_sources(graph);
   const std::vector<double> opened_element_counts = count_opened_elements(graph);
+  const protocol::WidthCosts& costs = protocol::get_width_costs();
   std::vector<Layer> layers(graph.nodes.size());
   for (NodeIndex index = 0; index < graph.nodes.size(); ++index) {
     if (sensitivity.squared_gradients[index].size() > 0) {
@@ -100,10 +99,10 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
     const std::vector<NodeIndex>& sources = channel_sources[node.inputs[0]];
     Layer& layer = layers[roots[index]];
     if (node.is_activation()) {
-      layer.accumulator_cost += kRequantizeCost * node.shape.get_element_count();
+      layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
       layer.activation_gain = 1;
     } else if (node.kind == NodeKind::kConvolution) {
-      layer.accumulator_cost += kConvolutionInputCost * opened_element_counts[node.inputs[0]];
+      layer.accumulator_cost += costs.opened_bit * opened_element_counts[node.inputs[0]];
       const WeightHessian& hessian = sensitivity.hessians.at(index);
       layer.bias_gain += kBiasVarianceFactor * hessian.get_bias_gain() + (node.bias.rows() > 1 ? 1 : 0);
       const ChannelVector channel_gains = hessian.compute_noise_gains() / ranges[node.inputs[0]].square();
@@ -119,7 +118,7 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
       const auto& [rows, columns] = node.window;
       for (const NodeIndex source : sources) {
         layers[source].activation_cost +=
-            kComparisonCost * node.get_position_count() * ((rows.size - 1) * columns.stride + columns.size - 1);
+            costs.compared_bit * node.get_position_count() * ((rows.size - 1) * columns.stride + columns.size - 1);
       }
     }
     for (const NodeIndex input : node.inputs) {

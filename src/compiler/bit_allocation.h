@@ -12,8 +12,8 @@ struct Precision {
   int accumulator_bits = 0;
   // The result has the scale range / 2^activation_bits. The difference is the Requantize's shift.
   int activation_bits = 0;
-  // Each convolution of the tree has a second one, for the rounding errors of its weights, whose result is requantized
-  // and added. That gives precision beyond one 32-bit ring, for three flights and twice the work.
+  // Each convolution of the tree has a second one, for the rounding errors of its weights, whose result is shifted
+  // and added. That gives precision beyond one 32-bit ring, for one to three flights and twice the work.
   bool has_weight_residuals = false;
 };
 
@@ -46,9 +46,8 @@ inline constexpr double kMaxMissRate = 3e-4;
 // The most bits that weight residuals add to a weight.
 inline constexpr int kMaxResidualBits = 8;
 
-// A convolution's products with its weight residuals must provably sum to less than 2 to this power. Their gate clamps
-// at 2^28, which a sum of many terms with unrelated signs does not approach.
-inline int get_max_residual_sum_bits(const GraphNode& node) { return node.weights.rows() >= 256 ? 30 : 28; }
+// A convolution's products with its weight residuals must provably sum to less than 2 to this power.
+inline constexpr int kMaxResidualSumBits = 30;
 
 // Returns the most precise allocation within the limits if none reaches kMaxMissRate.
 BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,

@@ -31,9 +31,9 @@ class HeadroomFitter {
   }
 
   std::vector<int> fit_bits() && {
-    constexpr model::Input kLevels;
-    const model::Interval input = model::get_enforced_range(kLevels);
-    const double level_size = ranges_[0][0] / kLevels.maximum;
+    const model::Input levels = create_input(graph_, 8);
+    const model::Interval input = model::get_enforced_range(levels);
+    const double level_size = ranges_[0][0] / levels.maximum;
     FloatBounds bounds(graph_, static_cast<double>(input.minimum) * level_size,
                        static_cast<double>(input.maximum) * level_size);
     // Terminates: each change multiplies a range by kBoundMargin or more, and the growth is limited.
@@ -125,6 +125,10 @@ std::vector<NodeIndex> find_pooled_stems(const Graph& graph) {
     }
   }
   return stems;
+}
+
+model::Input create_input(const Graph& graph, int bit_count) {
+  return {0, (1 << bit_count) - 1, std::ranges::any_of(graph.nodes, &GraphNode::has_narrow_input)};
 }
 
 std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges) {

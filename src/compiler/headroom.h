@@ -11,6 +11,9 @@ inline constexpr int kMinGateHeadroomBits = 3;  // See model::Requantize.
 // GraphNode::has_narrow_input: behind an activation, proved bounds are far wider than the calibrated ranges.
 std::vector<NodeIndex> find_pooled_stems(const Graph& graph);
 
+// The input is reduced exactly if a stem has a narrow input, because each comparison of its pool then saves 1.6 bits.
+model::Input create_input(const Graph& graph, int bit_count);
+
 // Returns the headroom bits of each activation and output, indexed by node. Widens the ranges of the few channels whose
 // proved bounds would otherwise cost their whole layer another bit.
 std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges);

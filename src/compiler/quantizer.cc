@@ -36,7 +36,7 @@ class Quantizer {
   }
 
   Result<QuantizedGraph> quantize() && {
-    add_node(0, model::Input{0, (1 << precisions_[0].activation_bits) - 1}, {});
+    add_node(0, create_input(graph_, precisions_[0].activation_bits), {});
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
       TWINFER_RETURN_IF_ERROR(update_bounds());
       result_.tensors[index] = lower_node(index);
@@ -172,11 +172,12 @@ class Quantizer {
       }
       DoubleMatrix weights = (fine_weights / factor).array().rint();
       DoubleMatrix residuals = fine_weights - weights * factor;
-      const int sum_bits = std::ilogb(bound_product(node, input, residuals)) + 1;
-      if (sum_bits <= get_max_residual_sum_bits(node)) {
+      // With the rounding offset, and the step that the gate's domain lacks.
+      const int sum_bits = std::ilogb(bound_product(node, input, residuals) + 2 * factor) + 1;
+      if (sum_bits <= kMaxResidualSumBits) {
         return {std::move(weights), bias_correction / factor, std::move(residuals), bits, sum_bits};
       }
-      bits = std::max(0, bits - (sum_bits - get_max_residual_sum_bits(node)));
+      bits = std::max(0, bits - (sum_bits - kMaxResidualSumBits));
     }
   }
 
@@ -187,12 +188,12 @@ class Quantizer {
     std::ranges::fill(parameters.bias, 1 << (split.residual_bits - 1));
     const TensorIndex product =
         add_node(index, model::Convolution{node.window, node.group_count}, {input}, std::move(parameters));
-    const int bits =
-        std::max(std::min(split.residual_sum_bits + 1, kMaxAccumulatorBits) - split.residual_bits, kMinBits);
+    const int bits = split.residual_sum_bits + 1 - split.residual_bits;
     return add_node(index,
                     model::Requantize{.shift = static_cast<uint32_t>(split.residual_bits),
                                       .activation_bits = static_cast<uint32_t>(bits),
-                                      .minimum = -(1 << (bits - 1))},
+                                      .minimum = -(1 << (bits - 1)),
+                                      .is_unclamped = true},
                     {product});
   }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "base/file.h"
+#include "config/link_table.h"
 #include "config/pair_update.h"
 #include "config/table_reader.h"
 
@@ -28,6 +29,8 @@ class ClusterParser {
     for (TableReader& table : root_.read_tables("dealers")) {
       parse_dealer(table);
     }
+    TableReader link = root_.read_table("link");
+    cluster_.link = read_link_profile(link);
     if (root_.has_key("vendor_credentials")) {
       cluster_.vendor_credentials = root_.read_table("vendor_credentials").read_credential_files();
     }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/link_profile.h"
 #include "config/endpoint.h"
 #include "identity/credentials.h"
 #include "identity/trust_store.h"
@@ -44,6 +45,7 @@ struct PairUpdate {
 struct ClusterConfig {
   std::vector<PairEntry> pairs;  // At least one.
   std::vector<DealerEntry> dealers;
+  LinkProfile link;
   identity::TrustStore trust_store;
   PairUpdate pair_update;
   std::map<std::string, Address> address_overrides;  // Of the node file, by node name. Already applied.

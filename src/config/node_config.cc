@@ -95,6 +95,9 @@ Result<NodeConfig> reload_node_config(const NodeConfig& running) {
     table.report_error("cluster_file",
                        "a change between dealers and none changes whom a server trusts, and needs a restart");
   }
+  if (node.identity.role == Role::kServer && node.cluster.link != running.cluster.link) {
+    table.report_error("cluster_file", "a change of [link] changes the models' plans, and needs a restart");
+  }
   TWINFER_RETURN_IF_ERROR(table.get_status());
   // A gateway keeps the pairs of an update that is newer than the file.
   if (auto updated = apply_pair_update(node.cluster, running.cluster.pair_update.signed_update);

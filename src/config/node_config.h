@@ -35,7 +35,7 @@ NodeConfig read_node_keys(TableReader& table, identity::Role role);
 
 // Reads the keys that SIGHUP applies: cluster_file, address_overrides, certificate, private_key and log_level. The
 // other fields stay those of `running`. Fails if the cluster file moves the node to another party or region, or
-// changes whether a server has dealers.
+// changes a server's [link] or whether it has dealers.
 Result<NodeConfig> reload_node_config(const NodeConfig& running);
 
 // Fails unless the cluster file authenticates the node's certificate as the node's identity.

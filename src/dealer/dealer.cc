@@ -293,7 +293,8 @@ void Dealer::start_job(Job& job) {
       leader_order.version_id,
       {leader_order.weight_mask_seed, follower_order.weight_mask_seed},
       leader_order.is_weight_mask_shared ? protocol::WeightUse::kRepeated : protocol::WeightUse::kOnce,
-      leader_order.plan_digest};
+      leader_order.plan_digest,
+      leader_order.link};
   job.generation->version_description = std::move(job.version_description);
   job.generation->seeds = derive_bundle_seeds(leader_order, follower_order, random_);
   for (const Party party : {Party::kLeader, Party::kFollower}) {

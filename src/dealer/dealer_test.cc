@@ -281,6 +281,15 @@ TEST_F(DealerTest, PlanWithAnotherDigestGetsNoCorrections) {
   EXPECT_EQ(dealer_->get_counters().correction_byte_count, 0U);
 }
 
+TEST_F(DealerTest, EachOrderGetsThePlanOfItsLinkProfile) {
+  BundleRequest request = create_request();
+  request.plan = *protocol::create_plan(plan_->program, plan_->mode, SIZE_MAX, {.bandwidth_mbit_s = 100});
+  ASSERT_NE(request.plan->cost.dealer_bytes, plan_->cost.dealer_bytes);
+  EXPECT_TRUE(fetch_halves(0, create_request())[1]->is_ok());
+  EXPECT_TRUE(fetch_halves(1, request)[1]->is_ok());
+  EXPECT_EQ(dealer_->get_counters().correction_byte_count, plan_->cost.dealer_bytes + request.plan->cost.dealer_bytes);
+}
+
 TEST_F(DealerTest, PlanAboveTheMemoryLimitIsRefusedBeforeItIsBuilt) {
   model::Manifest manifest = version_->manifest;
   MaterialCache cache(size_t{128} << 20);

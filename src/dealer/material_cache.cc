@@ -22,7 +22,7 @@ MaterialCache::MaterialCache(size_t memory_limit_bytes)
 
 Result<Material> MaterialCache::load_material(const MaterialKey& key, const std::string& version_description,
                                               TimePoint time) {
-  TWINFER_ASSIGN_OR_RETURN(const auto plan, load_plan(key.version_id, version_description));
+  TWINFER_ASSIGN_OR_RETURN(const auto plan, load_plan(key, version_description));
   if (key.plan_digest != model::view_as_text(plan->digest)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the builds of the dealer and of the servers derive different plans for version {}",
@@ -60,14 +60,15 @@ std::map<ModelVersionId, model::Digest> MaterialCache::get_plan_digests() const 
   const std::lock_guard lock(mutex_);
   std::map<ModelVersionId, model::Digest> digests;
   for (const auto& [version_id, plan] : plans_) {
-    digests[version_id] = plan->digest;
+    digests.emplace(version_id, plan->digest);
   }
   return digests;
 }
 
-std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(ModelVersionId version_id) {
+std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(const MaterialKey& key) {
   const std::lock_guard lock(mutex_);
-  const auto position = std::ranges::find_if(plans_, [&](const auto& entry) { return entry.first == version_id; });
+  const auto position = std::ranges::find_if(
+      plans_, [&](const auto& entry) { return entry.first == key.version_id && entry.second->link == key.link; });
   if (position == plans_.end()) {
     return nullptr;
   }
@@ -75,20 +76,20 @@ std::shared_ptr<const protocol::Plan> MaterialCache::find_plan(ModelVersionId ve
   return position->second;
 }
 
-Result<std::shared_ptr<const protocol::Plan>> MaterialCache::load_plan(ModelVersionId version_id,
+Result<std::shared_ptr<const protocol::Plan>> MaterialCache::load_plan(const MaterialKey& key,
                                                                        const std::string& description) {
-  if (auto plan = find_plan(version_id)) {
+  if (auto plan = find_plan(key)) {
     return plan;
   }
   const std::lock_guard build_lock(build_mutex_);
-  if (auto plan = find_plan(version_id)) {
+  if (auto plan = find_plan(key)) {
     return plan;
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto version, model::parse_version(description, version_id));
-  TWINFER_ASSIGN_OR_RETURN(auto plan,
-                           protocol::create_plan(version->manifest.program, protocol::Mode::kDealer, max_plan_bytes_));
+  TWINFER_ASSIGN_OR_RETURN(const auto version, model::parse_version(description, key.version_id));
+  TWINFER_ASSIGN_OR_RETURN(
+      auto plan, protocol::create_plan(version->manifest.program, protocol::Mode::kDealer, max_plan_bytes_, key.link));
   const std::lock_guard lock(mutex_);
-  plans_.emplace_front(version_id, plan);
+  plans_.emplace_front(key.version_id, plan);
   size_t plan_bytes = 0;
   plans_.remove_if([&](const auto& entry) { return (plan_bytes += entry.second->memory_bytes) > max_plan_bytes_; });
   return plan;

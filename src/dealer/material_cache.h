@@ -19,6 +19,7 @@ struct MaterialKey {
   std::array<Seed, 2> weight_mask_seeds;  // By party.
   protocol::WeightUse weight_mask_use = protocol::WeightUse::kRepeated;
   std::string plan_digest;  // That the servers derived.
+  LinkProfile link;
 };
 
 struct Material {
@@ -49,8 +50,8 @@ class MaterialCache {
     std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
   };
 
-  std::shared_ptr<const protocol::Plan> find_plan(ModelVersionId version_id);
-  Result<std::shared_ptr<const protocol::Plan>> load_plan(ModelVersionId version_id, const std::string& description);
+  std::shared_ptr<const protocol::Plan> find_plan(const MaterialKey& key);
+  Result<std::shared_ptr<const protocol::Plan>> load_plan(const MaterialKey& key, const std::string& description);
   std::shared_ptr<MaskEntry> find_or_add_mask(const MaterialKey& key, size_t byte_count, TimePoint time);
   void erase_oldest_mask();
 

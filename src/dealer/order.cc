@@ -14,6 +14,9 @@ wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& ra
   message.set_is_weight_mask_shared(request.weight_mask_use == protocol::WeightUse::kRepeated);
   message.set_pacing_duration_ms(static_cast<uint32_t>(request.pacing_duration / std::chrono::milliseconds(1)));
   message.set_plan_digest(request.plan->digest.data(), request.plan->digest.size());
+  message.set_link_round_trip_ms(request.plan->link.round_trip_ms);
+  message.set_link_bandwidth_mbit_s(request.plan->link.bandwidth_mbit_s);
+  message.set_link_latency_target_ms(request.plan->link.latency_target_ms);
   const Seed nonce = random.generate_seed();
   message.set_nonce(nonce.bytes.data(), nonce.bytes.size());
   return message;
@@ -30,9 +33,11 @@ Result<Seed> parse_seed(const std::string& field) {
 }
 
 Result<Order> parse_order(const wire::BundleOrder& message) {
-  Order order{.is_weight_mask_shared = message.is_weight_mask_shared(),
-              .pacing_duration = std::chrono::milliseconds(message.pacing_duration_ms()),
-              .plan_digest = message.plan_digest()};
+  Order order{
+      .is_weight_mask_shared = message.is_weight_mask_shared(),
+      .pacing_duration = std::chrono::milliseconds(message.pacing_duration_ms()),
+      .plan_digest = message.plan_digest(),
+      .link = {message.link_round_trip_ms(), message.link_bandwidth_mbit_s(), message.link_latency_target_ms()}};
   TWINFER_ASSIGN_OR_RETURN(order.bundle_id, BundleId::parse_bytes(message.bundle_id()));
   TWINFER_ASSIGN_OR_RETURN(order.session_id, SessionId::parse_bytes(message.session_id()));
   TWINFER_ASSIGN_OR_RETURN(order.version_id, ModelVersionId::parse_bytes(message.version_id()));

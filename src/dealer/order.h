@@ -20,6 +20,7 @@ struct Order {
   Seed nonce;
   Duration pacing_duration{};
   std::string plan_digest;
+  LinkProfile link;
 };
 
 wire::BundleOrder serialize_order(const BundleRequest& request, RandomSource& random);

@@ -113,6 +113,12 @@ class LayoutWriter {
     toml::table file{
         {"format_version", 1},          {"organisations", organisations_}, {"pairs", pairs},
         {"vendor_credentials", vendor}, {"monitor_credentials", monitor},  {"hospital_credentials", hospitals}};
+    // What the shaper does not emulate keeps its default, so that such a cluster runs the usual gates.
+    const LinkProfile link;
+    file.insert("link",
+                toml::table{{"round_trip_ms", options_.round_trip_ms > 0 ? options_.round_trip_ms : link.round_trip_ms},
+                            {"bandwidth_mbit_s",
+                             options_.bandwidth_mbit_s > 0 ? options_.bandwidth_mbit_s : link.bandwidth_mbit_s}});
     if (!dealers.empty()) {
       file.insert("dealers", dealers);
     }

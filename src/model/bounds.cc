@@ -122,9 +122,10 @@ struct BoundsCalculator {
   }
   Result<ChannelBounds> operator()(const MaxPool& /*pool*/) const { return get_input_bounds(); }
   Result<ChannelBounds> operator()(const Requantize& requantize) const {
-    if (size_t{requantize.shift} + requantize.activation_bits + 3 > 32) {
-      return make_error(ErrorCode::kInvalidArgument, "shift {} + activation_bits {} + 3 exceeds 32 bits",
-                        requantize.shift, requantize.activation_bits);
+    if (requantize.get_min_input_bits() > 32) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "shift {} and activation_bits {} need a ring of {} bits, which exceeds 32 bits",
+                        requantize.shift, requantize.activation_bits, requantize.get_min_input_bits());
     }
     const auto apply_gate = [&](int64_t value) {
       return std::clamp<int64_t>(value >> requantize.shift, requantize.minimum,
@@ -200,9 +201,13 @@ Interval get_hull(const ChannelBounds& bounds) {
   return hull;
 }
 
+unsigned count_level_bits(const Input& input) { return get_ceiling_log2(int64_t{input.maximum} - input.minimum + 1); }
+
 Interval get_enforced_range(const Input& input) {
-  const auto level_count =
-      static_cast<int64_t>(std::bit_ceil(static_cast<uint64_t>(int64_t{input.maximum} - input.minimum + 1)));
+  const int64_t level_count = int64_t{1} << count_level_bits(input);
+  if (input.is_reduced_exactly) {
+    return {input.minimum, input.minimum + level_count - 1};
+  }
   return {input.minimum - level_count, input.minimum + 2 * level_count - 2};
 }
 
@@ -233,6 +238,9 @@ Interval get_allowed_range(const Requantize& requantize) {
   const int64_t range_size = int64_t{1} << (requantize.shift + requantize.activation_bits);
   const int64_t half_ring = int64_t{1} << (requantize.input_bits - 1);
   const int64_t offset = requantize.minimum * (int64_t{1} << requantize.shift);
+  if (requantize.is_unclamped) {
+    return {offset, offset + range_size - (int64_t{1} << requantize.shift) - 1};
+  }
   return {offset - half_ring + 2 * range_size, offset + half_ring - range_size - 1};
 }
 
@@ -247,7 +255,7 @@ Interval get_allowed_range(const Output& output) {
 
 uint32_t get_required_input_bits(const Requantize& requantize, Interval input) {
   Requantize candidate = requantize;
-  candidate.input_bits = requantize.shift + requantize.activation_bits + 3;
+  candidate.input_bits = static_cast<uint32_t>(requantize.get_min_input_bits());
   if (candidate.input_bits <= 32) {
     while (candidate.input_bits < 63 && !get_allowed_range(candidate).contains_interval(input)) {
       ++candidate.input_bits;

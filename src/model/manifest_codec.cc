@@ -59,13 +59,14 @@ struct OperationEncoder {
     fields.set_minimum(requantize.minimum);
     fields.set_is_clip(requantize.is_clip);
     fields.set_has_narrow_input(requantize.has_narrow_input);
+    fields.set_is_unclamped(requantize.is_unclamped);
   }
 };
 
-Result<Operation> decode_operation(const wire::ProgramNode& node) {
+Result<Operation> decode_operation(const wire::Manifest& message, const wire::ProgramNode& node) {
   switch (node.operation_case()) {
     case wire::ProgramNode::kInput:
-      return Operation(Input{node.input().minimum(), node.input().maximum()});
+      return Operation(Input{node.input().minimum(), node.input().maximum(), message.is_input_reduced_exactly()});
     case wire::ProgramNode::kConvolution:
       return Operation(Convolution{decode_window(node.convolution().window()), node.convolution().group_count()});
     case wire::ProgramNode::kWeightedSum: {
@@ -85,7 +86,7 @@ Result<Operation> decode_operation(const wire::ProgramNode& node) {
     case wire::ProgramNode::kRequantize: {
       const auto& gate = node.requantize();
       return Operation(Requantize{gate.input_bits(), gate.shift(), gate.activation_bits(), gate.minimum(),
-                                  gate.is_clip(), gate.has_narrow_input()});
+                                  gate.is_clip(), gate.has_narrow_input(), gate.is_unclamped()});
     }
     case wire::ProgramNode::OPERATION_NOT_SET:
       break;
@@ -192,6 +193,11 @@ imaging::Eligibility decode_eligibility(const wire::Manifest::Eligibility& messa
 wire::Manifest encode_manifest(const Manifest& manifest) {
   wire::Manifest message;
   message.set_name(manifest.name);
+  for (const Node& node : manifest.program.nodes) {
+    if (const auto* input_node = std::get_if<Input>(&node.operation)) {
+      message.set_is_input_reduced_exactly(input_node->is_reduced_exactly);
+    }
+  }
   message.set_conversion(static_cast<uint32_t>(manifest.program.conversion));
   for (const Node& node : manifest.program.nodes) {
     encode_node(node, *message.add_nodes());
@@ -231,7 +237,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
 Result<Manifest> decode_manifest(const wire::Manifest& message) {
   Manifest manifest{.name = message.name(), .labels = {message.labels().begin(), message.labels().end()}};
   for (const wire::ProgramNode& node : message.nodes()) {
-    TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(node));
+    TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(message, node));
     manifest.program.nodes.push_back({node.name(),
                                       std::move(operation),
                                       {node.inputs().begin(), node.inputs().end()},

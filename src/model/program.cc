@@ -123,10 +123,15 @@ struct OperationValidator {
     TWINFER_RETURN_IF_ERROR(check_input_count(1));
     TWINFER_RETURN_IF_ERROR(check_input_shapes_equal_output());
     TWINFER_RETURN_IF_ERROR(require_that(requantize.activation_bits >= 1, "activation_bits is 0, expected at least 1"));
+    const uint64_t min_bits = requantize.get_min_input_bits();
+    TWINFER_RETURN_IF_ERROR(require_that(is_within(requantize.input_bits, min_bits, 32),
+                                         "input_bits {} is outside [shift {} + activation_bits {} + {}, 32]",
+                                         requantize.input_bits, requantize.shift, requantize.activation_bits,
+                                         min_bits - requantize.shift - requantize.activation_bits));
     TWINFER_RETURN_IF_ERROR(
-        require_that(is_within(requantize.input_bits, size_t{requantize.shift} + requantize.activation_bits + 3, 32),
-                     "input_bits {} is outside [shift {} + activation_bits {} + 3, 32]", requantize.input_bits,
-                     requantize.shift, requantize.activation_bits));
+        require_that(!requantize.is_unclamped ||
+                         (requantize.shift >= 1 && requantize.input_bits == min_bits && !requantize.has_narrow_input),
+                     "is_unclamped requires a positive shift, input_bits {} and no has_narrow_input", min_bits));
     return require_that(requantize.minimum + (int64_t{1} << requantize.activation_bits) <= kMaxInt32,
                         "minimum {} is too large", requantize.minimum);
   }

@@ -20,6 +20,8 @@ using TensorIndex = uint32_t;
 struct Input {
   int32_t minimum = 0;
   int32_t maximum = 255;
+  // Whether the servers spend one or two more flights on a third of the enforced range. See get_enforced_range().
+  bool is_reduced_exactly = false;
 };
 
 // Secret weights, zero padding, and a secret bias per output channel. Also matrix products and per-channel affine maps.
@@ -69,6 +71,11 @@ struct Requantize {
   // In each channel, `minimum` and all values of floor(x / 2^shift) differ by less than 2^activation_bits. So the upper
   // limit is never reached, and a MaxPool can compare the unclamped values in activation_bits + 1 bits.
   bool has_narrow_input = false;
+  // Replaces the domain by 0 <= u < range_size - 2^shift, so that the servers only shift. Requires shift >= 1,
+  // input_bits = shift + activation_bits + 1 and no has_narrow_input.
+  bool is_unclamped = false;
+
+  uint64_t get_min_input_bits() const { return uint64_t{shift} + activation_bits + (is_unclamped ? 1 : 3); }
 };
 
 using Operation = std::variant<Input, Convolution, WeightedSum, Constant, Concatenation, SumPool, MaxPool, Requantize>;

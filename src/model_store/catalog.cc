@@ -9,8 +9,8 @@ namespace twinfer::model_store {
 
 Result<std::shared_ptr<const ServedModel>> create_served_model(model::ModelShare share, protocol::Mode mode,
                                                                const PlanLimits& limits) {
-  TWINFER_ASSIGN_OR_RETURN(auto plan,
-                           protocol::create_plan(share.version->manifest.program, mode, limits.max_byte_count));
+  TWINFER_ASSIGN_OR_RETURN(
+      auto plan, protocol::create_plan(share.version->manifest.program, mode, limits.max_byte_count, limits.link));
   const size_t plan_bytes =
       plan->memory_bytes + pipeline::bound_graph_memory(*plan, limits.options, limits.max_byte_count);
   TWINFER_RETURN_IF_ERROR(protocol::check_plan_memory(plan_bytes, limits.max_byte_count));

@@ -30,6 +30,7 @@ struct ServedModel {
 struct PlanLimits {
   pipeline::Options options;
   size_t max_byte_count = SIZE_MAX;  // For one version's plan, tile graphs and schedules.
+  LinkProfile link;
 };
 
 // Builds the plan and prepares the weights, which takes too long for an event loop.

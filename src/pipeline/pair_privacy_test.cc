@@ -73,7 +73,7 @@ class PairPrivacyTest : public ::testing::TestWithParam<size_t> {
     });
   }
 
-  const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16);
+  const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16, {1, 1, 2});
 };
 
 TEST_P(PairPrivacyTest, AllThatAServerSendsIsUniformAndNeverRepeats) {

@@ -71,6 +71,20 @@ TEST_F(SchedulingTest, LatencyOfRandomGraphsEqualsTheDeclaredFlightCount) {
   }
 }
 
+// The program lists one branch after the other, and each sends more than the credit window.
+TEST_F(SchedulingTest, LongParallelBranchesShareTheirFlights) {
+  model::testing::ModelBuilder builder(1, {16, 16, 4});
+  std::vector<model::TensorIndex> branches(3);
+  for (model::TensorIndex& last : branches) {
+    for (size_t layer = 0; layer < 12; ++layer) {
+      last = builder.add_requantize(builder.add_convolution(last, 4, {}), 8);
+    }
+  }
+  const model::TensorIndex sum = builder.add_weighted_sum(branches, {1, 1, 1});
+  const model::CompiledModel model = std::move(builder).build_model("ensemble", {sum});
+  EXPECT_EQ(measure_flight_count(model, {}), get_declared_flight_count(model));
+}
+
 TEST_F(SchedulingTest, WithoutEarlySendTheWeightMaskAddsFlights) {
   EXPECT_GT(measure_flight_count(model_, {.early_send = false}), flight_count_);
 }

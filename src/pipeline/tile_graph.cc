@@ -199,18 +199,9 @@ std::vector<Tiling> create_stage_tilings(const protocol::Plan& plan, const Optio
   return tilings;
 }
 
-// A stage that precedes every flight and sends nothing, such as a constant, is due only when its first dependent is.
 std::vector<uint32_t> get_due_depths(const protocol::Plan& plan) {
-  std::vector<uint32_t> due_depths(plan.stages.size(), plan.cost.flight_count);
-  for (size_t index = plan.stages.size(); index-- > 0;) {
-    const Stage& stage = plan.stages[index];
-    if (stage.flight_depth > 0 || get_max_message_bytes_per_unit(stage) > 0) {
-      due_depths[index] = stage.flight_depth;
-    }
-    for (const protocol::Dependency& dependency : stage.dependencies) {
-      due_depths[dependency.stage] = std::min(due_depths[dependency.stage], due_depths[index]);
-    }
-  }
+  std::vector<uint32_t> due_depths(plan.stages.size());
+  std::ranges::transform(plan.stages, due_depths.begin(), &Stage::due_depth);
   return due_depths;
 }
 

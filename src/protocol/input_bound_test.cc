@@ -25,7 +25,8 @@ class InputBoundTest : public ::testing::TestWithParam<Mode> {
 };
 
 TEST_P(InputBoundTest, ArbitrarySharesGiveExactlyTheEnforcedRange) {
-  for (const model::Input input : {model::Input{0, 15}, {-8, 7}, {3, 12}, {-5, -4}}) {
+  for (const model::Input input :
+       {model::Input{0, 15}, {-8, 7}, {3, 12}, {-5, -4}, {0, 255, true}, {3, 12, true}, {-5, -4, true}}) {
     model::CompiledModel model = model::testing::ModelBuilder(1, {128, 128, 1}, input).build_model("identity", {0});
     model.manifest.program.outputs[0].ring_bits = 32;
     const std::vector<int64_t> outputs = evaluate_arbitrary_shares(model, 1);

@@ -24,7 +24,7 @@ model::Program create_program() {
   };
   const ring::Shape large{12, 12, 8};
   const ring::Shape small{6, 6, 8};
-  const TensorIndex input = add_node(model::Input{-100, 155}, {}, {12, 12, 3});
+  const TensorIndex input = add_node(model::Input{-100, 155, true}, {}, {12, 12, 3});
   const TensorIndex stem = add_node(model::Convolution{create_window(3, 1, 1)}, {input}, large);
   // Only the pool reads this tensor, so the plan truncates, pools and then clamps.
   const TensorIndex deferred = add_node(model::Requantize{21, 7, 8}, {stem}, large);
@@ -42,6 +42,11 @@ model::Program create_program() {
   const TensorIndex shortcut = add_node(model::Convolution{}, {narrow_maximum}, small);
   TensorIndex last = add_node(model::WeightedSum{{1, -6, 3, 4, 1}, 17},
                               {grouped, average, channel_constant, element_constant, shortcut}, small);
+  for (const uint32_t shift : {3, 10}) {
+    last =
+        add_node(model::Requantize{.input_bits = shift + 5, .shift = shift, .activation_bits = 4, .is_unclamped = true},
+                 {last}, small);
+  }
   for (uint32_t index = 0; index < 16; ++index) {
     const uint32_t activation_bits = 1 + index * 5 % 12;
     const uint32_t headroom_bits = 3 + index * 3 % 7;
@@ -150,7 +155,9 @@ void run_stages(const Plan& plan, const ByRole<std::unique_ptr<ScanEvaluation>>&
 
 // The leader has role 0.
 std::shared_ptr<const Plan> run_known_answer_scan(Mode mode, Transcript& transcript) {
-  std::shared_ptr<const Plan> plan = *create_plan(create_program(), mode);
+  // The critical path takes the gates with the fewest flights, and the other nodes those with the fewest bits.
+  constexpr LinkProfile kLink{.round_trip_ms = 100};
+  std::shared_ptr<const Plan> plan = *create_plan(create_program(), mode, SIZE_MAX, kLink);
   const model::Program& program = plan->program;
   transcript.add_bytes(plan->digest);
 

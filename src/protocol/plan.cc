@@ -118,12 +118,12 @@ std::vector<TensorWidths> derive_widths(const model::Program& program) {
 
 class Lowering {
  public:
-  Lowering(model::Program program, Mode mode)
+  Lowering(model::Program program, Mode mode, const LinkProfile& link)
       : widths_(derive_widths(program)),
         is_clamp_deferred_(find_deferred_clamps(program)),
         consuming_gates_(find_consuming_gates(program)),
         values_(program.nodes.size()),
-        builder_(std::move(program), mode) {}
+        builder_(std::move(program), mode, link) {}
 
   std::shared_ptr<const Plan> lower_program(size_t expression_bytes) && {
     const model::Program& program = builder_.get_program();
@@ -151,10 +151,9 @@ class Lowering {
   // proves. A ring that is no wider needs no gate, because each of its elements is the residue of a value in that
   // range.
   Expression lower_node(const model::Input& input) {
-    const auto level_count = static_cast<uint64_t>(input.minimum - model::get_enforced_range(input).minimum);
-    return widen_ring(builder_,
-                      {static_cast<uint32_t>(input.minimum), static_cast<unsigned>(std::bit_width(level_count))},
-                      create_expression(builder_.add_input()), get_ring_bits());
+    const NarrowRing ring{static_cast<uint32_t>(input.minimum), model::count_level_bits(input) + 1};
+    return (input.is_reduced_exactly ? reduce_to_range : widen_ring)(
+        builder_, ring, create_expression(builder_.add_input()), get_ring_bits());
   }
 
   Expression lower_node(const model::Constant&) { return create_expression(load_constant(builder_, node_index_)); }
@@ -239,13 +238,17 @@ class Lowering {
     if (!is_clamp_deferred_[node_index_]) {
       return lower_requantize(requantize, create_accumulator());
     }
-    return apply_truncate(builder_, requantize.shift, get_difference_bits(requantize), create_accumulator());
+    return apply_truncate(builder_, {requantize.shift, get_difference_bits(requantize)}, create_accumulator());
   }
 
   Expression lower_requantize(const model::Requantize& requantize, Accumulator input) {
     const auto minimum = static_cast<uint32_t>(requantize.minimum);
-    const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
     input.value.constant -= minimum << requantize.shift;
+    if (requantize.is_unclamped) {
+      const unsigned quotient_bits = std::min(requantize.activation_bits + 1, get_ring_bits());
+      return add_constant(apply_truncate(builder_, {requantize.shift, quotient_bits, get_ring_bits()}, input), minimum);
+    }
+    const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
     return add_constant(apply_requantize(builder_, widths, input), minimum);
   }
 
@@ -267,11 +270,12 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
   return ring_bits;
 }
 
-Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes) {
+Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
+                                                const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
   const PlanMemoryBound bound = bound_plan_memory(program);
   TWINFER_RETURN_IF_ERROR(check_plan_memory(bound.total_bytes, max_memory_bytes));
-  return Lowering(std::move(program), mode).lower_program(bound.expression_bytes);
+  return Lowering(std::move(program), mode, link).lower_program(bound.expression_bytes);
 }
 
 }  // namespace twinfer::protocol

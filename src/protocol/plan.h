@@ -1,5 +1,5 @@
 // The protocol for one program, as a graph of stages that a scheduler may tile and order freely. Both parties and the
-// dealer derive the same plan from the public program.
+// dealer derive the same plan from the public program and link profile.
 #pragma once
 
 #include <cstdint>
@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "base/link_profile.h"
 #include "base/result.h"
 #include "model/digest.h"
 #include "model/program.h"
@@ -47,6 +48,9 @@ struct Stage {
   // The number of flights that precede this stage on its longest path: at each role, and at the later one.
   ByRole<uint32_t> role_flight_depths{};
   uint32_t flight_depth = 0;
+  // The same, but a stage that precedes every flight and sends nothing, such as a constant, is due only when its first
+  // dependent is.
+  uint32_t due_depth = 0;
 
   // The size of each role's message, or 0. A message names its gate and the flight within that gate.
   ByRole<size_t> message_bytes_per_unit{};
@@ -93,7 +97,9 @@ struct PairBundleLayout;
 struct Plan {
   model::Program program;
   Mode mode = Mode::kDealer;
-  std::vector<Stage> stages;  // In topological order. A scan is complete when every unit of every stage is.
+  LinkProfile link;  // That the gates were chosen for.
+  // In topological order, and by due depth. A scan is complete when every unit of every stage is.
+  std::vector<Stage> stages;
   std::vector<WeightLayer> weight_layers;
   Cost cost;
   std::vector<Cost> node_costs;  // Indexed by node. `flight_count` is what the node adds to its longest input path.
@@ -119,6 +125,6 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program);
 // Validates `program`, which may come from an untrusted source. Fails with kResourceExhausted, before it builds
 // anything, if the plan could take more than `max_memory_bytes`.
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode = Mode::kDealer,
-                                                size_t max_memory_bytes = SIZE_MAX);
+                                                size_t max_memory_bytes = SIZE_MAX, const LinkProfile& link = {});
 
 }  // namespace twinfer::protocol

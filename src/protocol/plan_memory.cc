@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "model/bounds.h"
 #include "protocol/steps/expression.h"
 #include "ring/convolution.h"
 
@@ -112,6 +113,9 @@ size_t get_gate_bits(const model::Operation& operation) {
   if (const auto* pool = std::get_if<model::MaxPool>(&operation)) {
     // A pool that precedes its input's clamp compares up to 6 more bits.
     return pool->value_bits + 8;
+  }
+  if (const auto* input = std::get_if<model::Input>(&operation)) {
+    return model::count_level_bits(*input);
   }
   const auto* requantize = std::get_if<model::Requantize>(&operation);
   return requantize == nullptr ? 0 : requantize->input_bits;

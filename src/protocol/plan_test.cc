@@ -129,6 +129,43 @@ TEST(PlanTest, ModelFileKeepsHasNarrowInputAndItsProofIsTight) {
               ::testing::HasSubstr("but has_narrow_input needs"));
 }
 
+// The declared range is the smallest that holds the proved one.
+model::CompiledModel build_unclamped_model(uint64_t seed) {
+  model::testing::ModelBuilder builder(seed, {16, 16, 1}, {-128, 127, true});
+  const model::TensorIndex product = builder.add_convolution(0, 5, {});
+  const model::TensorIndex shifted = builder.add_requantize(product, 4);
+  model::CompiledModel model = std::move(builder).build_model("shift", {shifted});
+  model::Program& program = model.manifest.program;
+  const auto shift = static_cast<uint32_t>(1 + seed % 12);
+  uint32_t bits = 1;
+  do {
+    ++bits;
+    program.nodes[shifted].operation = model::Requantize{.input_bits = shift + bits + 1,
+                                                         .shift = shift,
+                                                         .activation_bits = bits,
+                                                         .minimum = -(1 << (bits - 1)),
+                                                         .is_unclamped = true};
+    program.outputs[0].ring_bits = seed % 5 == 0 ? 32 : bits + seed % 5 - 1;
+  } while (!model::verify_bit_widths(program, model.parameters).is_ok());
+  return model;
+}
+
+TEST_P(PlanModeTest, UnclampedRequantizeEqualsThePlaintextEvaluation) {
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    const model::CompiledModel model = *model::parse_model(*model::serialize_model(build_unclamped_model(seed)));
+    EXPECT_TRUE(has_stage(model, "reduce round 0") && has_stage(model, "truncate round 0")) << seed;
+    for (const uint32_t round_trip_ms : {0, 1000}) {
+      testing::expect_exact_result(model, GetParam(), seed, {round_trip_ms});
+    }
+  }
+}
+
+TEST(PlanTest, UnclampedRequantizeWithAnotherRingIsRefused) {
+  model::Program program = build_unclamped_model(0).manifest.program;
+  ++std::get<model::Requantize>(program.nodes[2].operation).input_bits;
+  EXPECT_THAT(create_plan(program).get_error().message, ::testing::HasSubstr("is_unclamped requires"));
+}
+
 TEST_P(PlanModeTest, AdderConversionEqualsThePlaintextEvaluation) {
   for (uint64_t seed = 0; seed < 40; ++seed) {
     model::CompiledModel model = model::testing::build_random_model(seed);
@@ -239,7 +276,8 @@ size_t count_critical_convolutions(const Plan& plan) {
 // Both roles send E before their convolution, so that the two convolutions of a layer overlap.
 TEST_P(PlanModeTest, EachResidualBlockAddsEightFlightsAndTwoConvolutionsToTheCriticalPath) {
   const auto create_residual_plan = [](const std::vector<uint32_t>& strides) {
-    return *create_plan(model::testing::build_residual_model(1, 32, 8, strides).manifest.program, GetParam());
+    return *create_plan(model::testing::build_residual_model(1, 32, 8, strides).manifest.program, GetParam(), SIZE_MAX,
+                        {.round_trip_ms = 0});
   };
   const std::shared_ptr<const Plan> shallow = create_residual_plan({1, 2});
   const std::shared_ptr<const Plan> deep = create_residual_plan({1, 1, 2, 1, 2, 1, 2, 1});

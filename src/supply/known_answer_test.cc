@@ -15,10 +15,10 @@ using protocol::Mode;
 
 // Nodes with other digests cannot work together. A change of a digest needs a new evaluation version, and an upgrade
 // step in the changelog.
-static_assert(wire::kEvaluationVersion == 2);
-constexpr const char* kDealerAnswer = "a028cdfab158adf0ecd1902f0fee698b";
-constexpr const char* kPairAnswer = "62f2d25e4eca84f01147cff8a6590910";
-constexpr const char* kRandomPlansDigest = "69e41378a86e8c5fe65501f79d2a5d38";
+static_assert(wire::kEvaluationVersion == 3);
+constexpr const char* kDealerAnswer = "f5c5e04914aa02b0fc823d0efebf2d47";
+constexpr const char* kPairAnswer = "d6d3e42dc5ff92a0e0af53613f0c0387";
+constexpr const char* kRandomPlansDigest = "16e772b08772a13435007ddf75467328";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {
   ring::testing::for_each_target([] {

@@ -43,7 +43,8 @@ HWY_INLINE void combine_bits(const uint32_t* a, const uint32_t* b, const uint32_
 HWY_INLINE const Instruction* combine_bit_run(const Instruction* instruction, uint32_t* scratch) {
   for (; instruction->opcode == Opcode::kCombineBits; ++instruction) {
     const auto& [a, b, c, d] = instruction->operands;
-    combine_bits(scratch + a, scratch + b, scratch + c, scratch + d, scratch + instruction->result);
+    combine_bits(scratch + a * kLanesPerPlane, scratch + b * kLanesPerPlane, scratch + c * kLanesPerPlane,
+                 scratch + d * kLanesPerPlane, scratch + instruction->result * kLanesPerPlane);
   }
   return instruction;
 }
@@ -194,8 +195,8 @@ class BlockPorts {
     uint8_t* const corrections = outputs_[kCorrectionsPort];
     const size_t stride = output_strides_[kCorrectionsPort];
     for (; instruction->opcode == Opcode::kStoreXor; ++instruction) {
-      const uint32_t* a = scratch + instruction->operands[0];
-      const uint32_t* b = scratch + instruction->operands[1];
+      const uint32_t* a = scratch + instruction->operands[0] * kLanesPerPlane;
+      const uint32_t* b = scratch + instruction->operands[1] * kLanesPerPlane;
       auto* plane = reinterpret_cast<uint32_t*>(corrections + instruction->port_offset * kPlaneBytes);
       prefetch_planes(reinterpret_cast<uintptr_t>(plane) + stride, 1);
       for (size_t lane = 0; lane < kLanesPerPlane; lane += hn::Lanes(kTag)) {
@@ -239,10 +240,10 @@ class BlockPorts {
 
 HWY_INLINE void execute_instruction(const Instruction& instruction, const BlockPorts& ports, bool holds_corrections,
                                     uint32_t* scratch) {
-  uint32_t* result = scratch + instruction.result;
-  const uint32_t* a = scratch + instruction.operands[0];
-  const uint32_t* b = scratch + instruction.operands[1];
-  const uint32_t* c = scratch + instruction.operands[2];
+  uint32_t* result = scratch + instruction.result * kLanesPerPlane;
+  const uint32_t* a = scratch + instruction.operands[0] * kLanesPerPlane;
+  const uint32_t* b = scratch + instruction.operands[1] * kLanesPerPlane;
+  const uint32_t* c = scratch + instruction.operands[2] * kLanesPerPlane;
   const auto constant = static_cast<uint32_t>(static_cast<int16_t>(instruction.argument));
   switch (instruction.opcode) {
     case Opcode::kConstant:

@@ -55,8 +55,8 @@ struct Instruction {
   uint16_t plane_count = 1;  // Of the result, or of the operand of kStore.
   uint16_t port_offset = 0;  // In planes, within the block.
   uint16_t argument = 0;
-  uint32_t result = 0;  // Registers are offsets in the scratch memory, in 32-bit words.
-  std::array<uint32_t, 4> operands{};
+  uint16_t result = 0;  // Registers are offsets in the scratch memory, in planes.
+  std::array<uint16_t, 4> operands{};
 
   auto operator<=>(const Instruction&) const = default;
 };

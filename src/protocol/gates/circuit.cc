@@ -71,12 +71,6 @@ class Compiler {
         emit_node(node_index);
       }
     }
-    for (Instruction& instruction : instructions_) {
-      instruction.result *= kLanesPerPlane;
-      for (uint32_t& operand : instruction.operands) {
-        operand *= kLanesPerPlane;
-      }
-    }
     instructions_.push_back({.opcode = Opcode::kEnd});
     return {std::exchange(instructions_, {}), scratch_.get_peak_plane_count()};
   }

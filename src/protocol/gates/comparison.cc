@@ -7,6 +7,9 @@
 namespace twinfer::protocol {
 namespace {
 
+// Bounds the memory of a gate's circuits.
+constexpr unsigned kMaxDigitBits = 8;
+
 // [digit < v] for 1 <= v < 2^width.
 std::vector<Bit> compute_thresholds(std::span<const Bit> digit) {
   std::vector<Bit> thresholds;
@@ -100,17 +103,19 @@ uint64_t count_table_bits(const DigitWidths& widths) {
 
 uint64_t count_product_bits(size_t degree) { return degree < 2 ? 0 : (uint64_t{1} << degree) - degree - 2; }
 
-uint64_t estimate_comparison_cost(const DigitWidths& widths, uint64_t online_bit_weight) {
-  return count_table_bits(widths) + count_product_bits(widths.size()) + online_bit_weight * 2 * (widths.size() - 1);
+uint64_t estimate_comparison_cost(const DigitWidths& widths, const CostWeights& weights) {
+  return weights.weigh_usage({.online_bits = 4 * (widths.size() - 1),
+                              .dealer_bits = count_table_bits(widths) + count_product_bits(widths.size()),
+                              .flight_count = widths.size() > 1});
 }
 
-DigitWidths choose_comparison_digits(unsigned bit_count, uint64_t flight_cost, uint64_t online_bit_weight) {
+DigitWidths choose_comparison_digits(unsigned bit_count, const CostWeights& weights) {
   DigitWidths best;
   uint64_t best_cost = UINT64_MAX;
   for (unsigned digit_count = 1; digit_count <= std::min(bit_count, kMaxDigitCount); ++digit_count) {
     const DigitWidths widths = split_evenly(bit_count, digit_count);
-    const uint64_t cost = estimate_comparison_cost(widths, online_bit_weight) + (digit_count > 1 ? flight_cost : 0);
-    if (cost < best_cost) {
+    const uint64_t cost = estimate_comparison_cost(widths, weights);
+    if (widths.back() <= kMaxDigitBits && cost < best_cost) {
       best = widths;
       best_cost = cost;
     }

@@ -55,9 +55,6 @@ class Comparison {
   Polynomial polynomial_;
 };
 
-// The choice of digit widths minimises dealer bits + kOnlineBitWeight * online bits: the link between the parties
-// limits throughput unless the dealer's links are equally slow. See journal/digit-sizes.md.
-inline constexpr uint64_t kOnlineBitWeight = 6;
 // Bounds the search. More digits cost more products than their smaller tables save.
 inline constexpr unsigned kMaxDigitCount = 7;
 
@@ -67,9 +64,8 @@ uint64_t count_table_bits(const DigitWidths& widths);
 // The dealer bits of a polynomial that has the form of a comparison and the degree `degree`.
 uint64_t count_product_bits(size_t degree);
 // The weighted cost of a Comparison, without the opening of its result.
-uint64_t estimate_comparison_cost(const DigitWidths& widths, uint64_t online_bit_weight);
-// The cheapest digits. `flight_cost` is charged if there are several, because combining them takes a flight.
-DigitWidths choose_comparison_digits(unsigned bit_count, uint64_t flight_cost,
-                                     uint64_t online_bit_weight = kOnlineBitWeight);
+uint64_t estimate_comparison_cost(const DigitWidths& widths, const CostWeights& weights);
+// The cheapest digits. Combining several takes a flight.
+DigitWidths choose_comparison_digits(unsigned bit_count, const CostWeights& weights);
 
 }  // namespace twinfer::protocol

@@ -5,10 +5,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <numeric>
 #include <span>
 #include <vector>
 
 #include "base/buffer.h"
+#include "protocol/cost_weights.h"
 #include "ring/prg.h"
 #include "ring/range.h"
 
@@ -18,6 +20,12 @@ namespace twinfer::protocol {
 struct GateCost {
   std::vector<unsigned> online_bits_per_flight;  // Each way.
   unsigned dealer_bits = 0;
+
+  GateUsage get_usage() const {
+    return {.online_bits = uint64_t{2} * std::reduce(online_bits_per_flight.begin(), online_bits_per_flight.end()),
+            .dealer_bits = dealer_bits,
+            .flight_count = online_bits_per_flight.size()};
+  }
 };
 
 // The spans of a tile cover exactly its blocks, block after block, and are 64-byte aligned.
@@ -70,7 +78,7 @@ struct RequantizeWidths {
   unsigned activation_bits = 0;
   unsigned output_bits = 0;
 };
-std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths);
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const CostWeights& weights = {});
 
 // Whether DealerTile::input_offset may be non-empty. kAllowed costs about input_bits more dealer bits than the others.
 enum class InputOffset {
@@ -82,14 +90,30 @@ enum class InputOffset {
 // max(x, 0) modulo 2^output_bits for |x| < 2^(input_bits - 1), with input_bits >= 2. If output_bits > input_bits,
 // requires |x| <= 2^(input_bits - 2).
 std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits,
-                                          InputOffset input_offset = InputOffset::kAllowed);
+                                          InputOffset input_offset = InputOffset::kAllowed,
+                                          const CostWeights& weights = {});
 
 // max(x_0, x_1, 0) modulo 2^ring_bits, if the magnitudes of x_0, x_1 and x_0 - x_1 are below 2^(ring_bits - 1). The
 // input holds a block of x_0 and a block of x_1 for each block of the tile. Propagates offsets.
-std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits);
+std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits, const CostWeights& weights = {});
 
-// floor(x / 2^shift) modulo 2^output_bits, for any x modulo 2^(shift + output_bits). Propagates offsets.
-std::unique_ptr<Gate> create_truncate_gate(unsigned shift, unsigned output_bits);
+// floor(x / 2^shift) modulo 2^output_bits, for x modulo 2^(shift + quotient_bits). If output_bits > quotient_bits,
+// requires a result in [0, 2^(quotient_bits - 1) - 2]. Propagates offsets.
+struct TruncateWidths {
+  unsigned shift = 0;
+  unsigned quotient_bits = 0;
+  unsigned output_bits = quotient_bits;
+
+  bool is_valid() const {
+    return shift >= 1 && shift <= 30 && quotient_bits >= 1 && shift + quotient_bits <= 32 &&
+           quotient_bits <= output_bits && output_bits <= 32;
+  }
+};
+std::unique_ptr<Gate> create_truncate_gate(const TruncateWidths& widths, const CostWeights& weights = {});
+
+// The residue of any x modulo 2^input_bits, in [0, 2^input_bits), in a ring of output_bits > input_bits. The input has
+// no offset.
+std::unique_ptr<Gate> create_reduce_gate(unsigned input_bits, unsigned output_bits, const CostWeights& weights = {});
 
 // x modulo 2^output_bits for 0 <= x < 2^(input_bits - 1), with output_bits > input_bits. One flight.
 std::unique_ptr<Gate> create_extend_gate(unsigned input_bits, unsigned output_bits,

@@ -53,7 +53,7 @@ bool register_gates() {
   register_gate("requantize", create_requantize_gate({26, 12, 10, 26}), true);
   register_gate("rectify", create_rectify_gate(11, 11, InputOffset::kAbsent), false);
   register_gate("widening_rectify", create_rectify_gate(11, 26, InputOffset::kAbsent), false);
-  register_gate("truncate", create_truncate_gate(11, 15), true);
+  register_gate("truncate", create_truncate_gate({11, 15}), true);
   register_gate("extend", create_extend_gate(11, 26, InputOffset::kAbsent), false);
   return true;
 }

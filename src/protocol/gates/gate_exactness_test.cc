@@ -101,14 +101,26 @@ TEST_F(GateExactnessTest, RectifyMatchesForEveryInputWithSeveralDigits) {
   }
 }
 
-TEST_F(GateExactnessTest, TruncateMatchesAtEveryWidth) {
-  for (unsigned input_bits = 2; input_bits <= 32; ++input_bits) {
-    for (unsigned shift = 1; shift < input_bits; ++shift) {
-      const int64_t maximum = (int64_t{1} << input_bits) - 1;
-      const Specification specification{"truncate", input_bits, input_bits - shift,
-                                        0,          maximum,    [=](int64_t x) { return x >> shift; }};
-      expect_exact(*create_truncate_gate(shift, input_bits - shift), specification,
-                   input_bits <= 7 ? enumerate_inputs(specification) : sample_inputs(specification, 4000));
+TEST_F(GateExactnessTest, TruncateIsExactForAllWidths) {
+  for (const TruncateWidths& widths : list_truncate_widths()) {
+    const Specification specification = specify_truncate(widths);
+    for (const CostWeights& weights : {CostWeights(), kFewestFlights}) {
+      expect_exact(
+          *create_truncate_gate(widths, weights), specification,
+          specification.input_bits <= 7 ? enumerate_inputs(specification) : sample_inputs(specification, 4000));
+    }
+  }
+}
+
+TEST_F(GateExactnessTest, ReduceIsExactForAllWidths) {
+  for (unsigned input_bits = 1; input_bits < 32; ++input_bits) {
+    for (const unsigned output_bits : {input_bits + 1, 32U}) {
+      const Specification specification = specify_reduce(input_bits, output_bits);
+      for (const CostWeights& weights : kWeightCases) {
+        expect_exact(*create_reduce_gate(input_bits, output_bits, weights), specification,
+                     input_bits <= 7 ? enumerate_inputs(specification) : sample_inputs(specification, 4000),
+                     InputOffset::kAbsent);
+      }
     }
   }
 }

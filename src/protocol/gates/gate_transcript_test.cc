@@ -18,6 +18,7 @@ namespace {
 using ring::kBlockBytesPerBit;
 using ring::kBlockElementCount;
 using testing::GateRunner;
+using testing::kFewestFlights;
 
 struct GateCase {
   std::string name;
@@ -35,7 +36,10 @@ std::vector<GateCase> list_gate_cases() {
           {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
           {"rectify with offsets", create_rectify_gate(15, 15, InputOffset::kPropagated), 15, true},
           {"three-way", create_three_way_gate(15), 15, true, true, 2},
-          {"truncate", create_truncate_gate(11, 15), 26, true},
+          {"truncate", create_truncate_gate({11, 15}), 26, true},
+          {"widening truncate", create_truncate_gate({8, 24, 27}), 32, true},
+          {"truncate by a table of words", create_truncate_gate({3, 10, 16}, kFewestFlights), 13, true},
+          {"reduce", create_reduce_gate(8, 24, kFewestFlights), 8},
           {"extend", create_extend_gate(12, 28, InputOffset::kAllowed), 12, true, false},
           {"adder requantize", create_adder_requantize_gate({28, 12, 10, 28}), 28, true, false},
           {"adder rectify", create_adder_rectify_gate(12, 12, InputOffset::kAbsent), 12, false, false}};
@@ -197,7 +201,10 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
   expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 273);
-  expect_cost(*create_truncate_gate(11, 15), {11, 4, 1}, 54);
+  expect_cost(*create_truncate_gate({11, 15}), {11, 4, 1}, 54);
+  expect_cost(*create_truncate_gate({8, 24, 27}), {8, 2, 2}, 83);
+  expect_cost(*create_truncate_gate({5, 27, 32}, kFewestFlights), {32}, 997);
+  expect_cost(*create_reduce_gate(8, 24, kFewestFlights), {8, 1}, 287);
   expect_cost(*create_rectify_gate(15, 15, InputOffset::kAbsent), {15, 6, 1}, 76);
   expect_cost(*create_rectify_gate(15, 15, InputOffset::kPropagated), {15, 6, 1}, 76);
   expect_cost(*create_rectify_gate(12, 28, InputOffset::kAbsent), {12, 4, 2}, 127);
@@ -220,7 +227,9 @@ TEST(GateTranscriptTest, OpenedValuesOfAllFlightsAreJointlyUniform) {
       {"rectify", create_rectify_gate(15, 15, InputOffset::kPropagated), 15},
       {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAbsent), 12},
       {"three-way", create_three_way_gate(8), 8, false, true, 2},
-      {"truncate", create_truncate_gate(11, 15), 26}};
+      {"truncate", create_truncate_gate({11, 15}), 26},
+      {"widening truncate", create_truncate_gate({8, 24, 27}), 32},
+      {"reduce", create_reduce_gate(8, 24), 8}};
   for (const GateCase& gate_case : gate_cases) {
     for (const int64_t input : {-9, 0, 21}) {
       std::vector<Samples> planes = list_opened_planes(gate_case, run_constant_input(gate_case, input, 512));

@@ -7,9 +7,6 @@
 namespace twinfer::protocol {
 namespace {
 
-// The weighted bits per element that one flight less is worth. Inputs of up to 8 bits take two flights.
-constexpr uint64_t kFlightCost = 48;
-
 // [c_high - r_high = 1 modulo 4] for the two bits from `offset` on.
 SharedBit compute_high_is_one(GateBuilder& builder, const MaskedInput& input, unsigned offset) {
   const ThresholdTable table(builder, std::span(input.mask_bits).subspan(offset, 2));
@@ -71,10 +68,10 @@ std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_b
   return builder.build_gate(output - select_word(is_non_negative.opened, complement, product));
 }
 
-std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset) {
+std::unique_ptr<Gate> create_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset,
+                                          const CostWeights& weights) {
   TWINFER_CHECK(input_bits >= 2 && input_bits <= 32);
-  return create_rectify_gate(input_bits, output_bits, input_offset,
-                             choose_comparison_digits(input_bits - 2, kFlightCost));
+  return create_rectify_gate(input_bits, output_bits, input_offset, choose_comparison_digits(input_bits - 2, weights));
 }
 
 }  // namespace twinfer::protocol

@@ -17,10 +17,12 @@ void check_widths(const RequantizeWidths& widths) {
 }
 
 // The weighted cost of the polynomials is_in_range and is_positive, with their tables.
-uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high, uint64_t online_bit_weight) {
+uint64_t estimate_range_cost(const DigitWidths& middle, const DigitWidths& high, const CostWeights& weights) {
   const size_t online_bits = 2 * middle.size() + (high.size() > 1 ? high.size() : 0);
-  return count_table_bits(middle) + count_product_bits(middle.size() + high.size()) + online_bit_weight * online_bits +
-         estimate_comparison_cost(high, online_bit_weight);
+  return weights.weigh_usage(
+             {.online_bits = 2 * online_bits,
+              .dealer_bits = count_table_bits(middle) + count_product_bits(middle.size() + high.size())}) +
+         estimate_comparison_cost(high, weights);
 }
 
 RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, const RequantizeWidths& widths,
@@ -63,18 +65,16 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
   return {bits[0], bits[1], bits[2]};
 }
 
-}  // namespace
-
-RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, uint64_t online_bit_weight) {
+RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, const CostWeights& weights) {
   check_widths(widths);
-  RequantizeDigits best{.low = choose_comparison_digits(widths.shift, 0, online_bit_weight)};
+  RequantizeDigits best{.low = choose_comparison_digits(widths.shift, weights)};
   uint64_t best_cost = UINT64_MAX;
   const unsigned table_bits = widths.input_bits - widths.shift - widths.activation_bits - 1;
   for (unsigned middle_count = 1; middle_count <= std::min(widths.activation_bits, kMaxDigitCount); ++middle_count) {
     for (unsigned high_count = 1; high_count <= std::min(table_bits - 1, kMaxDigitCount); ++high_count) {
       const DigitWidths middle = split_evenly(widths.activation_bits, middle_count);
       const DigitWidths high = split_evenly(table_bits + high_count - 1, high_count);
-      if (const uint64_t cost = estimate_range_cost(middle, high, online_bit_weight); cost < best_cost) {
+      if (const uint64_t cost = estimate_range_cost(middle, high, weights); cost < best_cost) {
         best.middle = middle;
         best.high = high;
         best_cost = cost;
@@ -83,6 +83,8 @@ RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, uint64
   }
   return best;
 }
+
+}  // namespace
 
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits) {
   check_widths(widths);
@@ -137,8 +139,8 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   return builder.build_gate(output - builder.deal_offset(subtrahend, output_bits));
 }
 
-std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths) {
-  return create_requantize_gate(widths, choose_requantize_digits(widths));
+std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const CostWeights& weights) {
+  return create_requantize_gate(widths, choose_requantize_digits(widths, weights.ignore_flights()));
 }
 
 }  // namespace twinfer::protocol

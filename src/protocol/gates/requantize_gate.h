@@ -28,8 +28,6 @@ struct RequantizeDigits {
   DigitWidths high;
 };
 
-RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths,
-                                          uint64_t online_bit_weight = kOnlineBitWeight);
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const RequantizeDigits& digits);
 
 struct RangeBits {

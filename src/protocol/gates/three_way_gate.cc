@@ -20,15 +20,15 @@ Word multiply_bits(GateBuilder& builder, const MaskedBit& sign, const MaskedBit&
 
 }  // namespace
 
-std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits) {
+std::unique_ptr<Gate> create_three_way_gate(unsigned ring_bits, const CostWeights& weights) {
   GateBuilder builder(InputOffset::kPropagated);
   std::vector<MaskedInput> inputs = builder.open_inputs(ring_bits, 2);
   const Word opened_difference = inputs[0].opened - inputs[1].opened;
   inputs.push_back({.opened = opened_difference,
                     .mask = inputs[0].mask - inputs[1].mask,
                     .opened_bits = slice_word(opened_difference)});
-  const std::vector<MaskedBit> signs =
-      builder.open_bits(compute_non_negative(builder, inputs, choose_comparison_digits(ring_bits - 2, 0)));
+  const std::vector<MaskedBit> signs = builder.open_bits(
+      compute_non_negative(builder, inputs, choose_comparison_digits(ring_bits - 2, weights.ignore_flights())));
 
   MaskedBit selector = signs[2];
   Word selector_share = builder.convert_to_ring(selector, ring_bits);

@@ -62,7 +62,7 @@ DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::s
     carry = carry ^ (is_highest & bits[index]);
   }
   const Bit zero = formula.get_builder().get_constant_bit(false);
-  return {{carry, zero}, {is_lowest ? Form() : propagate, zero}};
+  return {{carry, zero}, {is_lowest ? Form() : propagate, zero}, false, bits[0]};
 }
 
 std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs,
@@ -78,11 +78,12 @@ std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits
 
 // For the sides' digits a and b, the outgoing carry is the majority of the incoming carry, the carry of
 // ceil(a / 2) + floor(b / 2) and the carry of floor(a / 2) + ceil(b / 2).
-std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits) {
+std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits,
+                                   CarryLevels levels) {
   std::vector<DigitForms> forms;
   for (const unsigned width : digits) {
     const std::span<const Bit> digit = bits.first(width);
-    if (forms.empty() || width < 2 || width > kMaxHalvedDigitBits) {
+    if (levels != CarryLevels::kTwoHalved || forms.empty() || width < 2 || width > kMaxHalvedDigitBits) {
       forms.push_back(build_digit_forms(formula, digit, formula.add_inputs(digit), forms.empty()));
     } else {
       forms.push_back({add_half_digit(formula, digit, 0), add_half_digit(formula, digit, 1), true});
@@ -110,6 +111,16 @@ OffsetForm join_digits(Formula& formula, std::span<const Digit> digits) {
   }
   return {join_links(formula, links),
           digits.empty() ? formula.get_builder().get_constant_bit(false) : digits.back().carry};
+}
+
+OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits) {
+  Form carry = digits.empty() ? Form() : digits[0].carry.form;
+  for (size_t index = 1; index < digits.size(); ++index) {
+    const DigitForms& digit = digits[index];
+    const Form& propagate = digit.propagate.form;
+    carry = digit.carry.form ^ (propagate & digit.propagating_carry) ^ formula.multiply_forms(propagate, carry);
+  }
+  return {carry, formula.get_builder().get_constant_bit(false)};
 }
 
 }  // namespace twinfer::protocol

@@ -1,4 +1,5 @@
 // The carry out of the sum of the two sides' own shares, in two levels: one evaluates digits, and the next joins them.
+// A short gate does both in one formula.
 //
 // Comparing the shares themselves in digits follows CrypTFlow2 (Rathee et al., 2020) and Cheetah (Huang, Lu, Hong and
 // Ding, 2022). New and unaudited: the formulas in place of 1-of-N OTs, and the halved digits.
@@ -13,6 +14,13 @@ namespace twinfer::protocol {
 
 // Lowest digit first.
 using CarryDigits = std::vector<unsigned>;
+
+// How a gate computes its carries.
+enum class CarryLevels {
+  kTwoHalved,  // The fewest bits.
+  kTwo,        // Fewer OTs.
+  kOne,        // A short gate: one flight less and the fewest OTs, for about half as many bits more.
+};
 
 unsigned count_bits(const CarryDigits& digits);
 
@@ -36,6 +44,7 @@ struct DigitForms {
   // For a halved digit, this is the propagate bit XOR the carry.
   OffsetForm propagate;
   bool is_halved = false;
+  Bit propagating_carry;  // Unless halved, the value of `carry` while the digit propagates, which the late side knows.
 };
 
 // `inputs` are the committed `bits`. A lowest digit has no incoming carry and never propagates.
@@ -43,11 +52,14 @@ DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::s
 // For each digit of `inputs`, which are the committed `bits`.
 std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs,
                                      const CarryDigits& digits);
-// Commits the digits at the start of `bits`, and halves those for which that costs less.
-std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits);
+// Commits the digits at the start of `bits`. With kTwoHalved, halves those for which that takes fewer bits.
+std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, const CarryDigits& digits,
+                                   CarryLevels levels);
 std::vector<Digit> evaluate_digits(Formula& formula, const std::vector<DigitForms>& digits);
 
 // Commits the digits' shares in the next level's `formula`. Returns the outgoing carry, which is 0 without digits.
 OffsetForm join_digits(Formula& formula, std::span<const Digit> digits);
+// The same for digits of `formula` itself, none of which is halved.
+OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits);
 
 }  // namespace twinfer::protocol

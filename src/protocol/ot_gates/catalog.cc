@@ -5,36 +5,65 @@
 #include "protocol/ot_gates/selection.h"
 
 namespace twinfer::protocol {
+namespace {
 
-std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& widths, GuardBit guard_bit) {
-  const OtRequantizeDigits digits = choose_requantize_digits(widths, guard_bit);
-  return build_ot_gate(
-      [&](OtGateBuilder& builder) { return describe_requantize(builder, digits, widths.output_bits, guard_bit); },
-      1 + count_guard_bits(guard_bit));
+// Halved digits fit the pads and the chunks at every valid width.
+std::shared_ptr<const OtGate> build_cheapest_gate(const CostWeights& weights, size_t input_count,
+                                                  const std::function<Word(OtGateBuilder&, CarryLevels)>& describe) {
+  std::pair<uint64_t, CarryLevels> best{UINT64_MAX, CarryLevels::kTwoHalved};
+  for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
+    OtGateBuilder builder(0, input_count);
+    describe(builder, levels);
+    const OtGateCost cost = builder.get_cost();
+    if (cost.max_pad_bits <= kMaxPadBits && std::ranges::max(cost.stored_bits) <= kMaxStoredBits) {
+      best = std::min(best, {weights.weigh_usage(cost.get_usage()), levels});
+    }
+  }
+  return build_ot_gate([&](OtGateBuilder& builder) { return describe(builder, best.second); }, input_count);
 }
 
-std::shared_ptr<const OtGate> create_ot_truncate_gate(unsigned shift, unsigned output_bits, GuardBit guard_bit) {
-  TWINFER_CHECK(shift >= 1 && output_bits >= 2 && shift + output_bits <= 32);
-  const CarryDigits digits = choose_carry_digits(count_guard_bits(guard_bit) + shift);
-  return build_ot_gate(
-      [&](OtGateBuilder& builder) { return describe_truncate(builder, digits, output_bits, guard_bit); },
-      1 + count_guard_bits(guard_bit));
-}
+}  // namespace
 
-std::shared_ptr<const OtGate> create_ot_rectify_gate(unsigned ring_bits) {
-  TWINFER_CHECK(ring_bits >= 2 && ring_bits <= 32);
-  return build_ot_gate([&](OtGateBuilder& builder) {
-    return describe_rectify(builder, choose_carry_digits(ring_bits - 2), builder.get_constant_word(0), ring_bits);
+std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& widths, GuardBit guard_bit,
+                                                        const CostWeights& weights) {
+  return build_cheapest_gate(weights, 1 + count_guard_bits(guard_bit), [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_requantize(builder, choose_requantize_digits(widths, guard_bit, levels, weights), levels,
+                               widths.output_bits, guard_bit);
   });
 }
 
-std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bits, unsigned output_bits) {
+std::shared_ptr<const OtGate> create_ot_truncate_gate(const TruncateWidths& widths, GuardBit guard_bit,
+                                                      const CostWeights& weights) {
+  TWINFER_CHECK(widths.is_valid());
+  return build_cheapest_gate(weights, 1 + count_guard_bits(guard_bit), [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_truncate(builder, choose_carry_digits(count_guard_bits(guard_bit) + widths.shift, levels, weights),
+                             levels, widths.quotient_bits, widths.output_bits, guard_bit);
+  });
+}
+
+std::shared_ptr<const OtGate> create_ot_reduce_gate(unsigned input_bits, unsigned output_bits,
+                                                    const CostWeights& weights) {
+  TWINFER_CHECK(input_bits >= 1 && input_bits < output_bits && output_bits <= 32);
+  return build_cheapest_gate(weights, 1, [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_reduce(builder, choose_carry_digits(input_bits, levels, weights), levels, output_bits);
+  });
+}
+
+std::shared_ptr<const OtGate> create_ot_rectify_gate(unsigned ring_bits, const CostWeights& weights) {
+  TWINFER_CHECK(ring_bits >= 2 && ring_bits <= 32);
+  return build_cheapest_gate(weights, 1, [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_rectify(builder, choose_carry_digits(ring_bits - 2, levels, weights), levels,
+                            builder.get_constant_word(0), ring_bits);
+  });
+}
+
+std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bits, unsigned output_bits,
+                                                              const CostWeights& weights) {
   TWINFER_CHECK(input_bits >= 2 && input_bits < output_bits && output_bits <= 32);
-  return build_ot_gate(
-      [&](OtGateBuilder& builder) {
-        return describe_rectify(builder, choose_carry_digits(input_bits - 2), builder.get_input(1), output_bits);
-      },
-      2);
+  return build_cheapest_gate(weights, 2, [&](OtGateBuilder& builder, CarryLevels levels) {
+    return describe_rectify(builder, choose_carry_digits(input_bits - 2, levels, weights), levels, builder.get_input(1),
+                            output_bits);
+  });
 }
 
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits) {

@@ -1,4 +1,5 @@
-// The dealer-free gates, with the digits that the planner chooses. gates/gate.h has their counterparts with a dealer.
+// The dealer-free gates, with the levels and digits that cost least under `weights`. gates/gate.h has their
+// counterparts with a dealer.
 #pragma once
 
 #include <memory>
@@ -10,18 +11,25 @@ namespace twinfer::protocol {
 
 // As create_requantize_gate().
 std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& widths,
-                                                        GuardBit guard_bit = GuardBit::kAbsent);
+                                                        GuardBit guard_bit = GuardBit::kAbsent,
+                                                        const CostWeights& weights = {});
 
-// floor(x / 2^shift) modulo 2^output_bits, for any x modulo 2^(shift + output_bits), with output_bits >= 2.
-std::shared_ptr<const OtGate> create_ot_truncate_gate(unsigned shift, unsigned output_bits,
-                                                      GuardBit guard_bit = GuardBit::kAbsent);
+// As create_truncate_gate().
+std::shared_ptr<const OtGate> create_ot_truncate_gate(const TruncateWidths& widths,
+                                                      GuardBit guard_bit = GuardBit::kAbsent,
+                                                      const CostWeights& weights = {});
+
+// As create_reduce_gate().
+std::shared_ptr<const OtGate> create_ot_reduce_gate(unsigned input_bits, unsigned output_bits,
+                                                    const CostWeights& weights = {});
 
 // max(x, 0) modulo 2^ring_bits for |x| < 2^(ring_bits - 1), with ring_bits >= 2.
-std::shared_ptr<const OtGate> create_ot_rectify_gate(unsigned ring_bits);
+std::shared_ptr<const OtGate> create_ot_rectify_gate(unsigned ring_bits, const CostWeights& weights = {});
 
 // max(x_0, 0) + x_1 modulo 2^output_bits, for two inputs modulo 2^input_bits with |x_0| < 2^(input_bits - 1) and a
 // result in [0, 2^(input_bits - 1)]. Takes the flights of the rectify gate.
-std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bits, unsigned output_bits);
+std::shared_ptr<const OtGate> create_ot_widening_rectify_gate(unsigned input_bits, unsigned output_bits,
+                                                              const CostWeights& weights = {});
 
 // As create_extend_gate(). One level.
 std::shared_ptr<const OtGate> create_ot_extend_gate(unsigned input_bits, unsigned output_bits);

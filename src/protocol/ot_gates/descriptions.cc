@@ -33,22 +33,63 @@ std::vector<Bit> slice_input(OtGateBuilder& builder, GuardBit guard_bit) {
   return bits;
 }
 
-// The first level of a carry.
-std::vector<Digit> compute_digits(OtGateBuilder& builder, std::span<const Bit> bits, const CarryDigits& digits) {
+// The carry of the lowest bits, in the formula of its last level.
+struct Carry {
+  Formula formula;
+  OffsetForm form;
+};
+
+Carry build_carry(OtGateBuilder& builder, std::span<const Bit> bits, const CarryDigits& digits, CarryLevels levels) {
   Formula formula(builder);
-  return evaluate_digits(formula, add_digits(formula, bits, digits));
+  const std::vector<DigitForms> forms = add_digits(formula, bits, digits, levels);
+  if (levels == CarryLevels::kOne) {
+    const OffsetForm form = join_digit_forms(formula, forms);
+    return {std::move(formula), form};
+  }
+  const std::vector<Digit> shares = evaluate_digits(formula, forms);
+  Formula join(builder);
+  const OffsetForm form = join_digits(join, shares);
+  return {std::move(join), form};
 }
 
-// The first level of a requantize gate: the digits of the low carry, of is_in_range and of the high carry.
-std::array<std::vector<Digit>, 3> compute_requantize_digits(OtGateBuilder& builder, std::span<const Bit> bits,
-                                                            const OtRequantizeDigits& digits) {
+// Commits the carry of the lowest bits, in the next level.
+Commitment commit_carry(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, GuardBit guard_bit) {
+  auto [formula, form] = build_carry(builder, slice_input(builder, guard_bit), digits, levels);
+  const Bit carry = share_form(formula, form);
+  return builder.commit_bit(builder.start_level(), carry);
+}
+
+// Additive shares modulo 2^bit_count of an XOR-shared bit.
+Word convert_to_ring(OtGateBuilder& builder, const Commitment& commitment, unsigned bit_count) {
+  const Word share = convert_to_word(commitment.bit);
+  return share - (builder.multiply_word(commitment, share, std::max(bit_count - 1, 1U)) << 1);
+}
+
+// What a requantize gate selects by, in the formula of its last level.
+struct Conditions {
+  Formula formula;
+  OffsetForm low_carry;
+  OffsetForm is_in_range;
+  OffsetForm high_carry;
+};
+
+Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, const OtRequantizeDigits& digits,
+                            CarryLevels levels) {
   const std::span<const Bit> middle_bits = bits.subspan(count_bits(digits.low));
   const std::span<const Bit> high_bits = middle_bits.subspan(count_bits(digits.middle), count_bits(digits.high));
   Formula formula(builder);
-  const std::vector<DigitForms> low_forms = add_digits(formula, bits, digits.low);
-  const std::vector<DigitForms> middle_forms = add_digits(formula, middle_bits, digits.middle);
+  const std::vector<DigitForms> low_forms = add_digits(formula, bits, digits.low, levels);
+  const std::vector<DigitForms> middle_forms = add_digits(formula, middle_bits, digits.middle, levels);
   const std::vector<Form> high_inputs = formula.add_inputs(high_bits);
   const std::vector<DigitForms> high_forms = build_digits(formula, high_bits, high_inputs, digits.high);
+  std::vector<Form> tests = build_zero_tests(formula, high_bits, high_inputs);
+  if (levels == CarryLevels::kOne) {
+    const std::array carries{join_digit_forms(formula, low_forms), join_digit_forms(formula, middle_forms),
+                             join_digit_forms(formula, high_forms)};
+    tests.push_back(carries[1].form ^ high_inputs[0] ^ Form::create_one());
+    const OffsetForm is_in_range{formula.multiply_forms(tests), builder.get_constant_bit(false)};
+    return {std::move(formula), carries[0], is_in_range, carries[2]};
+  }
   std::array shares{evaluate_digits(formula, low_forms), evaluate_digits(formula, middle_forms),
                     evaluate_digits(formula, high_forms)};
 
@@ -57,16 +98,18 @@ std::array<std::vector<Digit>, 3> compute_requantize_digits(OtGateBuilder& build
   for (Digit& digit : shares[1]) {
     digit.carry = digit.carry ^ is_even;
   }
-  for (const Form& test : build_zero_tests(formula, high_bits, high_inputs)) {
+  for (const Form& test : tests) {
     shares[1].push_back({builder.get_constant_bit(false), formula.share_form(test)});
   }
-  return shares;
+  Formula join(builder);
+  const std::array forms{join_digits(join, shares[0]), join_digits(join, shares[1]), join_digits(join, shares[2])};
+  return {std::move(join), forms[0], forms[1], forms[2]};
 }
 
 }  // namespace
 
-Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, unsigned output_bits,
-                         GuardBit guard_bit) {
+Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
+                         unsigned output_bits, GuardBit guard_bit) {
   const unsigned low_bits = count_bits(digits.low);
   const unsigned shift = low_bits - count_guard_bits(guard_bit);
   const unsigned activation_bits = count_bits(digits.middle);
@@ -74,12 +117,7 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
   const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)];
   const Word word =
       extract_bits(builder.get_input(), shift, activation_bits) - (builder.share_one_word() << activation_bits);
-  const auto [low_digits, range_digits, high_digits] = compute_requantize_digits(builder, bits, digits);
-
-  Formula formula(builder);
-  const OffsetForm low_form = join_digits(formula, low_digits);
-  const OffsetForm range_form = join_digits(formula, range_digits);
-  const OffsetForm high_form = join_digits(formula, high_digits);
+  auto [formula, low_form, range_form, high_form] = build_conditions(builder, bits, digits, levels);
   Selection selection(formula, word, activation_bits + 1, low_bits > 0);
   const Bit low_carry = share_form(formula, low_form);
   const Bit is_in_range = share_form(formula, range_form);
@@ -88,24 +126,31 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
                                   output_bits);
 }
 
-Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, unsigned output_bits, GuardBit guard_bit) {
-  const Word quotient =
-      extract_bits(builder.get_input(), count_bits(digits) - count_guard_bits(guard_bit), output_bits);
-  const std::vector<Digit> digit_shares = compute_digits(builder, slice_input(builder, guard_bit), digits);
-  Formula formula(builder);
-  const Bit carry = share_form(formula, join_digits(formula, digit_shares));
-  const Commitment commitment = builder.commit_bit(builder.start_level(), carry);
-  const Word product = builder.multiply_word(commitment, convert_to_word(carry), output_bits - 1);
-  return quotient + convert_to_word(carry) - (product << 1);
+// Without the carry, the quotient is at least -1, which the extension allows.
+Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned quotient_bits,
+                       unsigned output_bits, GuardBit guard_bit) {
+  Word quotient = extract_bits(builder.get_input(), count_bits(digits) - count_guard_bits(guard_bit), quotient_bits);
+  const Commitment carry = commit_carry(builder, digits, levels, guard_bit);
+  if (output_bits > quotient_bits) {
+    quotient =
+        extend_candidates(builder, builder.get_receiver(carry.ot_index), {quotient}, {}, quotient_bits, output_bits);
+  }
+  return quotient + convert_to_ring(builder, carry, output_bits);
+}
+
+Word describe_reduce(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned output_bits) {
+  const unsigned input_bits = count_bits(digits);
+  const Word share = extract_bits(builder.get_input(), 0, input_bits);
+  const Commitment carry = commit_carry(builder, digits, levels, GuardBit::kAbsent);
+  return share - (convert_to_ring(builder, carry, output_bits - input_bits) << input_bits);
 }
 
 // Bit 0 of the shares is not added, which changes the sign only for x = 0.
-Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, Word addend, unsigned output_bits) {
+Word describe_rectify(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, Word addend,
+                      unsigned output_bits) {
   const unsigned input_bits = count_bits(digits) + 2;
   const std::vector<Bit> bits = slice_word(builder.get_input());
-  const std::vector<Digit> digit_shares = compute_digits(builder, std::span(bits).subspan(1), digits);
-  Formula formula(builder);
-  const OffsetForm carry = join_digits(formula, digit_shares);
+  auto [formula, carry] = build_carry(builder, std::span(bits).subspan(1), digits, levels);
   Selection selection(formula, builder.get_input(), input_bits, false);
   const Bit is_non_negative = share_form(formula, carry) ^ bits[input_bits - 1] ^ builder.share_one_bit();
   return selection.compute_result(is_non_negative, builder.get_constant_bit(false), addend, output_bits);

@@ -1,6 +1,7 @@
 #include "protocol/ot_gates/digit_planner.h"
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 
 #include "base/check.h"
@@ -10,26 +11,24 @@ namespace {
 
 constexpr unsigned kMaxDigitBits = 6;
 constexpr unsigned kMaxUpperDigitCount = 7;
-constexpr unsigned kMaxFieldBits = 32;
-constexpr unsigned kBitsPerOt = 2;  // For its own traffic and its CPU time.
 
-// What the planner minimizes.
-unsigned count_weighted_bits(const OtGateCost& cost) {
-  return cost.count_message_bits() + kBitsPerOt * cost.count_ots();
-}
-
-// A lowest digit, followed by digits whose widths differ by at most one.
-std::vector<CarryDigits> list_candidates(unsigned bit_count) {
+// A lowest digit, followed by digits whose widths differ by at most one. In a single level each digit is evaluated
+// again for every higher one, so there the widths also rise by one.
+std::vector<CarryDigits> list_candidates(unsigned bit_count, CarryLevels levels) {
+  const unsigned step = levels == CarryLevels::kOne ? 1 : 0;
   std::vector<CarryDigits> candidates;
   if (bit_count <= kMaxDigitBits) {
     candidates.push_back(bit_count == 0 ? CarryDigits() : CarryDigits{bit_count});
   }
   for (unsigned rest = std::max(bit_count, kMaxDigitBits + 1) - kMaxDigitBits; rest < bit_count; ++rest) {
-    for (unsigned count = ring::divide_rounding_up(rest, kMaxDigitBits); count <= std::min(rest, kMaxUpperDigitCount);
-         ++count) {
+    for (unsigned count = ring::divide_rounding_up(rest, kMaxDigitBits); count <= kMaxUpperDigitCount; ++count) {
+      const unsigned rise = step * count * (count - 1) / 2;
+      if (count + rise > rest) {
+        break;
+      }
       CarryDigits& digits = candidates.emplace_back(CarryDigits{bit_count - rest});
       for (unsigned index = 0; index < count; ++index) {
-        digits.push_back((rest + index) / count);
+        digits.push_back((rest - rise + index) / count + step * index);
       }
     }
   }
@@ -39,56 +38,62 @@ std::vector<CarryDigits> list_candidates(unsigned bit_count) {
 // The fields of a gate have independent costs, so each is chosen in a gate whose other fields are minimal.
 class FieldPlanner {
  public:
-  using Describe = Word (*)(OtGateBuilder&, const CarryDigits&);
+  using Describe = Word (*)(OtGateBuilder&, const CarryDigits&, CarryLevels);
 
   explicit FieldPlanner(Describe describe) : describe_(describe) {}
 
-  const CarryDigits& choose_digits(unsigned bit_count) {
-    TWINFER_CHECK(bit_count < kMaxFieldBits);
-    std::call_once(searches_[bit_count], [&] { digits_[bit_count] = search_digits(bit_count); });
-    return digits_[bit_count];
+  // The result exceeds kMaxPadBits only if every candidate does.
+  CarryDigits choose_digits(unsigned bit_count, CarryLevels levels, const CostWeights& weights) {
+    const std::lock_guard lock(mutex_);
+    std::vector<Candidate>& candidates = candidates_[{bit_count, levels}];
+    if (candidates.empty()) {
+      for (const CarryDigits& digits : list_candidates(bit_count, levels)) {
+        OtGateBuilder builder(0, 1);
+        describe_(builder, digits, levels);
+        candidates.push_back({digits, builder.get_cost()});
+      }
+    }
+    TWINFER_CHECK(!candidates.empty());
+    const auto rank_candidate = [&](const Candidate& candidate) {
+      return std::pair(candidate.cost.max_pad_bits > kMaxPadBits,
+                       weights.ignore_flights().weigh_usage(candidate.cost.get_usage()));
+    };
+    return std::ranges::min_element(candidates, {}, rank_candidate)->digits;
   }
 
  private:
-  CarryDigits search_digits(unsigned bit_count) const {
-    std::optional<std::pair<unsigned, CarryDigits>> best;
-    for (const CarryDigits& digits : list_candidates(bit_count)) {
-      OtGateBuilder builder(0, 1);
-      describe_(builder, digits);
-      const OtGateCost cost = builder.get_cost();
-      if (cost.max_pad_bits <= kMaxPadBits && (!best || count_weighted_bits(cost) < best->first)) {
-        best = {count_weighted_bits(cost), digits};
-      }
-    }
-    TWINFER_CHECK(best.has_value());
-    return best->second;
-  }
+  struct Candidate {
+    CarryDigits digits;
+    OtGateCost cost;
+  };
 
   Describe describe_;
-  std::array<std::once_flag, kMaxFieldBits> searches_;
-  std::array<CarryDigits, kMaxFieldBits> digits_;
+  std::mutex mutex_;
+  std::map<std::pair<unsigned, CarryLevels>, std::vector<Candidate>> candidates_;
 };
 
 }  // namespace
 
-CarryDigits choose_carry_digits(unsigned bit_count) {
-  static FieldPlanner planner(
-      [](OtGateBuilder& builder, const CarryDigits& digits) { return describe_truncate(builder, digits, 2); });
-  return planner.choose_digits(bit_count);
+CarryDigits choose_carry_digits(unsigned bit_count, CarryLevels levels, const CostWeights& weights) {
+  static FieldPlanner planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
+    return describe_truncate(builder, digits, field_levels, 2, 2);
+  });
+  return planner.choose_digits(bit_count, levels, weights);
 }
 
-OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit) {
-  static FieldPlanner middle_planner([](OtGateBuilder& builder, const CarryDigits& digits) {
-    return describe_requantize(builder, {{}, digits, {2}}, 1);
+OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit, CarryLevels levels,
+                                            const CostWeights& weights) {
+  static FieldPlanner middle_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
+    return describe_requantize(builder, {{}, digits, {2}}, field_levels, 1);
   });
-  static FieldPlanner high_planner([](OtGateBuilder& builder, const CarryDigits& digits) {
-    return describe_requantize(builder, {{}, {1}, digits}, 1);
+  static FieldPlanner high_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
+    return describe_requantize(builder, {{}, {1}, digits}, field_levels, 1);
   });
   TWINFER_CHECK(widths.activation_bits >= 1 && widths.shift + widths.activation_bits + 3 <= widths.input_bits &&
                 widths.input_bits <= 32);
-  return {choose_carry_digits(count_guard_bits(guard_bit) + widths.shift),
-          middle_planner.choose_digits(widths.activation_bits),
-          high_planner.choose_digits(widths.input_bits - 1 - widths.shift - widths.activation_bits)};
+  return {choose_carry_digits(count_guard_bits(guard_bit) + widths.shift, levels, weights),
+          middle_planner.choose_digits(widths.activation_bits, levels, weights),
+          high_planner.choose_digits(widths.input_bits - 1 - widths.shift - widths.activation_bits, levels, weights)};
 }
 
 }  // namespace twinfer::protocol

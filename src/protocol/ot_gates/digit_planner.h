@@ -1,4 +1,5 @@
-// Chooses the digits of each field by building the gate for every candidate. Thread-safe, and cached by width.
+// Chooses the digits of each field by building the gate for every candidate. Thread-safe. The candidates' costs are
+// cached by width.
 #pragma once
 
 #include "protocol/gates/gate.h"
@@ -6,7 +7,8 @@
 
 namespace twinfer::protocol {
 
-CarryDigits choose_carry_digits(unsigned bit_count);
-OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit);
+CarryDigits choose_carry_digits(unsigned bit_count, CarryLevels levels, const CostWeights& weights);
+OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, GuardBit guard_bit, CarryLevels levels,
+                                            const CostWeights& weights);
 
 }  // namespace twinfer::protocol

@@ -43,11 +43,16 @@ OtGate::OtGate(BySide<OtGateProgram> programs) : programs_(std::move(programs)) 
 }
 
 size_t OtGate::get_memory_bytes() const {
-  constexpr size_t kSlotBytes = 2 * (sizeof(OtSlot) + sizeof(size_t) + kMaxPadBits * sizeof(uint16_t));
-  size_t byte_count = sizeof(OtGate);
+  constexpr size_t kAllocationBytes = 32;  // The allocator's header and rounding.
+  size_t byte_count = sizeof(OtGate) + (slot_indexes_[0].capacity() + slot_indexes_[1].capacity()) * sizeof(size_t);
   for (const OtGateProgram& program : programs_) {
-    byte_count += program.circuit.get_memory_bytes() + program.slots.size() * kSlotBytes +
+    byte_count += program.circuit.get_memory_bytes() + program.slots.capacity() * sizeof(OtSlot) +
                   program.messages.capacity() * sizeof(OtMessage);
+    for (const OtSlot& slot : program.slots) {
+      for (const std::vector<uint16_t>& planes : slot.pad_planes) {
+        byte_count += planes.empty() ? 0 : kAllocationBytes + planes.capacity() * sizeof(uint16_t);
+      }
+    }
   }
   return byte_count;
 }

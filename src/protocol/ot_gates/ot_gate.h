@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/buffer.h"
+#include "protocol/cost_weights.h"
 #include "protocol/gates/circuit.h"
 
 namespace twinfer::protocol {
@@ -67,6 +68,9 @@ struct OtGateCost {
 
   unsigned count_message_bits() const;
   unsigned count_ots() const { return ot_counts[0] + ot_counts[1]; }
+  GateUsage get_usage() const {
+    return {.online_bits = count_message_bits(), .ot_count = count_ots(), .flight_count = bits_per_flight.size()};
+  }
   bool operator==(const OtGateCost&) const = default;
 };
 

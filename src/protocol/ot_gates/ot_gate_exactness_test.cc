@@ -1,7 +1,6 @@
 // The dealer-free gates equal their functions on their whole domains, and have the documented costs.
 #include <gmock/gmock.h>
 
-#include "compiler/gate_costs.h"
 #include "protocol/material.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/ot_gates/digit_planner.h"
@@ -17,12 +16,6 @@ using ::testing::ElementsAre;
 constexpr std::array kGuardBitCases{GuardBit::kAbsent, GuardBit::kPresent};
 
 int64_t get_power(unsigned exponent) { return int64_t{1} << exponent; }
-
-Specification specify_truncate(unsigned shift, unsigned output_bits) {
-  return {"truncate", shift + output_bits, output_bits, 0, get_power(shift + output_bits) - 1, [shift](int64_t x) {
-            return x >> shift;
-          }};
-}
 
 Specification specify_rectify(unsigned ring_bits) {
   return {"rectify", ring_bits, ring_bits, 1 - get_power(ring_bits - 1), get_power(ring_bits - 1) - 1, [](int64_t x) {
@@ -64,8 +57,24 @@ TEST_F(OtGateExactnessTest, RequantizeIsExactInFourFlightsForAllWidths) {
         for (const GuardBit guard_bit : kGuardBitCases) {
           const std::shared_ptr<const OtGate> gate = create_ot_requantize_gate(widths, guard_bit);
           ASSERT_NO_FATAL_FAILURE(expect_exact(*gate, specify_requantize(widths)));
-          ASSERT_EQ(gate->get_cost().bits_per_flight.size(), 4U);
+          // With the narrowest fields, a short gate costs less even without its flight.
+          ASSERT_LE(gate->get_cost().bits_per_flight.size(), 4U);
         }
+      }
+    }
+  }
+}
+
+// A short gate that would exceed a pad or a chunk is not chosen.
+TEST_F(OtGateExactnessTest, ShortRequantizeIsExactInThreeFlights) {
+  for (unsigned shift = 0; shift <= 28; ++shift) {
+    for (unsigned activation_bits = 1; shift + activation_bits + 3 <= 32; ++activation_bits) {
+      const auto input_bits = static_cast<unsigned>(draw_number(shift + activation_bits + 3, 32));
+      const RequantizeWidths widths{input_bits, shift, activation_bits, static_cast<unsigned>(draw_number(1, 32))};
+      const auto gate = create_ot_requantize_gate(widths, kGuardBitCases[draw_number(0, 1)], kFewestFlights);
+      ASSERT_NO_FATAL_FAILURE(expect_exact(*gate, specify_requantize(widths)));
+      if (shift <= 16 && activation_bits <= 15 && input_bits <= shift + activation_bits + 8) {
+        EXPECT_EQ(gate->get_cost().bits_per_flight.size(), 3U) << input_bits << " " << shift << " " << activation_bits;
       }
     }
   }
@@ -78,9 +87,10 @@ TEST_F(OtGateExactnessTest, NoValidRequantizeWidthsFailTheBuildersChecks) {
       for (unsigned activation_bits = 1; shift + activation_bits + 3 <= input_bits; ++activation_bits) {
         for (const GuardBit guard_bit : kGuardBitCases) {
           const OtRequantizeDigits digits =
-              choose_requantize_digits({input_bits, shift, activation_bits, 32}, guard_bit);
+              choose_requantize_digits({input_bits, shift, activation_bits, 32}, guard_bit, CarryLevels::kTwoHalved,
+                                       kWeightCases[draw_number(0, kWeightCases.size() - 1)]);
           OtGateBuilder builder((input_bits + shift) % 2, 2);
-          describe_requantize(builder, digits, 32, guard_bit);
+          describe_requantize(builder, digits, CarryLevels::kTwoHalved, 32, guard_bit);
           ASSERT_TRUE(builder.check_masks().is_ok()) << input_bits << " " << shift << " " << activation_bits;
           ASSERT_LE(std::ranges::max(builder.get_cost().stored_bits) * kPlaneBytes * kMaxPieceBlockCount,
                     kMaxChunkBytes);
@@ -105,18 +115,33 @@ TEST_F(OtGateExactnessTest, RequantizeIsExactForDigitsThatThePlannerDoesNotChoos
       const unsigned shift = count_bits(digits.low);
       const unsigned activation_bits = count_bits(digits.middle);
       const unsigned input_bits = shift + activation_bits + count_bits(digits.high) + 1;
-      expect_exact(
-          *build_ot_gate([&](OtGateBuilder& builder) { return describe_requantize(builder, digits, output_bits); }),
-          specify_requantize({input_bits, shift, activation_bits, output_bits}), 20'000);
+      for (const CarryLevels levels : {CarryLevels::kTwoHalved, CarryLevels::kTwo, CarryLevels::kOne}) {
+        expect_exact(*build_ot_gate([&](OtGateBuilder& builder) {
+          return describe_requantize(builder, digits, levels, output_bits);
+        }),
+                     specify_requantize({input_bits, shift, activation_bits, output_bits}), 20'000);
+      }
     }
   }
 }
 
 TEST_F(OtGateExactnessTest, TruncateIsExactForAllWidths) {
-  for (unsigned shift = 1; shift <= 30; ++shift) {
-    for (unsigned output_bits = 2; shift + output_bits <= 32; ++output_bits) {
+  for (const TruncateWidths& widths : list_truncate_widths()) {
+    const Specification specification = specify_truncate(widths);
+    for (const CostWeights& weights : {CostWeights(), kFewestFlights}) {
       for (const GuardBit guard_bit : kGuardBitCases) {
-        expect_exact(*create_ot_truncate_gate(shift, output_bits, guard_bit), specify_truncate(shift, output_bits));
+        expect_exact(*create_ot_truncate_gate(widths, guard_bit, weights), specification);
+      }
+    }
+  }
+}
+
+TEST_F(OtGateExactnessTest, ReduceIsExactForAllWidths) {
+  for (unsigned input_bits = 1; input_bits < 32; ++input_bits) {
+    for (const unsigned output_bits : {input_bits + 1, 32U}) {
+      const Specification specification = specify_reduce(input_bits, output_bits);
+      for (const CostWeights& weights : kWeightCases) {
+        expect_exact(*create_ot_reduce_gate(input_bits, output_bits, weights), specification);
       }
     }
   }
@@ -124,7 +149,9 @@ TEST_F(OtGateExactnessTest, TruncateIsExactForAllWidths) {
 
 TEST_F(OtGateExactnessTest, RectifyIsExactForAllWidths) {
   for (unsigned ring_bits = 2; ring_bits <= 32; ++ring_bits) {
-    expect_exact(*create_ot_rectify_gate(ring_bits), specify_rectify(ring_bits), 8192);
+    for (const CostWeights& weights : kWeightCases) {
+      expect_exact(*create_ot_rectify_gate(ring_bits, weights), specify_rectify(ring_bits), 8192);
+    }
   }
 }
 
@@ -139,9 +166,11 @@ TEST_F(OtGateExactnessTest, WideningRectifyGivesTheLargerOfTwoValuesForAllWidths
       expected.push_back(rights[index] + std::max<int64_t>(differences[index], 0));
     }
     for (const unsigned output_bits : {input_bits + 1, 32U}) {
-      EXPECT_TRUE(evaluate_ot_gate(*create_ot_widening_rectify_gate(input_bits, output_bits), {differences, rights},
-                                   input_bits, output_bits, generator_) == expected)
-          << input_bits << " to " << output_bits;
+      for (const CostWeights& weights : kWeightCases) {
+        EXPECT_TRUE(evaluate_ot_gate(*create_ot_widening_rectify_gate(input_bits, output_bits, weights),
+                                     {differences, rights}, input_bits, output_bits, generator_) == expected)
+            << input_bits << " to " << output_bits;
+      }
     }
   }
 }
@@ -189,25 +218,17 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
   };
   expect_cost(create_ot_requantize_gate({28, 12, 10, 28}), {31, 107, 64, 19}, 53, {314, 396});
   expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent), {33, 111, 64, 19}, 55, {320, 404});
-  expect_cost(create_ot_truncate_gate(10, 15), {10, 25, 13, 14}, 17, {68, 84});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kFewestFlights), {40, 261, 19}, 36,
+              {445, 596});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 148, 57, 19}, 46,
+              {342, 475});
+  expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
+  expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 21, 9, 29}, 14, {70, 103});
+  expect_cost(create_ot_truncate_gate({10, 15}), {10, 25, 13, 14}, 17, {68, 84});
   expect_cost(create_ot_rectify_gate(15), {16, 52, 28, 1}, 24, {117, 126});
   expect_cost(create_ot_widening_rectify_gate(12, 28), {10, 37, 27, 17}, 20, {124, 157});
   expect_cost(create_ot_extend_gate(9, 28), {1, 19}, 1, {20, 38});
   expect_cost(create_ot_bit_product_gate(28), {1, 28}, 1, {29, 56});
-}
-
-TEST(OtGateCostTest, CompilersCostsPerBitAreWithinAQuarterOfTheGates) {
-  const auto count_link_bits = [](const std::shared_ptr<const OtGate>& gate) {
-    constexpr double kExtensionBitsPerOt = 0.716;
-    return gate->get_cost().count_message_bits() + kExtensionBitsPerOt * gate->get_cost().count_ots();
-  };
-  // A wider accumulator has a larger shift, and needs a wider output of the gate before it.
-  const double requantize_bits = count_link_bits(create_ot_requantize_gate({32, 16, 10, 32})) -
-                                 count_link_bits(create_ot_requantize_gate({24, 8, 10, 24}));
-  const double comparison_bits =
-      count_link_bits(create_ot_rectify_gate(18)) - count_link_bits(create_ot_rectify_gate(10));
-  EXPECT_NEAR(8 * compiler::kRequantizeCost / requantize_bits, 1, 0.25);
-  EXPECT_NEAR(8 * compiler::kComparisonCost / comparison_bits, 1, 0.25);
 }
 
 }  // namespace

@@ -7,8 +7,10 @@
 
 #include "base/testing/failed_check.h"
 #include "protocol/ot_gates/catalog.h"
+#include "protocol/ot_gates/descriptions.h"
 #include "protocol/ot_gates/formula.h"
 #include "protocol/tensor_store.h"
+#include "protocol/testing/gate_runner.h"
 #include "protocol/testing/ot_gate_runner.h"
 
 namespace twinfer::protocol::testing {
@@ -169,19 +171,28 @@ class OtGatePrivacyTest : public ::testing::TestWithParam<Side> {
 };
 
 TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
-  const std::shared_ptr<const OtGate> gates[] = {gate_,
-                                                 create_ot_requantize_gate(kMutatedWidths),
-                                                 create_ot_requantize_gate({32, 28, 1, 32}, GuardBit::kPresent),
-                                                 create_ot_requantize_gate({14, 0, 11, 28}, GuardBit::kPresent),
-                                                 create_ot_truncate_gate(10, 15, GuardBit::kPresent),
-                                                 create_ot_requantize_gate({32, 14, 11, 32}),
-                                                 create_ot_requantize_gate({14, 0, 11, 28}),
-                                                 create_ot_requantize_gate({20, 1, 1, 2}),
-                                                 create_ot_truncate_gate(10, 15),
-                                                 create_ot_rectify_gate(15),
-                                                 create_ot_widening_rectify_gate(12, 28),
-                                                 create_ot_extend_gate(9, 28),
-                                                 create_ot_bit_product_gate(32)};
+  const std::shared_ptr<const OtGate> gates[] = {
+      gate_,
+      create_ot_requantize_gate(kMutatedWidths),
+      create_ot_requantize_gate({32, 28, 1, 32}, GuardBit::kPresent),
+      create_ot_requantize_gate({14, 0, 11, 28}, GuardBit::kPresent),
+      create_ot_truncate_gate({10, 15}, GuardBit::kPresent),
+      create_ot_requantize_gate({32, 14, 11, 32}),
+      create_ot_requantize_gate({14, 0, 11, 28}),
+      create_ot_requantize_gate({20, 1, 1, 2}),
+      create_ot_truncate_gate({10, 15}),
+      create_ot_rectify_gate(15),
+      create_ot_widening_rectify_gate(12, 28),
+      create_ot_extend_gate(9, 28),
+      create_ot_bit_product_gate(32),
+      create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kFewestFlights),
+      create_ot_requantize_gate(kMutatedWidths, GuardBit::kPresent, kSmallBundles),
+      create_ot_requantize_gate({14, 0, 11, 28}, GuardBit::kAbsent, kFewestFlights),
+      create_ot_truncate_gate({8, 24, 27}, GuardBit::kPresent),
+      create_ot_truncate_gate({5, 27, 32}, GuardBit::kPresent, kFewestFlights),
+      create_ot_reduce_gate(8, 24),
+      create_ot_reduce_gate(8, 24, kFewestFlights),
+      create_ot_widening_rectify_gate(12, 28, kFewestFlights)};
   for (size_t index = 0; index < std::size(gates); ++index) {
     const ViewCheck check(*gates[index], GetParam());
     EXPECT_TRUE(check.has_own_masks_for_all_seeds()) << "gate " << index;
@@ -192,15 +203,28 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
 }
 
 TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {
-  const std::shared_ptr<const OtGate> gates[] = {create_ot_requantize_gate({4, 0, 1, 3}),
-                                                 create_ot_requantize_gate({5, 1, 1, 2}),
-                                                 create_ot_truncate_gate(4, 3),
-                                                 create_ot_rectify_gate(5),
-                                                 create_ot_widening_rectify_gate(4, 6),
-                                                 create_ot_extend_gate(9, 20),
-                                                 create_ot_bit_product_gate(12),
-                                                 create_ot_requantize_gate({4, 0, 1, 2}, GuardBit::kPresent),
-                                                 create_ot_truncate_gate(3, 3, GuardBit::kPresent)};
+  const std::shared_ptr<const OtGate> gates[] = {
+      create_ot_requantize_gate({4, 0, 1, 3}),
+      create_ot_requantize_gate({5, 1, 1, 2}),
+      create_ot_truncate_gate({4, 3}),
+      create_ot_rectify_gate(5),
+      create_ot_widening_rectify_gate(4, 6),
+      create_ot_extend_gate(9, 20),
+      create_ot_bit_product_gate(12),
+      create_ot_requantize_gate({4, 0, 1, 2}, GuardBit::kPresent),
+      create_ot_truncate_gate({3, 3}, GuardBit::kPresent),
+      create_ot_requantize_gate({4, 0, 1, 2}, GuardBit::kPresent, kFewestFlights),
+      create_ot_truncate_gate({2, 2, 4}, GuardBit::kPresent),
+      create_ot_reduce_gate(3, 6, kFewestFlights),
+      build_ot_gate([](OtGateBuilder& builder) {
+        return describe_requantize(builder, {{1}, {1}, {2}}, CarryLevels::kTwoHalved, 2);
+      }),
+      build_ot_gate([](OtGateBuilder& builder) {
+        return describe_truncate(builder, {2, 2}, CarryLevels::kTwoHalved, 3, 3);
+      }),
+      build_ot_gate([](OtGateBuilder& builder) {
+        return describe_truncate(builder, {2, 2}, CarryLevels::kOne, 3, 3);
+      })};
   for (size_t index = 0; index < std::size(gates); ++index) {
     const ViewCheck check(*gates[index], GetParam());
     ASSERT_TRUE(check.is_enumerable()) << "gate " << index;

@@ -14,6 +14,10 @@ bool uses_ots(const PlanBuilder& builder) { return builder.get_mode() == Mode::k
 
 bool uses_adder(const PlanBuilder& builder) { return builder.get_program().conversion == model::Conversion::kAdder; }
 
+CostWeights get_weights(const PlanBuilder& builder, const Expression& input) {
+  return builder.get_weights(input.shape.get_element_count());
+}
+
 InputOffset classify_offset(const Expression& input) {
   return has_offset(input) ? InputOffset::kPropagated : InputOffset::kAbsent;
 }
@@ -27,34 +31,38 @@ Expression add_expressions(Expression sum, const Expression& addend, uint32_t mu
   return sum;
 }
 
-Expression apply_rectify(PlanBuilder& builder, unsigned input_bits, unsigned output_bits, const Expression& input) {
+Expression apply_rectify(PlanBuilder& builder, unsigned input_bits, unsigned output_bits, const Expression& input,
+                         const CostWeights& weights) {
   if (uses_ots(builder)) {
-    return apply_gate(builder, "max", create_ot_rectify_gate(input_bits), {input});
+    return apply_gate(builder, "max", create_ot_rectify_gate(input_bits, weights), {input});
   }
   return apply_gate(builder, "max",
                     uses_adder(builder) ? create_adder_rectify_gate(input_bits, output_bits, classify_offset(input))
-                                        : create_rectify_gate(input_bits, output_bits, classify_offset(input)),
+                                        : create_rectify_gate(input_bits, output_bits, classify_offset(input), weights),
                     {input});
 }
 
 }  // namespace
 
 Expression apply_requantize(PlanBuilder& builder, const RequantizeWidths& widths, const Accumulator& input) {
+  const CostWeights weights = get_weights(builder, input.value);
   if (uses_ots(builder)) {
-    return apply_gate(builder, "requantize", create_ot_requantize_gate(widths, classify_guard_bit(input)),
+    return apply_gate(builder, "requantize", create_ot_requantize_gate(widths, classify_guard_bit(input), weights),
                       {input.value}, input.products);
   }
-  return apply_gate(builder, "requantize",
-                    uses_adder(builder) ? create_adder_requantize_gate(widths) : create_requantize_gate(widths),
-                    {input.value});
+  return apply_gate(
+      builder, "requantize",
+      uses_adder(builder) ? create_adder_requantize_gate(widths) : create_requantize_gate(widths, weights),
+      {input.value});
 }
 
-Expression apply_truncate(PlanBuilder& builder, unsigned shift, unsigned output_bits, const Accumulator& input) {
+Expression apply_truncate(PlanBuilder& builder, const TruncateWidths& widths, const Accumulator& input) {
+  const CostWeights weights = get_weights(builder, input.value);
   if (uses_ots(builder)) {
-    return apply_gate(builder, "truncate", create_ot_truncate_gate(shift, output_bits, classify_guard_bit(input)),
+    return apply_gate(builder, "truncate", create_ot_truncate_gate(widths, classify_guard_bit(input), weights),
                       {input.value}, input.products);
   }
-  return apply_gate(builder, "truncate", create_truncate_gate(shift, output_bits), {input.value});
+  return apply_gate(builder, "truncate", create_truncate_gate(widths, weights), {input.value});
 }
 
 Expression widen_ring(PlanBuilder& builder, const NarrowRing& ring, const Expression& input, unsigned output_bits) {
@@ -69,17 +77,42 @@ Expression widen_ring(PlanBuilder& builder, const NarrowRing& ring, const Expres
                       ring.minimum);
 }
 
+Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const Expression& input,
+                           unsigned output_bits) {
+  const unsigned value_bits = ring.bit_count - 1;
+  if (output_bits <= value_bits) {
+    return input;
+  }
+  const CostWeights weights = get_weights(builder, input);
+  const std::vector inputs{add_constant(input, -ring.minimum)};
+  return add_constant(
+      uses_ots(builder) ? apply_gate(builder, "reduce", create_ot_reduce_gate(value_bits, output_bits, weights), inputs)
+                        : apply_gate(builder, "reduce", create_reduce_gate(value_bits, output_bits, weights), inputs),
+      ring.minimum);
+}
+
 // max(left, right) = right + max(left - right, 0).
 Expression select_larger(PlanBuilder& builder, const NarrowRing& ring, const Expression& left, const Expression& right,
-                         unsigned output_bits) {
+                         unsigned output_bits, size_t parallel_element_count) {
+  const CostWeights weights = builder.get_weights(left.shape.get_element_count() + parallel_element_count);
   const Expression difference = add_expressions(left, right, ring::kMinusOne);
   if (uses_ots(builder) && output_bits > ring.bit_count) {
-    return add_constant(apply_gate(builder, "max", create_ot_widening_rectify_gate(ring.bit_count, output_bits),
-                                   {difference, add_constant(right, -ring.minimum)}),
-                        ring.minimum);
+    return add_constant(
+        apply_gate(builder, "max", create_ot_widening_rectify_gate(ring.bit_count, output_bits, weights),
+                   {difference, add_constant(right, -ring.minimum)}),
+        ring.minimum);
   }
-  Expression rectified = apply_rectify(builder, ring.bit_count, std::max(ring.bit_count, output_bits), difference);
+  Expression rectified =
+      apply_rectify(builder, ring.bit_count, std::max(ring.bit_count, output_bits), difference, weights);
   return add_expressions(std::move(rectified), widen_ring(builder, ring, right, output_bits));
+}
+
+bool is_three_way_cheaper(const PlanBuilder& builder, unsigned ring_bits, size_t element_count) {
+  const CostWeights weights = builder.get_weights(element_count);
+  const auto weigh_gate = [&](const Gate& gate) { return weights.weigh_usage(gate.get_cost().get_usage()); };
+  return !uses_ots(builder) &&
+         weigh_gate(*create_three_way_gate(ring_bits, weights)) <
+             2 * weigh_gate(*create_rectify_gate(ring_bits, ring_bits, InputOffset::kPropagated, weights));
 }
 
 Expression select_largest_of_three(PlanBuilder& builder, unsigned ring_bits, std::vector<Expression> values,
@@ -94,7 +127,9 @@ Expression select_largest_of_three(PlanBuilder& builder, unsigned ring_bits, std
   for (Expression& value : values) {
     add_expression(value, largest, ring::kMinusOne);
   }
-  add_expression(largest, apply_gate(builder, "three-way max", create_three_way_gate(ring_bits), values), 1);
+  add_expression(
+      largest,
+      apply_gate(builder, "three-way max", create_three_way_gate(ring_bits, get_weights(builder, largest)), values), 1);
   return widen_ring(builder, ring, largest, output_bits);
 }
 

@@ -1,4 +1,5 @@
-// The non-linear functions of the lowering. Each selects the gate of the plan's mode and conversion.
+// The non-linear functions of the lowering. Each selects the gate of the plan's mode and conversion
+// that costs least.
 #pragma once
 
 #include "protocol/gates/gate.h"
@@ -16,7 +17,7 @@ struct Accumulator {
 Expression apply_requantize(PlanBuilder& builder, const RequantizeWidths& widths, const Accumulator& input);
 
 // See create_truncate_gate().
-Expression apply_truncate(PlanBuilder& builder, unsigned shift, unsigned output_bits, const Accumulator& input);
+Expression apply_truncate(PlanBuilder& builder, const TruncateWidths& widths, const Accumulator& input);
 
 // Values in [minimum, minimum + 2^(bit_count - 1)), which are shared modulo 2^bit_count.
 struct NarrowRing {
@@ -28,10 +29,17 @@ struct NarrowRing {
 // in [minimum - 2^(bit_count - 1), minimum + 2^bit_count - 2].
 Expression widen_ring(PlanBuilder& builder, const NarrowRing& ring, const Expression& input, unsigned output_bits);
 
+// The same, but arbitrary shares give a value in the ring's range. Takes more flights. `input` has no offset.
+Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const Expression& input, unsigned output_bits);
+
 // max(left, right) modulo 2^max(ring.bit_count, output_bits), for |left - right| < 2^(ring.bit_count - 1). Only a wider
-// output requires the values to be in the ring's range, and |left - right| <= 2^(ring.bit_count - 2).
+// output requires the values to be in the ring's range, and |left - right| <= 2^(ring.bit_count - 2). Other
+// gates of the node run in the same flights on `parallel_element_count` elements.
 Expression select_larger(PlanBuilder& builder, const NarrowRing& ring, const Expression& left, const Expression& right,
-                         unsigned output_bits);
+                         unsigned output_bits, size_t parallel_element_count = 0);
+
+// Whether select_largest_of_three() costs less than two calls of select_larger().
+bool is_three_way_cheaper(const PlanBuilder& builder, unsigned ring_bits, size_t element_count);
 
 // The maximum of three values modulo 2^max(ring_bits, output_bits), whose differences have magnitudes below
 // 2^(ring_bits - 1). Only a wider output requires the maximum to be in [0, 2^(ring_bits - 1)).

@@ -1,6 +1,7 @@
 #include "protocol/steps/plan_builder.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/check.h"
 #include "protocol/ot_gates/catalog.h"
@@ -25,11 +26,12 @@ ByRole<size_t> get_pad_bytes_per_block(const PadRecord& record) {
 
 }  // namespace
 
-PlanBuilder::PlanBuilder(model::Program program, Mode mode)
-    : plan_(std::make_shared<Plan>()), layout_(std::make_shared<Layout>()) {
+PlanBuilder::PlanBuilder(model::Program program, Mode mode, const LinkProfile& link)
+    : cost_model_(program, mode, link), plan_(std::make_shared<Plan>()), layout_(std::make_shared<Layout>()) {
   plan_->node_costs.resize(program.nodes.size());
   plan_->program = std::move(program);
   plan_->mode = mode;
+  plan_->link = link;
 }
 
 void PlanBuilder::begin_node(model::TensorIndex node_index) { node_index_ = node_index; }
@@ -74,9 +76,6 @@ StageIndex PlanBuilder::add_stage(Stage stage, StageAction action) {
   const auto stage_index = static_cast<StageIndex>(plan_->stages.size());
   for (const BufferIndex buffer : action.buffers) {
     layout_->party_buffers[buffer].use_count += stage.unit_count;
-    ScanBuffer& lifetime = plan_->scan_buffers[buffer];
-    lifetime.first_stage = std::min(lifetime.first_stage, stage_index);
-    lifetime.last_stage = std::max(lifetime.last_stage, stage_index);
   }
   plan_->stages.push_back(std::move(stage));
   layout_->stage_actions.push_back(std::move(action));
@@ -254,6 +253,51 @@ void PlanBuilder::compute_costs() {
   }
 }
 
+// Credits and memory follow the stages' order. In the order of the nodes, a branch would wait for the credits of the
+// branches before it. See journal/parallel-branches.md.
+void PlanBuilder::sort_stages() {
+  std::vector<Stage> stages = std::exchange(plan_->stages, {});
+  std::vector<StageAction> actions = std::exchange(layout_->stage_actions, {});
+  std::vector<uint32_t> due_depths(stages.size(), plan_->cost.flight_count);
+  for (size_t index = stages.size(); index-- > 0;) {
+    const Stage& stage = stages[index];
+    if (stage.flight_depth > 0 || std::ranges::max(stage.message_bytes_per_unit) > 0) {
+      due_depths[index] = stage.flight_depth;
+    }
+    for (const Dependency& dependency : stage.dependencies) {
+      due_depths[dependency.stage] = std::min(due_depths[dependency.stage], due_depths[index]);
+    }
+  }
+  std::vector<StageIndex> order(stages.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](StageIndex index) { return due_depths[index]; });
+  std::vector<StageIndex> new_indexes(stages.size());
+  plan_->stages.reserve(stages.size());
+  layout_->stage_actions.reserve(stages.size());
+  for (const StageIndex index : order) {
+    new_indexes[index] = static_cast<StageIndex>(plan_->stages.size());
+    Stage& stage = plan_->stages.emplace_back(std::move(stages[index]));
+    layout_->stage_actions.push_back(std::move(actions[index]));
+    stage.due_depth = due_depths[index];
+    for (Dependency& dependency : stage.dependencies) {
+      dependency.stage = new_indexes[dependency.stage];
+    }
+    if (stage.received_stage) {
+      stage.received_stage = new_indexes[*stage.received_stage];
+    }
+  }
+}
+
+void PlanBuilder::compute_buffer_lifetimes() {
+  for (StageIndex index = 0; index < plan_->stages.size(); ++index) {
+    for (const BufferIndex buffer : layout_->stage_actions[index].buffers) {
+      ScanBuffer& lifetime = plan_->scan_buffers[buffer];
+      lifetime.first_stage = std::min(lifetime.first_stage, index);
+      lifetime.last_stage = std::max(lifetime.last_stage, index);
+    }
+  }
+}
+
 void PlanBuilder::compute_digest() {
   for (const Stage& stage : plan_->stages) {
     transcript_.add_integers({stage.node_index, stage.gate_index, stage.flight_index,
@@ -270,6 +314,8 @@ void PlanBuilder::compute_digest() {
 std::shared_ptr<const Plan> PlanBuilder::finish_plan(size_t expression_bytes) && {
   plan_->memory_bytes += expression_bytes;
   compute_costs();
+  sort_stages();
+  compute_buffer_lifetimes();
   compute_digest();
   if (get_mode() == Mode::kPair) {
     pair_bundle_.chunk_byte_counts = plan_->chunk_byte_counts;

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/cost_model.h"
 #include "protocol/layout.h"
 #include "protocol/pair_bundle.h"
 #include "protocol/steps/expression.h"
@@ -15,10 +16,12 @@ namespace twinfer::protocol {
 
 class PlanBuilder {
  public:
-  PlanBuilder(model::Program program, Mode mode);
+  PlanBuilder(model::Program program, Mode mode, const LinkProfile& link);
 
   const model::Program& get_program() const { return plan_->program; }
   Mode get_mode() const { return plan_->mode; }
+  // For gates of the current node that run in the same flights, on `element_count` elements in total.
+  CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
   // Adds a gate of Mode::kDealer to the plan's digest and memory.
   void add_gate(const Gate& gate, const std::vector<Expression>& inputs);
   // What is added from now on counts toward this node.
@@ -62,8 +65,11 @@ class PlanBuilder {
   // The record has no material yet.
   PadRecord count_ots(std::shared_ptr<const OtGate> gate, Role first_role, size_t block_count);
   void compute_costs();
+  void sort_stages();
+  void compute_buffer_lifetimes();
   void compute_digest();
 
+  CostModel cost_model_;
   std::shared_ptr<Plan> plan_;
   std::shared_ptr<Layout> layout_;
   PairBundleLayout pair_bundle_;

@@ -89,16 +89,18 @@ HittingSet select_hitting_set(WindowSources& windows, uint32_t input_length) {
   return set;
 }
 
+// `parallel_gate_count` other gates of the tournament are at the level of this call's last one.
 Expression select_largest(PlanBuilder& builder, const model::MaxPool& pool, std::span<const Expression> candidates,
-                          unsigned ring_bits) {
+                          unsigned ring_bits, size_t parallel_gate_count = 0) {
   const NarrowRing ring{static_cast<uint32_t>(pool.minimum), get_difference_bits(pool)};
   if (candidates.size() == 1) {
     return widen_ring(builder, ring, candidates[0], ring_bits);
   }
   const size_t left_count = (candidates.size() + 1) / 2;
-  const Expression left = select_largest(builder, pool, candidates.first(left_count), 0);
-  const Expression right = select_largest(builder, pool, candidates.subspan(left_count), 0);
-  return select_larger(builder, ring, left, right, ring_bits);
+  const size_t lower_gate_count = 2 * parallel_gate_count + (candidates.size() > 3 ? 1 : 0);
+  const Expression left = select_largest(builder, pool, candidates.first(left_count), 0, lower_gate_count);
+  const Expression right = select_largest(builder, pool, candidates.subspan(left_count), 0, lower_gate_count);
+  return select_larger(builder, ring, left, right, ring_bits, parallel_gate_count * left.shape.get_element_count());
 }
 
 }  // namespace
@@ -139,8 +141,8 @@ bool should_clamp_after_pool(const model::Node& requantize_node, const model::No
   constexpr size_t kMinReduction = 3;
   const auto* requantize = std::get_if<model::Requantize>(&requantize_node.operation);
   const auto* pool = std::get_if<model::MaxPool>(&pool_node.operation);
-  return requantize != nullptr && pool != nullptr && !requantize->has_narrow_input && pool->window.rows.size == 3 &&
-         requantize->shift > 0 && requantize->input_bits < 32 &&
+  return requantize != nullptr && pool != nullptr && !requantize->has_narrow_input && !requantize->is_unclamped &&
+         pool->window.rows.size == 3 && requantize->shift > 0 && requantize->input_bits < 32 &&
          requantize->input_bits - requantize->shift - requantize->activation_bits <= kMaxHeadroomBits &&
          requantize_node.shape.get_element_count() >= kMinReduction * pool_node.shape.get_element_count();
 }
@@ -148,8 +150,12 @@ bool should_clamp_after_pool(const model::Node& requantize_node, const model::No
 Expression apply_three_row_max_pool(PlanBuilder& builder, const ring::Window& window, const Expression& input,
                                     const ring::Shape& output_shape, unsigned difference_bits) {
   const model::MaxPool pool{.window = window, .value_bits = difference_bits - 2};
-  const Expression row_maxima = select_largest(
-      builder, pool, list_window_elements(builder, input, kColumns, window, output_shape, Padding::kRepeated), 0);
+  const std::vector<Expression> columns =
+      list_window_elements(builder, input, kColumns, window, output_shape, Padding::kRepeated);
+  const Expression row_maxima =
+      columns.size() == 3 && is_three_way_cheaper(builder, difference_bits, columns[0].shape.get_element_count())
+          ? select_largest_of_three(builder, difference_bits, columns, 0)
+          : select_largest(builder, pool, columns, 0);
   return select_largest_of_three(
       builder, difference_bits,
       list_window_elements(builder, row_maxima, kRows, window, output_shape, Padding::kRepeated), 0);
@@ -168,7 +174,8 @@ Expression apply_narrow_max_pool(PlanBuilder& builder, const ring::Window& windo
   const ring::Shape grid{static_cast<uint32_t>(rows.sources.size()), static_cast<uint32_t>(columns.sources.size()),
                          input.shape.channel_count};
   const Expression negated{grid, {{values, ring::kMinusOne, rows.sources, columns.sources}}};
-  Term correction{.tensor = store_expression(builder, select_larger(builder, ring, negated, {grid}, 0)),
+  const size_t window_count = size_t{input.shape.height} * output_shape.width * output_shape.channel_count;
+  Term correction{.tensor = store_expression(builder, select_larger(builder, ring, negated, {grid}, 0, window_count)),
                   .source_rows = rows.positions};
   for (const std::vector<int32_t>& sources : column_windows) {
     correction.source_columns.push_back(columns.positions[sources.back()]);
@@ -176,8 +183,8 @@ Expression apply_narrow_max_pool(PlanBuilder& builder, const ring::Window& windo
   std::vector<Expression> taps = gather_taps(values, kColumns, column_windows);
   taps.back().terms.push_back(std::move(correction));
 
-  const Expression row_maxima =
-      select_larger(builder, ring, select_larger(builder, ring, taps[0], taps[1], 0), taps[2], 0);
+  const Expression row_maxima = select_larger(
+      builder, ring, select_larger(builder, ring, taps[0], taps[1], 0, grid.get_element_count()), taps[2], 0);
   return select_largest_of_three(builder, difference_bits,
                                  gather_taps(store_expression(builder, row_maxima), kRows, row_windows), output_bits);
 }

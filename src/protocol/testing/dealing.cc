@@ -13,8 +13,9 @@ std::array<RingArray, 2> share_values(std::span<const uint32_t> values, RandomSo
   return shares;
 }
 
-PartyModels create_party_models(const model::CompiledModel& model, RandomSource& random, Mode mode) {
-  const std::shared_ptr<const Plan> plan = *create_plan(model.manifest.program, mode);
+PartyModels create_party_models(const model::CompiledModel& model, RandomSource& random, Mode mode,
+                                const LinkProfile& link) {
+  const std::shared_ptr<const Plan> plan = *create_plan(model.manifest.program, mode, SIZE_MAX, link);
   std::array<model::Parameters, 2> shares;
   for (const model::NodeParameters& node : model.parameters) {
     std::array<RingArray, 2> weights = share_values(node.weights, random);

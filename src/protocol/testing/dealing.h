@@ -16,7 +16,8 @@ namespace twinfer::protocol::testing {
 using PartyModels = std::array<std::shared_ptr<const PartyModel>, 2>;
 
 std::array<RingArray, 2> share_values(std::span<const uint32_t> values, RandomSource& random);
-PartyModels create_party_models(const model::CompiledModel& model, RandomSource& random, Mode mode = Mode::kDealer);
+PartyModels create_party_models(const model::CompiledModel& model, RandomSource& random, Mode mode = Mode::kDealer,
+                                const LinkProfile& link = {});
 
 // `corrected_party` gets role 1. A plan of Mode::kPair gets an ideal bundle.
 std::array<BundleHalf, 2> deal_bundle(const std::shared_ptr<const Plan>& plan,

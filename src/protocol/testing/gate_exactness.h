@@ -33,6 +33,35 @@ inline Specification specify_requantize(const RequantizeWidths& widths) {
       [widths](int64_t x) { return std::clamp<int64_t>(x >> widths.shift, 0, 1 << widths.activation_bits); }};
 }
 
+inline Specification specify_truncate(const TruncateWidths& widths) {
+  const int64_t ring_size = int64_t{1} << widths.quotient_bits;
+  const int64_t quotient_count = widths.output_bits > widths.quotient_bits ? ring_size / 2 - 1 : ring_size;
+  return {"truncate shift=" + std::to_string(widths.shift),
+          widths.shift + widths.quotient_bits,
+          widths.output_bits,
+          0,
+          (quotient_count << widths.shift) - 1,
+          [widths](int64_t x) { return x >> widths.shift; }};
+}
+
+// Each pair of shift and quotient_bits, with one of its wider rings too.
+inline std::vector<TruncateWidths> list_truncate_widths() {
+  std::vector<TruncateWidths> widths;
+  for (unsigned shift = 1; shift <= 30; ++shift) {
+    for (unsigned quotient_bits = 1; shift + quotient_bits <= 32; ++quotient_bits) {
+      widths.push_back({shift, quotient_bits});
+      if (quotient_bits >= 2) {
+        widths.push_back({shift, quotient_bits, (shift + quotient_bits) % 2 == 0 ? 32 : quotient_bits + 1});
+      }
+    }
+  }
+  return widths;
+}
+
+inline Specification specify_reduce(unsigned input_bits, unsigned output_bits) {
+  return {"reduce", input_bits, output_bits, 0, (int64_t{1} << input_bits) - 1, std::identity()};
+}
+
 class GateExactnessTest : public ::testing::Test {
  protected:
   // Every valid input, 16 * 2^input_bits times: a given pair of input and mask is missed with probability e^-16.

@@ -9,6 +9,11 @@
 
 namespace twinfer::protocol::testing {
 
+inline constexpr CostWeights kFewestFlights{.flight = uint64_t{1} << 40};
+inline constexpr CostWeights kFewestOnlineBits{.ot = 0, .dealer_bit = kOnlineBitCost / 12};
+inline constexpr CostWeights kSmallBundles{.ot = 4 * kOnlineBitCost, .dealer_bit = kOnlineBitCost};
+inline constexpr std::array kWeightCases{CostWeights(), kFewestFlights, kFewestOnlineBits, kSmallBundles};
+
 struct GateRunOptions {
   uint64_t seed = 1;
   uint32_t gate_index = 0;

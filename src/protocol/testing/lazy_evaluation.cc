@@ -80,11 +80,11 @@ ByRole<size_t> run_units_lazily(const Plan& plan, ByRole<ScanEvaluation*> partie
 }
 
 std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mode,
-                                     std::array<RingArray, 2> input_shares, uint64_t seed) {
+                                     std::array<RingArray, 2> input_shares, uint64_t seed, const LinkProfile& link) {
   twinfer::testing::SeededRandom random(seed);
   const Party corrected_party = seed % 2 == 0 ? Party::kLeader : Party::kFollower;
   const WeightUse use = seed / 2 % 2 == 0 ? WeightUse::kRepeated : WeightUse::kOnce;
-  const PartyModels models = create_party_models(model, random, mode);
+  const PartyModels models = create_party_models(model, random, mode, link);
   const std::shared_ptr<const Plan> plan(models[0], &models[0]->get_plan());
   const std::array mask_seeds{random.generate_seed(), random.generate_seed()};
   const auto weights = open_weights(models, mask_seeds);
@@ -107,12 +107,12 @@ std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mod
   return combine_outputs(plan->program, parties[kRole0]->get_output_share(), parties[kRole1]->get_output_share());
 }
 
-void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed) {
+void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed, const LinkProfile& link) {
   SCOPED_TRACE(seed);
   twinfer::testing::SeededRandom random(~seed);
   const model::Program& program = model.manifest.program;
   const RingArray input = model::testing::generate_input(program, seed);
-  EXPECT_EQ(evaluate_shares(model, mode, share_values(input, random), seed),
+  EXPECT_EQ(evaluate_shares(model, mode, share_values(input, random), seed, link),
             *model::Evaluator::create(program, model.parameters)->evaluate_scan(input));
 }
 

@@ -16,9 +16,10 @@ ByRole<size_t> run_units_lazily(const Plan& plan, ByRole<ScanEvaluation*> partie
 // The signed outputs for the given input shares, which are indexed by party. The seed selects the roles, the use of the
 // weight mask and all randomness. Expects that the messages and the bundle have the sizes that the plan declares.
 std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mode,
-                                     std::array<RingArray, 2> input_shares, uint64_t seed);
+                                     std::array<RingArray, 2> input_shares, uint64_t seed,
+                                     const LinkProfile& link = {});
 
 // Expects the outputs of the plaintext evaluator for a random input.
-void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed);
+void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed, const LinkProfile& link = {});
 
 }  // namespace twinfer::protocol::testing

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/link_table.h"
 #include "model/digest.h"
 #include "server/wire_format.h"
 #include "wire/evaluation.h"
@@ -87,9 +88,10 @@ wire::PeerHello Connector::create_hello() {
   std::array<uint8_t, kNonceBytes> nonce{};
   server_.random.fill_bytes(nonce);
   hello.set_nonce(nonce.data(), nonce.size());
-  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} {}", server_.has_dealers(),
+  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} {} {}", server_.has_dealers(),
                                        server_.config.scans_per_weight_mask,
-                                       pipeline::format_options(server_.pipeline_options)));
+                                       pipeline::format_options(server_.pipeline_options),
+                                       config::format_link_profile(server_.config.node.cluster.link)));
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
   const size_t connection_count =
       server_.config.peer_connection_count * (server_.has_bbr() ? 1 : kConnectionFactorWithoutBbr);

@@ -176,6 +176,14 @@ TEST_P(SessionTest, DifferentOptionsAreNamedAndStartNoSession) {
   EXPECT_THAT(harness_->get_server(GetParam()).report_load().unready_reason(), HasSubstr("scans_per_weight_mask=2"));
 }
 
+TEST_P(SessionTest, DifferentLinkProfilesAreNamedAndStartNoSession) {
+  harness_.emplace(HarnessOptions{.configure_server = [](config::ServerConfig& config) {
+    config.node.cluster.link.round_trip_ms = config.location.party == Party::kLeader ? 30 : 80;
+  }});
+  EXPECT_FALSE(harness_->wait_until_ready());
+  EXPECT_THAT(harness_->get_server(GetParam()).report_load().unready_reason(), HasSubstr("link.round_trip_ms=80"));
+}
+
 INSTANTIATE_TEST_SUITE_P(EitherParty, SessionTest, ::testing::Values(Party::kLeader, Party::kFollower));
 
 }  // namespace

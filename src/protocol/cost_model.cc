@@ -1,0 +1,144 @@
+#include "protocol/cost_model.h"
+
+#include <algorithm>
+#include <bit>
+#include <map>
+
+#include "protocol/ot_gates/catalog.h"
+#include "protocol/tensor_store.h"
+
+namespace twinfer::protocol {
+namespace {
+
+constexpr uint64_t kPerMille = 1000;
+// An OT's own traffic. The rest of its default weight is CPU time.
+constexpr uint64_t kOtTrafficCost = 2 * kOnlineBitCost / 5;
+// The cores and the dealers' links do not grow with the pair's link, so their costs in its bits do. Outside these
+// bandwidths, the digits would change a bundle's size far more than the online bytes.
+constexpr uint64_t kMinWeighedMbitS = 250;
+constexpr uint64_t kMaxWeighedMbitS = 3000;
+constexpr uint64_t kMinDealerBitCost = kOnlineBitCost / 12;
+// Throughput keeps a quarter of its weight in a model that misses the latency target.
+constexpr uint64_t kMaxLatencyPerMille = 750;
+// E is 2 bits. The rest is the slope of the lattice messages and of their CPU time.
+constexpr double kOpenedBitCost = 8.8;
+
+// With gates of three flights.
+uint64_t count_nominal_flights(const model::Operation& operation) {
+  if (const auto* pool = std::get_if<model::MaxPool>(&operation)) {
+    return uint64_t{3} * (std::bit_width(pool->window.rows.size - 1) + std::bit_width(pool->window.columns.size - 1));
+  }
+  if (std::holds_alternative<model::Requantize>(operation)) {
+    return 3;
+  }
+  return std::holds_alternative<model::Convolution>(operation) || std::holds_alternative<model::Input>(operation);
+}
+
+// The numbers of flights on the longest paths through a node.
+struct PathLengths {
+  uint64_t preceding = 0;
+  std::optional<uint64_t> remaining;  // With the node's own. Empty if no output depends on the node.
+};
+
+std::vector<PathLengths> measure_paths(const model::Program& program) {
+  const auto count_flights = [&](size_t index) { return count_nominal_flights(program.nodes[index].operation); };
+  std::vector<PathLengths> paths(program.nodes.size());
+  for (size_t index = 0; index < paths.size(); ++index) {
+    for (const model::TensorIndex input : program.nodes[index].inputs) {
+      paths[index].preceding = std::max(paths[index].preceding, paths[input].preceding + count_flights(input));
+    }
+  }
+  const auto extend_path = [&](size_t index, uint64_t flight_count) {
+    paths[index].remaining = std::max(paths[index].remaining.value_or(0), count_flights(index) + flight_count);
+  };
+  for (const model::Output& output : program.outputs) {
+    extend_path(output.tensor, 0);
+  }
+  for (size_t index = paths.size(); index-- > 0;) {
+    if (const std::optional<uint64_t> remaining = paths[index].remaining) {
+      for (const model::TensorIndex input : program.nodes[index].inputs) {
+        extend_path(input, *remaining);
+      }
+    }
+  }
+  return paths;
+}
+
+// The weight of latency in an objective whose remainder is throughput. A pair's rate at the latency target depends on
+// the slack that the flights leave for queueing, and its relative slope is about 1 / slack^2.
+uint64_t compute_latency_per_mille(uint64_t delay_ms, uint64_t target_ms) {
+  if (delay_ms >= target_ms) {
+    return kMaxLatencyPerMille;
+  }
+  const uint64_t slack_ms = target_ms - delay_ms;
+  return std::min(kMaxLatencyPerMille,
+                  kPerMille * delay_ms * delay_ms / (delay_ms * delay_ms + 3 * slack_ms * slack_ms));
+}
+
+double weigh_gate(const std::shared_ptr<const OtGate>& gate) {
+  return static_cast<double>(CostWeights().weigh_usage(gate->get_cost().get_usage())) / kOnlineBitCost;
+}
+
+}  // namespace
+
+CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile& link)
+    : flight_costs_(program.nodes.size()) {
+  const uint64_t round_trip_ms = std::min(link.round_trip_ms, kMaxLinkProfile.round_trip_ms);
+  const uint64_t mbit_s = std::min(link.bandwidth_mbit_s, kMaxLinkProfile.bandwidth_mbit_s);
+  const std::vector<PathLengths> paths = measure_paths(program);
+  const uint64_t flight_count = std::ranges::max(paths, {}, &PathLengths::remaining).remaining.value_or(0);
+  const uint64_t latency_per_mille = compute_latency_per_mille(
+      flight_count * round_trip_ms / 2, std::min(link.latency_target_ms, kMaxLinkProfile.latency_target_ms));
+
+  // Online bits cost both latency and throughput, bundles only throughput, and flights only latency.
+  const auto weigh_offline_cost = [&](uint64_t traffic_cost, uint64_t other_cost) {
+    const uint64_t weighed_mbit_s = std::clamp(mbit_s, kMinWeighedMbitS, kMaxWeighedMbitS);
+    return (traffic_cost + other_cost * weighed_mbit_s / LinkProfile().bandwidth_mbit_s) *
+           (kPerMille - latency_per_mille) / kPerMille;
+  };
+  weights_.ot = weigh_offline_cost(kOtTrafficCost, weights_.ot - kOtTrafficCost);
+  weights_.dealer_bit = std::max(kMinDealerBitCost, weigh_offline_cost(0, weights_.dealer_bit));
+  // With a dealer both servers send in each flight, and without one they alternate.
+  const uint64_t flight_bits = round_trip_ms * mbit_s * (mode == Mode::kDealer ? 1000 : 500);
+  const uint64_t flight_cost = kOnlineBitCost * flight_bits * latency_per_mille / kPerMille;
+
+  // A flight is saved only if every critical gate at its depth saves it, so those share its cost.
+  std::map<uint64_t, std::vector<size_t>> critical_gates;
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const model::Operation& operation = program.nodes[index].operation;
+    if (paths[index].remaining == flight_count - paths[index].preceding && count_nominal_flights(operation) > 0 &&
+        !std::holds_alternative<model::Convolution>(operation)) {
+      critical_gates[paths[index].preceding].push_back(index);
+    }
+  }
+  const auto count_node_blocks = [&](size_t index) {
+    return count_blocks(program.nodes[index].shape.get_element_count());
+  };
+  for (const auto& [depth, node_indexes] : critical_gates) {
+    size_t block_count = 0;
+    for (const size_t index : node_indexes) {
+      block_count += count_node_blocks(index);
+    }
+    for (const size_t index : node_indexes) {
+      flight_costs_[index] = flight_cost / block_count * count_node_blocks(index);
+    }
+  }
+}
+
+CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element_count) const {
+  CostWeights weights = weights_;
+  weights.flight = flight_costs_[node_index] / (count_blocks(element_count) * ring::kBlockElementCount);
+  return weights;
+}
+
+const WidthCosts& get_width_costs() {
+  static const WidthCosts kCosts{
+      .accumulator_bit = (weigh_gate(create_ot_requantize_gate({32, 16, 10, 32})) -
+                          weigh_gate(create_ot_requantize_gate({24, 8, 10, 24}))) /
+                         8,
+      .compared_bit = (weigh_gate(create_ot_rectify_gate(18)) - weigh_gate(create_ot_rectify_gate(10))) / 8,
+      .opened_bit = kOpenedBitCost};
+  return kCosts;
+}
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,36 @@
+// The exchange rates between flights, online bits, OTs and dealer bits. The plan chooses each gate with them, and the
+// compiler each width. See docs/gates.md and journal/cost-model.md.
+#pragma once
+
+#include <vector>
+
+#include "base/link_profile.h"
+#include "protocol/cost_weights.h"
+#include "protocol/plan.h"
+
+namespace twinfer::protocol {
+
+class CostModel {
+ public:
+  // Requires a valid program. Each value of `link` counts up to that of kMaxLinkProfile.
+  CostModel(const model::Program& program, Mode mode, const LinkProfile& link);
+
+  // For the node's gates that run in the same flights, on `element_count` elements in total.
+  CostWeights get_weights(model::TensorIndex node_index, size_t element_count) const;
+
+ private:
+  CostWeights weights_;
+  std::vector<uint64_t> flight_costs_;  // Each node's part of the cost of one flight; 0 beside the critical path.
+};
+
+// The cost of one more bit of width per element, in online bits, for a pair without dealers on the default link. A
+// compiled model serves every link and both modes, whose ratios are similar.
+struct WidthCosts {
+  double accumulator_bit = 0;  // Of a Requantize, with the wider output of the gate before it.
+  double compared_bit = 0;     // Of one comparison in a MaxPool.
+  double opened_bit = 0;       // Of a convolution's input: the opening and the triple.
+};
+
+const WidthCosts& get_width_costs();
+
+}  // namespace twinfer::protocol

@@ -1,0 +1,113 @@
+#include "protocol/cost_model.h"
+
+#include <gtest/gtest.h>
+
+#include "model/testing/test_models.h"
+#include "protocol/plan_memory.h"
+#include "protocol/testing/lazy_evaluation.h"
+
+namespace twinfer::protocol {
+namespace {
+
+constexpr LinkProfile kNoDelay{.round_trip_ms = 0};
+// Every flight that a gate can save is worth its bits.
+constexpr LinkProfile kLongestDelay{UINT32_MAX, UINT32_MAX, 0};
+constexpr LinkProfile kSlowest{30, 0, 0};
+constexpr LinkProfile kFastest{0, UINT32_MAX, UINT32_MAX};
+
+Cost compute_cost(const model::Program& program, Mode mode, const LinkProfile& link) {
+  return (*create_plan(program, mode, SIZE_MAX, link))->cost;
+}
+
+// One output for each entry of `gate_counts`, at the end of a chain of that many gates.
+model::Program create_branches(uint32_t channel_count, const std::vector<size_t>& gate_counts) {
+  const ring::Shape shape{32, 32, channel_count};
+  model::Program program{{{"input", model::Input{}, {}, shape}}};
+  for (const size_t gate_count : gate_counts) {
+    model::TensorIndex last = 0;
+    for (size_t index = 0; index < gate_count; ++index) {
+      program.nodes.push_back({"gate", model::Requantize{28, 12, 10}, {last}, shape});
+      last = program.nodes.size() - 1;
+    }
+    program.outputs.push_back({static_cast<model::TensorIndex>(program.nodes.size()), 28});
+    program.nodes.push_back({"pixel", model::SumPool{}, {last}, {1, 1, channel_count}});
+  }
+  return program;
+}
+
+size_t count_saved_flights(const model::Program& program, const LinkProfile& link = {}) {
+  return compute_cost(program, Mode::kPair, kNoDelay).flight_count -
+         compute_cost(program, Mode::kPair, link).flight_count;
+}
+
+TEST(CostModelTest, ShortGatesFollowTheTensorSizeTheLinkAndTheSlackUnderTheTarget) {
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27})), 27U);
+  const model::Program large = create_branches(100, {27});
+  EXPECT_EQ(count_saved_flights(large), 0U);
+  EXPECT_EQ(count_saved_flights(large, {.round_trip_ms = 100}), 27U);
+  EXPECT_EQ(count_saved_flights(large, {.bandwidth_mbit_s = 10'000}), 27U);
+  EXPECT_EQ(count_saved_flights(large, {.latency_target_ms = 1300}), 27U);
+  EXPECT_EQ(count_saved_flights(create_branches(100, {60})), 60U);
+  EXPECT_EQ(count_saved_flights(create_branches(8, {27}), {.bandwidth_mbit_s = 100}), 0U);
+}
+
+TEST(CostModelTest, ParallelGatesShareTheCostOfAFlight) {
+  const auto get_flight_weight = [](const std::vector<size_t>& gate_counts) {
+    return CostModel(create_branches(8, gate_counts), Mode::kPair, {}).get_weights(1, 8192).flight;
+  };
+  EXPECT_GT(get_flight_weight({27}), 0U);
+  EXPECT_EQ(get_flight_weight({27, 27, 27}), get_flight_weight({27}) / 3);
+  EXPECT_EQ(get_flight_weight({27, 5}), get_flight_weight({27}));
+  EXPECT_EQ(get_flight_weight({5, 27}), 0U);
+}
+
+TEST(CostModelTest, AFasterLinkTradesOnlineBytesForSmallerBundles) {
+  const model::Program program = create_branches(8, {4});
+  const auto compute_costs = [&](Mode mode) {
+    return std::pair(compute_cost(program, mode, {0, 100}), compute_cost(program, mode, {0, 10'000}));
+  };
+  const auto [slow_pair, fast_pair] = compute_costs(Mode::kPair);
+  EXPECT_GT(fast_pair.peer_bytes, slow_pair.peer_bytes);
+  EXPECT_LT(fast_pair.ot_counts[0] + fast_pair.ot_counts[1], slow_pair.ot_counts[0] + slow_pair.ot_counts[1]);
+  const auto [slow_dealer, fast_dealer] = compute_costs(Mode::kDealer);
+  EXPECT_GT(fast_dealer.peer_bytes, slow_dealer.peer_bytes);
+  EXPECT_LT(fast_dealer.dealer_bytes, slow_dealer.dealer_bytes);
+}
+
+class ExtremeLinkTest : public ::testing::TestWithParam<std::tuple<Mode, LinkProfile>> {};
+
+INSTANTIATE_TEST_SUITE_P(BothModes, ExtremeLinkTest,
+                         ::testing::Combine(::testing::Values(Mode::kDealer, Mode::kPair),
+                                            ::testing::Values(kLongestDelay, kSlowest, kFastest)));
+
+TEST_P(ExtremeLinkTest, ModelsEqualThePlaintextEvaluation) {
+  const auto [mode, link] = GetParam();
+  testing::expect_exact_result(model::testing::build_residual_model(1), mode, 1, link);
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    testing::expect_exact_result(model::testing::build_random_model(seed), mode, seed, link);
+  }
+}
+
+// A dealer takes the link from an order, so no link may make a gate exceed a chunk or the bound on memory.
+TEST_P(ExtremeLinkTest, WidestLegalGatesHaveAPlanWithinTheMemoryBound) {
+  const auto [mode, link] = GetParam();
+  const ring::Shape shape{8, 8, 1};
+  for (const uint32_t shift : {1, 5, 8, 14, 21, 27}) {
+    for (const uint32_t activation_bits : {1U, (29 - shift) / 2, 28 - shift}) {
+      const model::Program program{
+          {{"input", model::Input{0, 1 << shift, true}, {}, shape},
+           {"shift",
+            model::Requantize{.input_bits = 32, .shift = shift, .activation_bits = 31 - shift, .is_unclamped = true},
+            {0},
+            shape},
+           {"relu", model::Requantize{32, shift - 1, activation_bits}, {1}, shape},
+           {"pooled relu", model::Requantize{31, shift, activation_bits}, {2}, shape},
+           {"pool", model::MaxPool{model::testing::make_window(3, 2, 1), 0, activation_bits}, {3}, {4, 4, 1}}},
+          {{4, 32}}};
+      EXPECT_LE((*create_plan(program, mode, SIZE_MAX, link))->memory_bytes, bound_plan_memory(program).total_bytes);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::protocol
