@@ -44,7 +44,8 @@ unpack_service_packages() {
     [[ ! -d build/services/$package ]] || continue
     echo "Unpacking $package under build/services" >&2
     run_apt_get update
-    dependencies=$(apt-cache show --no-all-versions "$package" | sed -n 's/^Depends: //p')
+    # Orthanc's plugin depends on Orthanc, which must not be installed either.
+    dependencies=$(apt-cache show --no-all-versions "$package" | sed -n 's/, orthanc ([^)]*)//; s/^Depends: //p')
     run_apt_get satisfy "$dependencies"
     rm -rf build/services/.partial
     mkdir -p build/services/.partial
@@ -56,7 +57,7 @@ unpack_service_packages() {
 
 install_test_tools() {
   install_packages scripts/packages.txt scripts/test_packages.txt
-  unpack_service_packages orthanc postgresql-15 prometheus
+  unpack_service_packages orthanc orthanc-webviewer postgresql-15 prometheus
   [[ -x $python_environment/bin/pip ]] || /usr/bin/python3 -m venv "$python_environment"
   "$python_environment/bin/pip" install --quiet --requirement tests/requirements.txt
 }

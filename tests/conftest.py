@@ -14,6 +14,7 @@ from harness.loopback import fetch_text, reserve_address
 from harness.polling import wait_until
 from harness.postgres import start_postgres
 from harness.programs import DEFAULT_BINARY, REPOSITORY, Program
+from selenium import webdriver
 
 __all__ = ["REPOSITORY", "fetch_text", "parse_json_lines", "reserve_address", "wait_until"]
 
@@ -119,3 +120,16 @@ def start_cluster_on_each_spool(request, start_cluster):
             yield cluster
 
     return run_cluster
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = "/usr/bin/chromium"
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    # Chromium's sandbox does not start as root. The resolver rule confines the browser to the test's own servers.
+    for flag in ["headless", "no-sandbox", "no-proxy-server", "disable-dev-shm-usage", "window-size=1280,1100"]:
+        options.add_argument(f"--{flag}")
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    with webdriver.Chrome(options, webdriver.ChromeService("/usr/bin/chromedriver")) as driver:
+        yield driver

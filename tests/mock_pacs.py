@@ -43,6 +43,7 @@ class MockPacs:
         self.server = entity.start_server(("127.0.0.1", 0), block=False, evt_handlers=handlers)
 
     def handle_store(self, event):
+        event.dataset.file_meta = event.file_meta
         self.offered_reports.append(event.dataset)
         status = self.select_status(event.dataset)
         if status == SUCCESS:
@@ -85,8 +86,8 @@ class ReportingGateway(Gateway):
 
 
 @contextlib.contextmanager
-def start_reporting_gateway(run_twinfer, start_cluster, directory, settings=(), pacs_association_count=64):
-    model = compile_linear_model(run_twinfer, directory, "chest")
+def start_reporting_gateway(run_twinfer, start_cluster, directory, settings=(), pacs_association_count=64, model=None):
+    model = model or compile_linear_model(run_twinfer, directory, "chest")
     pacs = MockPacs(pacs_association_count)
     settings = [
         f"dicom.reports.address=127.0.0.1:{pacs.server.server_address[1]}",

@@ -13,7 +13,6 @@ from gateway_client import Gateway, compile_chest_model, compute_references
 from harness.dicom_files import create_image_dataset, write_dataset
 from image_fixtures import create_samples
 from mock_pacs import CANNOT_UNDERSTAND, HIGH_PRIORITY, create_scan, start_reporting_gateway
-from selenium import webdriver
 from selenium.webdriver.common.by import By
 
 MARKUP = "<img src=x onerror=document.title=1>"
@@ -34,19 +33,6 @@ def cluster(run_twinfer, start_cluster, compiled):
     with start_cluster(gateways=1, pairs=2, round_trip_ms=0, gateway_set="default_model=chest") as running_cluster:
         running_cluster.publish_model(compiled[0])
         yield running_cluster
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = "/usr/bin/chromium"
-    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    # Chromium's sandbox does not start as root. The resolver rule confines the browser to the test's own servers.
-    for flag in ["headless", "no-sandbox", "no-proxy-server", "disable-dev-shm-usage", "window-size=1280,1100"]:
-        options.add_argument(f"--{flag}")
-    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
-    with webdriver.Chrome(options, webdriver.ChromeService("/usr/bin/chromedriver")) as driver:
-        yield driver
 
 
 def read_texts(browser, selector):

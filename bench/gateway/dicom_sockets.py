@@ -106,18 +106,19 @@ class PacsAssociation(socketserver.StreamRequestHandler):
     server: Pacs
 
     def handle(self) -> None:
-        context = b"\1\0\0\0" + encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
+        syntax = encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
+        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in (1, 3))
         read_pdu(self.rfile)
-        self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", encode_item(0x21, context)))
-        command = report = b""
+        self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", contexts))
+        command, report = b"", bytearray()
         while (pdu := read_pdu(self.rfile))[0] == DATA:
             flags, fragment = pdu[1][5], pdu[1][6:]
             if flags == LAST_COMMAND_FRAGMENT:
-                command, report = fragment, b""
+                command, report = fragment, bytearray()
                 continue
             report += fragment
             if flags == LAST_DATA_FRAGMENT:
-                self.answer_report(command, report)
+                self.answer_report(command, bytes(report))
         if pdu[0] == RELEASE_REQUEST:
             self.wfile.write(encode_pdu(RELEASE_RESPONSE, bytes(4)))
 

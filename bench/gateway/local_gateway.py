@@ -28,19 +28,28 @@ def encode_dicom(pixels: np.ndarray) -> bytes:
     return b"".join(struct.pack("<HHI", *tag, len(value)) + value for tag, value in sorted(elements.items()))
 
 
-def compile_model(binary: Path, directory: Path) -> None:
+def compile_model(binary: Path, directory: Path, has_heat_maps: bool = False) -> None:
     generator = np.random.default_rng(1)
-    weights = generator.uniform(-0.1, 0.1, ((INPUT_SIZE // 8) ** 2, 3)).astype(np.float32)
+    nodes = [helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8])]
+    shapes: dict[str, tuple[int, ...]] = {"weights": ((INPUT_SIZE // 8) ** 2, 3)}
+    if has_heat_maps:  # Of 7x7 cells, like ResNet-18's.
+        nodes = [
+            helper.make_node("Conv", ["image", "filters"], ["cells"], strides=[32, 32]),
+            helper.make_node("Relu", ["cells"], ["features"]),
+            helper.make_node("GlobalAveragePool", ["features"], ["pooled"]),
+        ]
+        shapes = {"weights": (8, 3), "filters": (8, 1, 32, 32)}
+    constants = {name: generator.uniform(-0.1, 0.1, shape).astype(np.float32) for name, shape in shapes.items()}
     graph = helper.make_graph(
         [
-            helper.make_node("AveragePool", ["image"], ["pooled"], kernel_shape=[8, 8], strides=[8, 8]),
+            *nodes,
             helper.make_node("Flatten", ["pooled"], ["flat"]),
             helper.make_node("Gemm", ["flat", "weights"], ["logits"]),
         ],
         "linear",
         [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, INPUT_SIZE, INPUT_SIZE])],
         [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, 3])],
-        [numpy_helper.from_array(weights, "weights")],
+        [numpy_helper.from_array(values, name) for name, values in constants.items()],
     )
     onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), directory / "linear.onnx")
     (directory / "calibration").mkdir()
@@ -49,6 +58,7 @@ def compile_model(binary: Path, directory: Path) -> None:
         Image.fromarray(pixels).save(directory / f"calibration/{index}.png")
     flags = ["--name", "linear", "--calibration", directory / "calibration", "--output", directory / "linear.twm"]
     flags += ["--input-range", "0,1", "--output-activation", "softmax", "--labels", "normal,bacterial,viral"]
+    flags += ["--heat-maps", "--thresholds", "none,0,0"] if has_heat_maps else []
     Program(binary).run_command("model", "compile", directory / "linear.onnx", *flags)
 
 

@@ -1,6 +1,7 @@
 #include "cli/contract_options.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
@@ -95,6 +96,12 @@ ContractOptions::ContractOptions(CLI::App& command, compiler::CompileOptions& op
                   "Turns logits into scores; one value, or one per output. Required unless the graph ends in its own")
       ->check(CLI::IsMember(model::kActivationNames));
   add_list_option("--labels", options.labels, "Comma-separated class names. DICOM reports need them");
+  add_list_option("--thresholds", thresholds_,
+                  "For each label, the lowest score that is a finding, or none for a label such as normal");
+  group_.add_flag("--heat-maps", options.has_heat_maps,
+                  "Also return class activation maps, or the graph's own maps. They reveal more about the weights");
+  group_.add_option("--vendor", options.vendor, "The vendor's name, for reports and overlays");
+  group_.add_option("--intended-use", options.intended_use, "A statement for the reader of each report and overlay");
   command.add_option("--labels-file", labels_path_, "UTF-8 file with one class name per line")
       ->excludes(group_.get_option("--labels"));
 }
@@ -114,7 +121,9 @@ Status ContractOptions::apply_metadata(const std::string& key, const std::string
     return make_error(ErrorCode::kInvalidArgument, "the ONNX metadata key '{}' has no value", key);
   }
   try {
-    option->add_result(std::string(absl::StripAsciiWhitespace(absl::StrReplaceAll(value, {{", ", ","}}))));
+    const bool is_list = option->get_delimiter() != '\0';
+    option->add_result(
+        std::string(absl::StripAsciiWhitespace(is_list ? absl::StrReplaceAll(value, {{", ", ","}}) : value)));
     option->run_callback();
   } catch (const CLI::Error& error) {
     return make_error(ErrorCode::kInvalidArgument, "the ONNX metadata key '{}' is invalid: {}", key, error.what());
@@ -155,6 +164,13 @@ Status ContractOptions::resolve_options(const std::filesystem::path& onnx_path) 
   }
   for (const std::string& name : activation_names_) {
     options_.output_activations.push_back(model::kActivationNames.at(name));
+  }
+  for (const std::string& text : thresholds_) {
+    std::optional<double>& threshold = options_.thresholds.emplace_back();
+    if (absl::StripAsciiWhitespace(text) != model::kNoThreshold && !absl::SimpleAtod(text, &threshold.emplace())) {
+      return make_error(ErrorCode::kInvalidArgument, "--thresholds has the value '{}', expected a number or '{}'", text,
+                        model::kNoThreshold);
+    }
   }
   replace_terms(modalities_, options_.eligibility.modalities);
   replace_terms(body_parts_, options_.eligibility.body_parts);

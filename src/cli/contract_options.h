@@ -35,6 +35,7 @@ class ContractOptions {
   std::pair<double, double> input_range_ = {0, 1};
   std::pair<uint32_t, uint32_t> input_size_;
   std::vector<std::string> activation_names_;
+  std::vector<std::string> thresholds_;
   std::vector<std::string> modalities_;
   std::vector<std::string> body_parts_;
   std::vector<std::string> views_;

@@ -1,11 +1,14 @@
 // twinfer infer: classifies image files on a cluster, and prints the results in the order of the files.
 #include <map>
 
+#include "base/file.h"
 #include "base/worker_pool.h"
 #include "cli/command.h"
 #include "cli/hospital_runtime.h"
 #include "cli/progress_bar.h"
 #include "cli/scan_output.h"
+#include "gateway/result_picture.h"
+#include "gateway/spool/input_codec.h"
 #include "imaging/preprocessing.h"
 #include "imaging/scan_list.h"
 
@@ -28,7 +31,23 @@ struct InferOptions {
   std::optional<std::string> version;
   size_t concurrency = 0;
   std::string priority = "live";
+  std::filesystem::path overlay_directory;
 };
+
+// NAME.overlay.png for the scan NAME. Further scans of that name get NAME.2.overlay.png and so on.
+std::vector<std::filesystem::path> select_overlay_paths(const std::filesystem::path& directory,
+                                                        std::span<const std::filesystem::path> scans) {
+  std::vector<std::filesystem::path> paths;
+  std::map<std::string, size_t> use_counts;
+  for (const std::filesystem::path& scan : directory.empty() ? scans.first(0) : scans) {
+    std::string name = scan.filename();
+    while (++use_counts[name] > 1) {
+      name += fmt::format(".{}", use_counts[name]);
+    }
+    paths.push_back(directory / (name + ".overlay.png"));
+  }
+  return paths;
+}
 
 // Keeps up to `concurrency` scans between decoding and their response.
 class InferRun {
@@ -39,6 +58,7 @@ class InferRun {
         loop_(loop),
         client_(client),
         scans_(std::move(scans)),
+        overlay_paths_(select_overlay_paths(options.overlay_directory, scans_)),
         concurrency_(concurrency),
         progress_(scans_.size()),
         decoder_processes_({.process_count = kMaxDecoderThreadCount}),
@@ -57,8 +77,8 @@ class InferRun {
     });
     loop_.run_until_stopped();
     if (error_count_ > 0) {
-      return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result; the first error: {}", error_count_,
-                        scans_.size(), first_error_message_);
+      return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result{}; the first error: {}", error_count_,
+                        scans_.size(), overlay_paths_.empty() ? "" : " or no overlay", first_error_message_);
     }
     return status;
   }
@@ -96,12 +116,13 @@ class InferRun {
       return;
     }
     const Duration deadline = from_seconds(options_.hospital.deadline_s);
+    const std::string checksum = options_.overlay_directory.empty() ? "" : gateway::compute_input_checksum(*input);
     client_.submit_request(
         {.version = version_,
          .input = *std::move(input),
          .deadline = deadline,
          .priority = kPriorities.at(options_.priority)},
-        [this, index, scan, start_time = loop_.get_time() - age,
+        [this, index, scan, checksum, start_time = loop_.get_time() - age,
          earlier_success_count = success_count_](const client::Response& response) {
           // On a slow cluster, a scan can reach its deadline behind this run's other scans.
           if (response.status == client::RequestStatus::kRefused && success_count_ > earlier_success_count) {
@@ -112,7 +133,35 @@ class InferRun {
           if (response.attempt_count == 0) {
             outage_ = response.result.get_error();
           }
-          finish_scan(index, describe_response(scan, version_->manifest, response, loop_.get_time() - start_time));
+          auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
+          if (options_.overlay_directory.empty() || !response.result.is_ok()) {
+            finish_scan(index, std::move(result));
+            return;
+          }
+          draw_overlay(index, std::move(result),
+                       {.id = response.request_id,
+                        .version = version_,
+                        .input_checksum = checksum,
+                        .state = gateway::RequestState::kSucceeded,
+                        .logits_fixed_point = response.result->logits_fixed_point});
+        });
+  }
+
+  // The result keeps its scores if the overlay fails.
+  void draw_overlay(size_t index, nlohmann::ordered_json result, gateway::RequestRecord record) {
+    run_in_background(
+        decoders_, index, loop_,
+        [this, index, record = std::move(record)]() -> Status {
+          TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scans_[index], imaging::kMaxFileByteCount));
+          TWINFER_ASSIGN_OR_RETURN(const std::string picture,
+                                   gateway::render_result_on_file(record, decoder_processes_, contents));
+          return write_file_durably(overlay_paths_[index], picture);
+        },
+        [this, index, result = std::move(result)](const Status& status) mutable {
+          result[status.is_ok() ? "overlay" : "error"] =
+              status.is_ok() ? escape_text(overlay_paths_[index].string())
+                             : "cannot write the overlay: " + status.get_error().message;
+          finish_scan(index, std::move(result));
         });
   }
 
@@ -138,6 +187,7 @@ class InferRun {
   SystemEventLoop& loop_;
   client::Client& client_;
   const std::vector<std::filesystem::path> scans_;
+  const std::vector<std::filesystem::path> overlay_paths_;
   const size_t concurrency_;
   std::shared_ptr<const model::ModelVersion> version_;
   // Set once no pair was ready for a whole deadline. The remaining scans are then refused at once.
@@ -169,6 +219,11 @@ Status run_infer(const InferOptions& options) {
   const size_t concurrency = options.concurrency != 0
                                  ? options.concurrency
                                  : std::min(kScansPerPair * cluster.pairs.size(), kMaxDefaultConcurrency);
+  if (std::error_code error; !options.overlay_directory.empty() &&
+                             !std::filesystem::create_directories(options.overlay_directory, error) && error) {
+    return make_error(ErrorCode::kIoFailure, "cannot create --overlay-directory {}: {}",
+                      options.overlay_directory.string(), error.message());
+  }
   HospitalRuntime runtime(std::move(cluster), 1);
   runtime.keep_pair_updates(options.hospital.cluster_path);
   const client::ClientOptions client_options = {.max_request_count = concurrency};
@@ -188,6 +243,8 @@ void add_infer_command(CLI::App& parent) {
       "The model version (default: the active one)");
   command.add_option("--priority", options->priority, "The order among this hospital's scans (default: live)")
       ->check(CLI::IsMember({"urgent", "live", "backfill"}));
+  command.add_option("--overlay-directory", options->overlay_directory,
+                     "Write each scan with its findings and heat maps there, as NAME.overlay.png");
   add_hospital_options(command, options->hospital);
   command.add_option("--concurrency", options->concurrency, "Scans in flight (default: 16 per pair, at most 256)")
       ->check(CLI::Range(1, 4096));

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "base/file.h"
+#include "model/result_json.h"
 #include "model/scan_input.h"
 
 namespace twinfer::cli {
@@ -13,6 +14,7 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
   if (result.contains("scores")) {
     for (const auto& score : result.at("scores").items()) {
       line += fmt::format("  {} {:.4f}", score.key(), score.value().get<double>());
+      line += result.contains("findings") && result.at("findings").value(score.key(), false) ? " (positive)" : "";
     }
   } else {
     line += fmt::format("  {}: {}", result.at("status").get<std::string>(), result.at("error").get<std::string>());
@@ -43,17 +45,9 @@ Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesyste
 
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,
                                         std::span<const int64_t> logits_fixed_point) {
-  const model::Prediction prediction = model::compute_prediction(manifest, logits_fixed_point);
-  // The labels are distinct, so appending avoids a linear search per key.
-  nlohmann::ordered_json::object_t scores;
-  for (size_t index = 0; index < manifest.labels.size(); ++index) {
-    scores.emplace_back(manifest.labels[index], prediction.scores[index]);
-  }
-  return {{"scan", escape_text(scan)},
-          {"status", "succeeded"},
-          {"logits_fixed_point", prediction.logits_fixed_point},
-          {"logits", prediction.logits},
-          {"scores", std::move(scores)}};
+  nlohmann::ordered_json result = {{"scan", escape_text(scan)}, {"status", "succeeded"}};
+  result.update(model::describe_result(manifest, logits_fixed_point));
+  return result;
 }
 
 nlohmann::ordered_json describe_failure(const std::string& scan, const Error& error, bool is_refused) {

@@ -17,7 +17,7 @@ namespace twinfer::cli {
 Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesystem::path& path,
                             const model::Manifest& manifest);
 
-// The keys `scan`, `status` ("succeeded"), `logits_fixed_point`, `logits` and `scores`.
+// The keys `scan` and `status` ("succeeded"), and those of model::describe_result().
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,
                                         std::span<const int64_t> logits_fixed_point);
 

@@ -6,6 +6,7 @@
 #include "base/worker_pool.h"
 #include "compiler/expected_scores.h"
 #include "compiler/float_evaluator.h"
+#include "compiler/heat_maps.h"
 #include "compiler/input_folding.h"
 #include "compiler/model_description.h"
 #include "compiler/onnx_importer.h"
@@ -139,6 +140,7 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   TWINFER_RETURN_IF_ERROR(validate_options(options));
   TWINFER_ASSIGN_OR_RETURN(Graph imported, import_onnx_file(onnx_path, options.input_size));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(imported));
+  TWINFER_RETURN_IF_ERROR(prepare_heat_maps(imported, options.has_heat_maps, options.tolerance));
   // Before any image is loaded. A gray channel may replace the three.
   TWINFER_RETURN_IF_ERROR(
       model::validate_input_share({imported.nodes[0].shape.height, imported.nodes[0].shape.width, 1}));

@@ -29,6 +29,12 @@ struct CompileOptions {
   bool keeps_colour = false;
   // A CSV file with the vendor's own scores, which the model must reproduce. Empty: no such check.
   std::filesystem::path expected_scores_path;
+  // Off because hospitals then learn more about the weights. See prepare_heat_maps().
+  bool has_heat_maps = false;
+  // As in model::Manifest.
+  std::vector<std::optional<double>> thresholds;
+  std::string vendor;
+  std::string intended_use;
 };
 
 struct Compilation {

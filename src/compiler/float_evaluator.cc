@@ -242,14 +242,24 @@ std::vector<double> collect_logits(const Graph& graph, const std::vector<Matrix>
   return logits;
 }
 
-std::vector<double> compute_scores(const Graph& graph, std::span<const model::OutputDescription> outputs,
-                                   std::vector<double> logits) {
+std::vector<double> apply_outputs(const Graph& graph, std::span<const model::OutputDescription> outputs,
+                                  std::vector<double> logits) {
   for (size_t index = 0, offset = 0; index < outputs.size(); ++index) {
     const size_t element_count = graph.nodes[graph.outputs[index].node].shape.get_element_count();
     model::convert_to_scores(outputs[index], std::span(logits).subspan(offset, element_count));
     offset += element_count;
   }
   return logits;
+}
+
+std::vector<double> compute_scores(const Graph& graph, std::span<const model::OutputDescription> outputs,
+                                   std::vector<double> logits) {
+  size_t score_count = 0;
+  for (const GraphOutput& output : graph.get_score_outputs()) {
+    score_count += graph.nodes[output.node].shape.channel_count;
+  }
+  logits.resize(score_count);
+  return apply_outputs(graph, outputs.first(graph.get_score_outputs().size()), std::move(logits));
 }
 
 void propagate_gradients(const Graph& graph, const std::vector<Matrix>& tensors, const Eigen::VectorXd& direction,

@@ -20,6 +20,10 @@ std::vector<Matrix> evaluate_graph(const Graph& graph, const Matrix& input);
 std::vector<double> collect_logits(const Graph& graph, const std::vector<Matrix>& tensors);
 
 // Applies `outputs`, which describe those of `graph`, to the result of collect_logits().
+std::vector<double> apply_outputs(const Graph& graph, std::span<const model::OutputDescription> outputs,
+                                  std::vector<double> logits);
+
+// The same without the heat maps.
 std::vector<double> compute_scores(const Graph& graph, std::span<const model::OutputDescription> outputs,
                                    std::vector<double> logits);
 

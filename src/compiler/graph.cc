@@ -1,5 +1,6 @@
 #include "compiler/graph.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "model/window.h"
@@ -59,6 +60,10 @@ NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inpu
 bool Graph::is_affine_map(const GraphNode& node) const {
   return node.kind == NodeKind::kConvolution && node.window == ring::Window{} && node.shape == get_input_shape(node) &&
          node.group_count == node.shape.channel_count;
+}
+
+std::span<const GraphOutput> Graph::get_score_outputs() const {
+  return {outputs.begin(), std::ranges::find_if(outputs, [&](const GraphOutput& output) { return is_map(output); })};
 }
 
 bool Graph::reads_padding(const GraphNode& node) const {

@@ -64,6 +64,10 @@ struct GraphOutput {
   // The Softmax or Sigmoid that the ONNX graph applies to the node.
   std::optional<model::OutputActivation> activation;
   std::vector<model::ScoreFunction> score_functions;  // As in model::OutputDescription.
+  // Of a class activation map: the label of its first channel.
+  std::optional<size_t> first_label_index;
+  // Of a map: the score error that an error of one standard deviation of the map counts as.
+  double relative_error_weight = 0;
 };
 
 // Node 0 is the only input.
@@ -91,6 +95,9 @@ struct Graph {
 
   const ring::Shape& get_input_shape(const GraphNode& node) const { return nodes[node.inputs[0]].shape; }
   bool is_affine_map(const GraphNode& node) const;
+  bool is_map(const GraphOutput& output) const { return nodes[output.node].get_position_count() > 1; }
+  // The outputs before the first map.
+  std::span<const GraphOutput> get_score_outputs() const;
   // Whether a window of a convolution or a pool extends beyond its input.
   bool reads_padding(const GraphNode& node) const;
 };

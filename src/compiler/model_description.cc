@@ -1,4 +1,5 @@
 #include "compiler/model_description.h"
+#include "compiler/heat_maps.h"
 
 #include <cmath>
 
@@ -77,11 +78,12 @@ Status validate_integer_input(const model::InputDescription& input, std::pair<fl
 // The activation of the output with index `output_index`. Nothing is guessed: an age must not get a sigmoid.
 Result<model::OutputActivation> select_activation(const Graph& graph, size_t output_index,
                                                   std::span<const model::OutputActivation> declared) {
-  const GraphOutput& output = graph.outputs[output_index];
-  const bool is_per_output = declared.size() == graph.outputs.size();
+  const std::span<const GraphOutput> outputs = graph.get_score_outputs();
+  const GraphOutput& output = outputs[output_index];
+  const bool is_per_output = declared.size() == outputs.size();
   if (declared.size() > 1 && !is_per_output) {
     return make_error(ErrorCode::kInvalidArgument, "--output-activation has {} values, but the model has {} outputs",
-                      declared.size(), graph.outputs.size());
+                      declared.size(), outputs.size());
   }
   if (declared.empty()) {
     if (output.activation) {
@@ -95,8 +97,7 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
   const model::OutputActivation activation = declared[is_per_output ? output_index : 0];
   if (output.activation) {
     const bool is_for_other_outputs =
-        !is_per_output &&
-        std::ranges::any_of(graph.outputs, [](const GraphOutput& other) { return !other.activation; });
+        !is_per_output && std::ranges::any_of(outputs, [](const GraphOutput& other) { return !other.activation; });
     if (activation != output.activation && !is_for_other_outputs) {
       return make_error(ErrorCode::kInvalidArgument,
                         "output '{}' ends in its own Softmax or Sigmoid, which differs from --output-activation",
@@ -109,7 +110,7 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
       return make_error(ErrorCode::kInvalidArgument,
                         "output '{}' is a single value, which may not be a score; give --output-activation one value "
                         "for each of the {} outputs, such as softmax,none",
-                        output.name, graph.outputs.size());
+                        output.name, outputs.size());
     }
     if (activation == model::OutputActivation::kSoftmax) {
       return make_error(ErrorCode::kInvalidArgument,
@@ -119,6 +120,23 @@ Result<model::OutputActivation> select_activation(const Graph& graph, size_t out
     }
   }
   return activation;
+}
+
+// A percentage would never be reached.
+Status check_probability_thresholds(const Graph& graph, const model::Manifest& manifest) {
+  for (size_t index = 0, label_index = 0; label_index < manifest.thresholds.size(); ++index) {
+    const model::OutputDescription& output = manifest.outputs[index];
+    const bool has_probabilities =
+        output.activation != model::OutputActivation::kNone && output.score_functions.empty();
+    for (size_t count = graph.nodes[graph.outputs[index].node].shape.channel_count; count > 0; --count, ++label_index) {
+      if (const double threshold = manifest.thresholds[label_index].value_or(0);
+          has_probabilities && (threshold < 0 || threshold > 1)) {
+        return make_error(ErrorCode::kInvalidArgument, "--thresholds has {} for '{}', whose score is from 0 to 1",
+                          threshold, manifest.labels[label_index]);
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -144,21 +162,29 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
                            .input = std::move(input),
                            .preprocessing = options.preprocessing,
                            .labels = options.labels,
-                           .eligibility = options.eligibility};
+                           .eligibility = options.eligibility,
+                           .thresholds = options.thresholds,
+                           .vendor = options.vendor,
+                           .intended_use = options.intended_use};
   manifest.preprocessing.height = shape.height;
   manifest.preprocessing.width = shape.width;
   manifest.preprocessing.channel_count = shape.channel_count;
   size_t class_count = 0;
-  for (size_t index = 0; index < graph.outputs.size(); ++index) {
+  for (size_t index = 0; index < graph.get_score_outputs().size(); ++index) {
     const GraphOutput& output = graph.outputs[index];
     TWINFER_ASSIGN_OR_RETURN(const auto activation, select_activation(graph, index, options.output_activations));
     manifest.outputs.push_back(
         {.name = output.name, .activation = activation, .score_functions = output.score_functions});
     class_count += graph.nodes[output.node].shape.get_element_count();
   }
-  if (class_count > model::kMaxOutputElementCount) {
-    return make_error(ErrorCode::kInvalidArgument, "the outputs have {} elements, above the limit of {}", class_count,
-                      model::kMaxOutputElementCount);
+  const auto maps = std::span(graph.outputs).subspan(manifest.outputs.size());
+  size_t element_count = class_count;
+  for (const GraphOutput& map : maps) {
+    element_count += graph.nodes[map.node].shape.get_element_count();
+  }
+  if (element_count > model::kMaxOutputElementCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the outputs{} have {} elements, above the limit of {}",
+                      maps.empty() ? "" : " and heat maps", element_count, model::kMaxOutputElementCount);
   }
   for (size_t index = 0; options.labels.empty() && index < class_count; ++index) {
     manifest.labels.push_back(fmt::format("class_{}", index));
@@ -169,6 +195,14 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
                       "--labels-file a file with one per line",
                       manifest.labels.size(), class_count);
   }
+  for (const GraphOutput& map : maps) {
+    manifest.outputs.push_back({.name = map.name,
+                                .activation = map.activation.value_or(model::OutputActivation::kNone),
+                                .map_labels = select_map_labels(graph, map, manifest.labels),
+                                .map_region = find_map_region(graph, map)});
+  }
+  TWINFER_RETURN_IF_ERROR(model::validate_result_description(manifest));
+  TWINFER_RETURN_IF_ERROR(check_probability_thresholds(graph, manifest));
   return manifest;
 }
 

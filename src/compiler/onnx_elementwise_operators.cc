@@ -209,7 +209,7 @@ Result<Value> import_softmax(const OnnxNode& node, Graph& graph) {
                            normalize_axis(node.get_integer("axis", is_flattening ? 1 : -1), groups.size()));
   const TensorValue covered =
       create_view(0, {groups.begin() + axis, is_flattening ? groups.end() : groups.begin() + axis + 1});
-  const auto class_count = static_cast<int64_t>(graph.nodes[input.node].shape.get_element_count());
+  const int64_t class_count = graph.nodes[input.node].shape.channel_count;
   if (covered.order != create_view(0, {{Axis{AxisKind::kChannel, class_count}}}).order) {
     return make_model_error("axis {} of [{}] must hold all classes of one scan", axis,
                             fmt::join(input.dimensions, ", "));

@@ -242,12 +242,10 @@ class Importer {
     if (tensor == nullptr) {
       return make_model_error("output '{}' must be computed from the image, by the first output of each node", name);
     }
-    const ring::Shape shape = graph_.nodes[tensor->node].shape;
-    if (shape.get_element_count() != shape.channel_count) {
-      return make_model_error("output '{}' is a {}x{} image, but must have one value per class", name, shape.height,
-                              shape.width);
-    }
     GraphOutput output{name, tensor->node, tensor->activation, tensor->score_functions};
+    if (graph_.is_map(output) && !output.score_functions.empty()) {
+      return make_model_error("output '{}' is an image, so it may have no arithmetic after its activation", name);
+    }
     if (const Status status = prepare_score_functions(graph_, output); !status.is_ok()) {
       return add_context(status.get_error(), fmt::format("output '{}'", name));
     }

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "compiler/heat_maps.h"
 #include "compiler/score_analysis.h"
 
 namespace twinfer::compiler {
@@ -18,6 +19,8 @@ constexpr double kMaxProbabilitySlope = 0.25;
 constexpr double kUniformShare = 0.25;
 // The norm of a pseudorandom part of the direction, which does so for outputs with more scores than there are scans.
 constexpr double kNoiseNorm = 0.1;
+// The fraction of the draws that follow a heat map, if there is one.
+constexpr double kMapDrawFraction = 0.25;
 
 ArrayXd compute_softmax(const ArrayXd& logits) {
   const ArrayXd exponentials = (logits - logits.maxCoeff()).exp();
@@ -46,6 +49,18 @@ double compute_max_slope(const model::OutputDescription& output, size_t element)
   return output.activation == OutputActivation::kNone ? 1 : kMaxProbabilitySlope;
 }
 
+// A map counts like one score at its decision boundary, which gives both a similar weight in the Hessians.
+ScoreSample draw_map_element(const Graph& graph, const GraphOutput& map, std::span<const double> logits, size_t offset,
+                             std::mt19937& generator) {
+  ScoreSample sample{.direction = Eigen::VectorXd::Zero(std::ssize(logits)),
+                     .slope = kMaxProbabilitySlope,
+                     .weight = 1 / kMapDrawFraction,
+                     .boundary_slope = kMaxProbabilitySlope};
+  const Eigen::VectorXd direction = draw_map_direction(graph, map, logits.subspan(offset), generator);
+  sample.direction.segment(static_cast<Eigen::Index>(offset), direction.size()) = direction / sample.slope;
+  return sample;
+}
+
 }  // namespace
 
 double ScoreSample::compute_miss_rate(double deviation, double tolerance) const {
@@ -63,10 +78,16 @@ double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::Vect
 
 ScoreSample draw_score(const Graph& graph, std::span<const model::OutputDescription> outputs,
                        const std::vector<double>& logits, std::mt19937& generator) {
-  const size_t output_index = generator() % outputs.size();
+  const size_t score_output_count = graph.get_score_outputs().size();
+  const size_t map_count = outputs.size() - score_output_count;
+  const bool is_map = map_count > 0 && std::bernoulli_distribution(kMapDrawFraction)(generator);
+  const size_t output_index = is_map ? score_output_count + generator() % map_count : generator() % score_output_count;
   size_t offset = 0;
   for (const GraphOutput& output : std::span(graph.outputs).first(output_index)) {
     offset += graph.nodes[output.node].shape.get_element_count();
+  }
+  if (is_map) {
+    return draw_map_element(graph, graph.outputs[output_index], logits, offset, generator);
   }
   const auto count = static_cast<Eigen::Index>(graph.nodes[graph.outputs[output_index].node].shape.get_element_count());
   const OutputActivation activation = outputs[output_index].activation;
@@ -77,7 +98,8 @@ ScoreSample draw_score(const Graph& graph, std::span<const model::OutputDescript
   const ArrayXd priorities = slopes.square().square() + std::numeric_limits<double>::min();
   const ArrayXd probabilities = kUniformShare / count + (1 - kUniformShare) * (priorities / priorities.sum());
   const auto element = std::discrete_distribution<Eigen::Index>(probabilities.begin(), probabilities.end())(generator);
-  const double weight = static_cast<double>(outputs.size()) / probabilities[element];
+  const double draw_fraction = map_count > 0 ? 1 - kMapDrawFraction : 1;
+  const double weight = static_cast<double>(score_output_count) / probabilities[element] / draw_fraction;
   ScoreSample sample{.direction = Eigen::VectorXd::Zero(static_cast<Eigen::Index>(logits.size())),
                      .slope = slopes[element],
                      .weight = weight,

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "compiler/float_evaluator.h"
+#include "compiler/heat_maps.h"
 #include "model/evaluator.h"
 
 namespace twinfer::compiler {
@@ -19,13 +20,30 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
   TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input));
   const model::Prediction actual = model::compute_prediction(manifest, evaluation.logits_fixed_point);
   const std::vector<double> expected_scores = compute_scores(graph, manifest.outputs, sample.float_logits);
-  return ScanError{subtract_values(actual.logits, sample.float_logits),
-                   subtract_values(actual.scores, expected_scores).cwiseAbs().maxCoeff(), evaluation.clamped_count > 0};
+  std::vector<double> logits;
+  for (size_t index = 0; index < graph.outputs.size(); ++index) {
+    for (size_t count = graph.nodes[graph.outputs[index].node].shape.get_element_count(); count > 0; --count) {
+      logits.push_back(static_cast<double>(evaluation.logits_fixed_point[logits.size()]) *
+                       manifest.outputs[index].scales[0]);
+    }
+  }
+  ScanError error{subtract_values(logits, sample.float_logits),
+                  subtract_values(actual.scores, expected_scores).cwiseAbs().maxCoeff(), evaluation.clamped_count > 0};
+  if (model::has_heat_maps(manifest)) {
+    const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
+    error.min_map_correlation =
+        compute_min_correlation(graph, actual.heat_maps, std::span(expected).subspan(expected_scores.size()));
+  }
+  return error;
 }
 
 std::string format_summary(std::string_view description, const ErrorSummary& summary) {
-  return fmt::format("  largest score error {:.5f} on {} {}, of which {} had clamped activations\n",
-                     summary.max_score_error, summary.scan_count, description, summary.clamped_scan_count);
+  std::string text = fmt::format("  largest score error {:.5f} on {} {}, of which {} had clamped activations\n",
+                                 summary.max_score_error, summary.scan_count, description, summary.clamped_scan_count);
+  if (summary.min_map_correlation) {
+    text += fmt::format("    lowest correlation of a heat map: {:.5f}\n", *summary.min_map_correlation);
+  }
+  return text;
 }
 
 }  // namespace
@@ -49,6 +67,9 @@ ErrorSummary summarize_errors(std::span<const ScanError> errors) {
   for (const ScanError& error : errors) {
     summary.clamped_scan_count += error.is_clamped ? 1 : 0;
     summary.max_score_error = std::max(summary.max_score_error, error.score_error);
+    if (error.min_map_correlation) {
+      summary.min_map_correlation = std::min(summary.min_map_correlation.value_or(1), *error.min_map_correlation);
+    }
   }
   return summary;
 }

@@ -17,6 +17,7 @@ struct ScanError {
   // The largest of its scores' errors. For an output without an activation, the score is the logit.
   double score_error = 0;
   bool is_clamped = false;
+  std::optional<double> min_map_correlation;
 };
 
 Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::CompiledModel& model,
@@ -26,6 +27,7 @@ struct ErrorSummary {
   size_t scan_count = 0;
   size_t clamped_scan_count = 0;
   double max_score_error = 0;
+  std::optional<double> min_map_correlation;  // Absent without heat maps.
 };
 
 ErrorSummary summarize_errors(std::span<const ScanError> errors);

@@ -126,7 +126,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
 
   gateway.dicom = read_dicom_config(table.read_table("dicom"), gateway.default_model);
   gateway.service.site_filter = gateway.dicom.filter;
-  gateway.service.filtered_model_name = gateway.dicom.model_name;
+  gateway.service.filtered_model_names = gateway.dicom.model_names;
   read_http_keys(table.read_table("http"), gateway);
   gateway.http.address = gateway.node.listen_address;
   if (!is_loopback_host(gateway.http.address.host) && !gateway.http.tls_credentials) {

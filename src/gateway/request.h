@@ -35,6 +35,9 @@ inline const char* get_name(RequestState state) {
   return std::array{"pending", "succeeded", "failed"}.at(size_t(state));
 }
 
+// Which reports come with an overlay. kWithFindings: those of a model with thresholds or heat maps.
+enum class OverlayPolicy : uint8_t { kNever, kWithFindings, kAlways };
+
 // The state changes once, from kPending, and is reported only after it is durable.
 struct RequestRecord {
   RequestId id;
@@ -47,6 +50,7 @@ struct RequestRecord {
   // The requests that this one corrects or retries, and the one that has corrected or retried it.
   std::vector<RequestId> superseded_ids;
   std::optional<RequestId> superseding_id;
+  std::string input_checksum;  // See compute_input_checksum(). Empty in a record of spool format 1 or 2.
 
   RequestState state = RequestState::kPending;
   WallTime end_time;

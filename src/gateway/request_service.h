@@ -23,7 +23,8 @@ struct Submission {
   std::optional<Receipt> receipt;  // For a submission that can be a correction.
   // If not empty, the ended request enters the ReportQueue, and does not expire while it is there.
   std::string delivery_context;
-  std::optional<Duration> timeout;  // Absent: the configured timeout of the priority.
+  OverlayPolicy overlay_policy = OverlayPolicy::kNever;  // Requires a delivery context.
+  std::optional<Duration> timeout;                       // Absent: the configured timeout of the priority.
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
@@ -50,6 +51,9 @@ class RequestService {
 
   // Stores why an image has no request, unless the spool fails.
   virtual void record_exclusion(const Submission& submission, const Error& cause) = 0;
+  // See render_result_on_file().
+  virtual Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
+                                             const Claimant& claimant) = 0;
 
   virtual Result<std::shared_ptr<const model::ModelVersion>> resolve_model(
       const std::string& name, std::optional<ModelVersionId> version_id) = 0;

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/result_picture.h"
 #include "gateway/spool/identifier_index.h"
 #include "model/contract.h"
 #include "model/scan_input.h"
@@ -13,6 +14,11 @@ namespace {
 using model::view_as_bytes;
 
 Error make_draining_error() { return {ErrorCode::kUnavailable, "the gateway is shutting down"}; }
+
+bool needs_overlay(OverlayPolicy policy, const model::Manifest& manifest) {
+  const bool has_findings = model::has_thresholds(manifest) || model::has_heat_maps(manifest);
+  return policy == OverlayPolicy::kAlways || (policy == OverlayPolicy::kWithFindings && has_findings);
+}
 
 }  // namespace
 
@@ -31,32 +37,47 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
                   [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {}
 
 Result<Acceptance> SpoolingService::submit_image(const Submission& submission, std::string_view file_contents) {
-  return submit_input(
-      submission, view_as_bytes(file_contents), [&](const model::Manifest& manifest) -> Result<RingArray> {
-        TWINFER_ASSIGN_OR_RETURN(RingArray input,
-                                 decode_image(file_contents, manifest, {submission.priority, submission.sender}));
-        // The sender keeps the scan and retries, so it is scored once a version with labels is active.
-        if (!submission.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
-          return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
-        }
-        return input;
-      });
+  return submit_input(submission, view_as_bytes(file_contents),
+                      [&](const model::Manifest& manifest, std::string* encoded_preview) -> Result<RingArray> {
+                        const bool keeps_preview =
+                            encoded_preview != nullptr && needs_overlay(submission.overlay_policy, manifest);
+                        imaging::Preview preview;
+                        TWINFER_ASSIGN_OR_RETURN(RingArray input, decode_image(file_contents, manifest,
+                                                                               {submission.priority, submission.sender},
+                                                                               keeps_preview ? &preview : nullptr));
+                        // The sender keeps the scan and retries, so it is scored once a version with labels is active.
+                        if (!submission.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
+                          return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
+                        }
+                        if (keeps_preview) {
+                          *encoded_preview = imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs);
+                        }
+                        return input;
+                      });
 }
 
 Result<Acceptance> SpoolingService::submit_tensor(const Submission& submission, std::span<const float> tensor) {
-  return submit_input(submission, {reinterpret_cast<const uint8_t*>(tensor.data()), tensor.size_bytes()},
-                      [&](const model::Manifest& manifest) { return model::prepare_tensor(manifest, tensor); });
+  return submit_input(
+      submission, {reinterpret_cast<const uint8_t*>(tensor.data()), tensor.size_bytes()},
+      [&](const model::Manifest& manifest, std::string*) { return model::prepare_tensor(manifest, tensor); });
 }
 
 Result<RingArray> SpoolingService::decode_image(std::string_view file_contents, const model::Manifest& manifest,
-                                                const Claimant& claimant) {
-  const bool is_filtered = options_.filtered_model_name.empty() || options_.filtered_model_name == manifest.name;
+                                                const Claimant& claimant, imaging::Preview* preview) {
+  const std::vector<std::string>& names = options_.filtered_model_names;
+  const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
   const imaging::SiteFilter filter = is_filtered ? options_.site_filter : imaging::SiteFilter();
   const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
   if (is_draining_ && claimant.priority == Priority::kBackfill) {
     return make_draining_error();
   }
-  return model::prepare_scan(decoders_, manifest, file_contents, filter);
+  return model::prepare_scan(decoders_, manifest, file_contents, filter, preview);
+}
+
+Result<std::string> SpoolingService::render_overlay(const RequestRecord& record, std::string_view file_contents,
+                                                    const Claimant& claimant) {
+  const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
+  return render_result_on_file(record, decoders_, file_contents);
 }
 
 Status SpoolingService::apply_refused_image(const Submission& submission, std::string_view file_contents) {

@@ -14,9 +14,9 @@ struct ServiceOptions {
   Duration live_timeout = std::chrono::hours(1);  // Also of urgent requests.
   Duration backfill_timeout = std::chrono::hours(24);
   size_t decoder_process_count = 1;
-  // Applies to DICOM files from every interface: for the model with this name, or for all if the name is empty.
+  // Applies to DICOM files from every interface: for the models with these names, or for all if there is none.
   imaging::SiteFilter site_filter;
-  std::string filtered_model_name;
+  std::vector<std::string> filtered_model_names;
   std::filesystem::path access_log_file;
 };
 
@@ -31,6 +31,8 @@ class SpoolingService final : public RequestService {
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
                                                                    std::optional<ModelVersionId> version_id) override;
   Status apply_refused_image(const Submission& submission, std::string_view file_contents) override;
+  Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
+                                     const Claimant& claimant) override;
   Result<RequestRecord> read_request(RequestId id) override { return spool_->read_request(id); }
   std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended) override;
   ResourceQuota::Reservation reserve_decoder(const Claimant& claimant) override {
@@ -52,7 +54,7 @@ class SpoolingService final : public RequestService {
   void cancel_waits();
 
  private:
-  using InputFactory = std::function<Result<RingArray>(const model::Manifest&)>;
+  using InputFactory = decltype(NewRequest::create_input);
 
   // A handle may outlive the service.
   struct Watches {
@@ -63,7 +65,7 @@ class SpoolingService final : public RequestService {
   Result<Acceptance> submit_input(const Submission& submission, Bytes contents, const InputFactory& create_input);
   Result<Acceptance> accept_input(const Submission& submission, Bytes contents, const InputFactory& create_input);
   Result<RingArray> decode_image(std::string_view file_contents, const model::Manifest& manifest,
-                                 const Claimant& claimant);
+                                 const Claimant& claimant, imaging::Preview* preview = nullptr);
   ImageInspection inspect_image(std::string_view file_contents, const model::Manifest& manifest,
                                 const Claimant& claimant);
   Result<wire::RequestOrigin> create_origin(const Submission& submission, Bytes contents);

@@ -2,6 +2,7 @@ find_package(PNG REQUIRED)
 find_package(JPEG REQUIRED)
 pkg_check_modules(EXIF REQUIRED IMPORTED_TARGET GLOBAL libexif)
 pkg_check_modules(CODECS REQUIRED IMPORTED_TARGET GLOBAL charls libopenjp2 libtiff-4)
+pkg_check_modules(PANGO REQUIRED IMPORTED_TARGET GLOBAL pangocairo)
 pkg_check_modules(SECCOMP REQUIRED IMPORTED_TARGET GLOBAL libseccomp)
 
 # GDCM's builds of libjpeg read 12-bit and lossless streams. Its CMake package would also demand its tools and bindings.
@@ -13,3 +14,4 @@ add_compile_options(-ffp-contract=off)
 twinfer_add_module(imaging LIBRARIES twinfer_base PNG::PNG JPEG::JPEG PkgConfig::EXIF gdcmjpeg12 gdcmjpeg16
                    PkgConfig::CODECS PkgConfig::SECCOMP dcmdata oflog ofstd absl::strings nlohmann_json::nlohmann_json
                    TEST_LIBRARIES twinfer_base_testing)
+target_link_libraries(twinfer_imaging PRIVATE PkgConfig::PANGO)

@@ -8,6 +8,7 @@
 
 #include "imaging/decoder_process.h"
 #include "imaging/dicom/dataset.h"
+#include "imaging/overlay/preview.h"
 #include "imaging/system_call_filter.h"
 
 namespace twinfer::imaging {
@@ -28,10 +29,12 @@ Result<std::string> answer_request(const DecoderRequest& request, std::string_vi
           read_dicom_attributes(file_contents, request.task == DecoderTask::kReadAttributesOfPrefix));
       return serialize_dicom_attributes(attributes);
     }
-    TWINFER_ASSIGN_OR_RETURN(
-        const PixelTensor tensor,
-        preprocess_image(file_contents, request.preprocessing, request.task == DecoderTask::kReadCheckedPixels));
-    return std::string(reinterpret_cast<const char*>(tensor.data()), tensor.size() * sizeof(float));
+    Preview preview;
+    TWINFER_ASSIGN_OR_RETURN(const PixelTensor tensor, preprocess_image(file_contents, request.preprocessing,
+                                                                        request.task == DecoderTask::kReadCheckedPixels,
+                                                                        request.has_preview ? &preview : nullptr));
+    return std::string(reinterpret_cast<const char*>(tensor.data()), tensor.size() * sizeof(float)) +
+           (request.has_preview ? encode_preview(preview, PreviewCoding::kRaw) : "");
   } catch (const std::bad_alloc&) {
     return make_error(ErrorCode::kInvalidArgument, "decoding the file needs more memory than the limit allows");
   }
@@ -61,16 +64,22 @@ Status DecoderPool::start_processes() {
 }
 
 Result<PixelTensor> DecoderPool::preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
-                                                  bool checks_content) {
+                                                  bool checks_content, Preview* preview) {
   const DecoderTask task = checks_content ? DecoderTask::kReadCheckedPixels : DecoderTask::kReadPixels;
-  TWINFER_ASSIGN_OR_RETURN(const std::string payload,
-                           call_decoder({.task = task, .preprocessing = preprocessing}, file_contents));
+  TWINFER_ASSIGN_OR_RETURN(
+      const std::string payload,
+      call_decoder({.task = task, .preprocessing = preprocessing, .has_preview = preview != nullptr}, file_contents));
   PixelTensor tensor(size_t{preprocessing.height} * preprocessing.width * preprocessing.channel_count);
-  if (payload.size() != tensor.size() * sizeof(float)) {
+  const size_t tensor_byte_count = tensor.size() * sizeof(float);
+  if (preview == nullptr ? payload.size() != tensor_byte_count : payload.size() < tensor_byte_count) {
     return make_error(ErrorCode::kInvalidArgument, "the decoder returned {} bytes for a tensor of {} values",
                       payload.size(), tensor.size());
   }
-  std::memcpy(tensor.data(), payload.data(), payload.size());
+  std::memcpy(tensor.data(), payload.data(), tensor_byte_count);
+  if (preview != nullptr) {  // Uncompressed, so that no codec in this process reads what a child has written.
+    TWINFER_ASSIGN_OR_RETURN(*preview,
+                             decode_preview(std::string_view(payload).substr(tensor_byte_count), PreviewCoding::kRaw));
+  }
   return tensor;
 }
 

@@ -41,7 +41,7 @@ class DecoderPool {
   // The results equal those of the functions with the same names in this namespace. model::prepare_scan() combines
   // them.
   Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
-                                       bool checks_content = false);
+                                       bool checks_content = false, Preview* preview = nullptr);
   Result<DicomAttributes> read_dicom_attributes(std::string_view file_contents);
 
  private:

@@ -1,4 +1,5 @@
 #include "imaging/decoder_process.h"
+#include "imaging/overlay/preview.h"
 
 #include <fcntl.h>
 #include <poll.h>
@@ -18,7 +19,8 @@
 namespace twinfer::imaging {
 namespace {
 
-constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength;
+constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength * kMaxTensorSideLength +
+                                        size_t{4} * kMaxPreviewSideLength * kMaxPreviewSideLength;
 
 // The default of 208 kB would switch between the two processes over 100 times for one radiograph.
 constexpr int kSendBufferByteCount = 4 << 20;

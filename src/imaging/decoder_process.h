@@ -18,9 +18,10 @@ struct DecoderRequest {
   DecoderTask task = DecoderTask::kReadPixels;
   uint64_t file_byte_count = 0;
   Preprocessing preprocessing;
+  bool has_preview = false;
 };
 
-// Followed by the tensor, the serialized attributes, or the error message.
+// Followed by the tensor and any preview, the serialized attributes, or the error message.
 struct DecoderResponse {
   uint32_t payload_byte_count = 0;
   uint32_t is_error = 0;

@@ -89,12 +89,11 @@ Image reorient_image(Image image, Reorientation reorientation) {
   return upright;
 }
 
-Image crop_center(const Image& image, uint32_t aspect_height, uint32_t aspect_width) {
-  const auto height = std::clamp<uint64_t>(uint64_t{image.width} * aspect_height / aspect_width, 1, image.height);
-  const auto width = std::clamp<uint64_t>(uint64_t{image.height} * aspect_width / aspect_height, 1, image.width);
+Image crop_center(const Image& image, uint32_t height, uint32_t width) {
+  TWINFER_CHECK(height <= image.height && width <= image.width);
   Image region = allocate_image(height, width, image.channel_count);
   const uint8_t* origin = image.samples.data() + (image.height - height) / 2 * image.get_row_size() +
-                          (image.width - width) / 2 * image.channel_count;
+                          size_t{image.width - width} / 2 * image.channel_count;
   for (size_t row = 0; row < height; ++row) {
     std::copy_n(origin + row * image.get_row_size(), region.get_row_size(),
                 &region.samples[row * region.get_row_size()]);

@@ -43,8 +43,8 @@ Image apply_tiff_orientation(Image image, uint16_t orientation);
 // The same with the orientation in `tiff_data`, which is an EXIF block from its TIFF header on, or empty.
 Image apply_exif_orientation(Image image, std::string_view tiff_data);
 
-// The largest centred region with the aspect ratio `aspect_height` : `aspect_width`.
-Image crop_center(const Image& image, uint32_t aspect_height, uint32_t aspect_width);
+// The centred region of this size. An odd row or column is removed at the end.
+Image crop_center(const Image& image, uint32_t height, uint32_t width);
 
 // Centres `image` in a frame of `height` x `width`, which is not smaller. An odd row or column goes after the image.
 Image pad_image(const Image& image, uint32_t height, uint32_t width, uint8_t gray_level);

@@ -1,12 +1,14 @@
 #include "imaging/preprocessing.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 
 #include "imaging/content_checks.h"
 #include "imaging/decoders.h"
 #include "imaging/dicom_attributes.h"
 #include "imaging/equalization.h"
+#include "imaging/overlay/preview.h"
 #include "imaging/resize.h"
 
 namespace twinfer::imaging {
@@ -36,63 +38,75 @@ Result<Image> decode_image(std::string_view file_contents, Windowing windowing) 
 // Python's round(), which the vendors' libraries use: ties go to the even integer.
 uint32_t round_length(double length) { return static_cast<uint32_t>(std::nearbyint(length)); }
 
-ResizeAxis select_whole_axis(uint32_t length) { return {length, 0, length}; }
-
 ResizeAxis select_axis_center(uint32_t resized_length, uint32_t count) {
   return {resized_length, round_length((resized_length - count) / 2.0), count};
 }
 
-// Whether the image's width-to-height ratio is above that of `height` and `width`.
-bool is_wider(const Image& image, uint64_t height, uint64_t width) {
-  return image.width * height > image.height * width;
-}
+// What happens to one axis, in this order. Cropping and padding are centred, with an odd pixel at the end.
+struct AxisPlan {
+  uint32_t framed_length = 0;  // The image is cropped or padded to this length.
+  ResizeAxis resize;           // The result is padded to the tensor's length.
+};
 
-Image resize_and_crop(const Image& image, const Preprocessing& preprocessing) {
-  uint32_t height = get_uncropped_length(preprocessing.height, preprocessing.crop_fraction);
-  uint32_t width = get_uncropped_length(preprocessing.width, preprocessing.crop_fraction);
-  if (preprocessing.resize_mode == ResizeMode::kCenterCrop) {
-    if (is_wider(image, height, width)) {
-      width = uint64_t{height} * image.width / image.height;
-    } else {
-      height = uint64_t{width} * image.height / image.width;
-    }
+// The rows and the columns.
+std::array<AxisPlan, 2> plan_axes(uint32_t height, uint32_t width, const Preprocessing& preprocessing) {
+  const std::array<uint32_t, 2> image = {height, width};
+  const std::array<uint32_t, 2> tensor = {preprocessing.height, preprocessing.width};
+  const double fraction = preprocessing.crop_fraction;
+  std::array<uint32_t, 2> framed = image;
+  std::array<uint32_t, 2> resized = tensor;
+  if (fraction != 0) {
+    resized = {get_uncropped_length(tensor[0], fraction), get_uncropped_length(tensor[1], fraction)};
   }
-  return resize_image(image, select_axis_center(height, preprocessing.height),
-                      select_axis_center(width, preprocessing.width), preprocessing.resize_filter);
-}
-
-Result<Image> fit_to_tensor(const Image& image, const Preprocessing& preprocessing) {
-  if (preprocessing.crop_fraction != 0) {
-    return resize_and_crop(image, preprocessing);
-  }
-  const auto resize = [&](const Image& source, uint32_t height, uint32_t width) {
-    return resize_image(source, select_whole_axis(height), select_whole_axis(width), preprocessing.resize_filter);
-  };
+  // The axis along which the image is longer than the aspect ratio of `resized` allows, and the other one.
+  const size_t major = uint64_t{width} * resized[0] > uint64_t{height} * resized[1] ? 1 : 0;
+  const size_t minor = 1 - major;
   const auto scale_length = [](double length, double numerator, double denominator) {
     return std::max(round_length(length * numerator / denominator), 1U);
   };
-  const uint32_t height = preprocessing.height;
-  const uint32_t width = preprocessing.width;
-  const bool is_wide = is_wider(image, height, width);
   switch (preprocessing.resize_mode) {
     case ResizeMode::kStretch:
       break;
     case ResizeMode::kCenterCrop:
-      return resize(crop_center(image, height, width), height, width);
-    case ResizeMode::kLetterbox:
-      return pad_image(is_wide ? resize(image, scale_length(image.height, width, image.width), width)
-                               : resize(image, height, scale_length(image.width, height, image.height)),
-                       height, width, preprocessing.pad_level);
-    case ResizeMode::kPad: {
-      const uint32_t padded_height = is_wide ? scale_length(image.width, height, width) : image.height;
-      const uint32_t padded_width = is_wide ? image.width : scale_length(image.height, width, height);
-      if (const Status status = check_image_size(padded_height, padded_width); !status.is_ok()) {
-        return add_context(status.get_error(), "after padding");
+      if (fraction != 0) {
+        resized[major] = uint64_t{resized[minor]} * image[major] / image[minor];
+      } else {
+        framed[major] = std::max<uint64_t>(uint64_t{image[minor]} * tensor[major] / tensor[minor], 1);
       }
-      return resize(pad_image(image, padded_height, padded_width, preprocessing.pad_level), height, width);
-    }
+      break;
+    case ResizeMode::kLetterbox:
+      resized[minor] = scale_length(image[minor], tensor[major], image[major]);
+      break;
+    case ResizeMode::kPad:
+      framed[minor] = scale_length(image[major], tensor[minor], tensor[major]);
+      break;
   }
-  return resize(image, height, width);
+  const auto plan_axis = [&](size_t axis) {
+    return AxisPlan{framed[axis], select_axis_center(resized[axis], std::min(resized[axis], tensor[axis]))};
+  };
+  return {plan_axis(0), plan_axis(1)};
+}
+
+Result<Image> fit_to_tensor(Image image, const Preprocessing& preprocessing) {
+  const auto [rows, columns] = plan_axes(image.height, image.width, preprocessing);
+  if (rows.framed_length < image.height || columns.framed_length < image.width) {
+    image = crop_center(image, rows.framed_length, columns.framed_length);
+  } else if (preprocessing.resize_mode == ResizeMode::kPad) {
+    if (const Status status = check_image_size(rows.framed_length, columns.framed_length); !status.is_ok()) {
+      return add_context(status.get_error(), "after padding");
+    }
+    image = pad_image(image, rows.framed_length, columns.framed_length, preprocessing.pad_level);
+  }
+  return pad_image(resize_image(image, rows.resize, columns.resize, preprocessing.resize_filter), preprocessing.height,
+                   preprocessing.width, preprocessing.pad_level);
+}
+
+AxisRange find_axis_range(const AxisPlan& plan, int64_t image_length, int64_t tensor_length) {
+  const double scale = static_cast<double>(plan.framed_length) / plan.resize.resized_length;
+  const int64_t frame_offset = (image_length - plan.framed_length) / 2;
+  const int64_t tensor_offset = plan.resize.offset - (tensor_length - plan.resize.count) / 2;
+  return {(double(frame_offset) + double(tensor_offset) * scale) / double(image_length),
+          double(tensor_length) * scale / double(image_length)};
 }
 
 // A gray image fills every channel.
@@ -152,6 +166,11 @@ uint32_t get_uncropped_length(uint32_t tensor_length, double crop_fraction) {
   return static_cast<uint32_t>(tensor_length / crop_fraction + kLengthTolerance);
 }
 
+ImageRegion find_input_region(uint32_t height, uint32_t width, const Preprocessing& preprocessing) {
+  const auto [rows, columns] = plan_axes(height, width, preprocessing);
+  return {find_axis_range(rows, height, preprocessing.height), find_axis_range(columns, width, preprocessing.width)};
+}
+
 Status check_file_size(size_t byte_count) {
   if (byte_count == 0) {
     return make_error(ErrorCode::kInvalidArgument, "the file is empty");
@@ -164,7 +183,7 @@ Status check_file_size(size_t byte_count) {
 }
 
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
-                                     bool checks_content) {
+                                     bool checks_content, Preview* preview) {
   TWINFER_ASSIGN_OR_RETURN(Image image, decode_image(file_contents, preprocessing.windowing));
   if (checks_content) {
     TWINFER_RETURN_IF_ERROR(check_contrast(image));
@@ -172,13 +191,16 @@ Result<PixelTensor> preprocess_image(std::string_view file_contents, const Prepr
       TWINFER_RETURN_IF_ERROR(check_absence_of_colour(image));
     }
   }
+  if (preview != nullptr) {
+    TWINFER_ASSIGN_OR_RETURN(*preview, create_preview(image, file_contents));
+  }
   if (preprocessing.channel_count == 1) {
     image = convert_to_gray(std::move(image));
   }
   if (!preprocessing.equalizes_after_resize) {
     equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
   }
-  TWINFER_ASSIGN_OR_RETURN(image, fit_to_tensor(image, preprocessing));
+  TWINFER_ASSIGN_OR_RETURN(image, fit_to_tensor(std::move(image), preprocessing));
   if (preprocessing.equalizes_after_resize) {
     equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
   }

@@ -78,11 +78,27 @@ Status validate_preprocessing(const Preprocessing& preprocessing);
 // The length to which a side is resized before `tensor_length` pixels are cropped from it. Rounds down, as timm does.
 uint32_t get_uncropped_length(uint32_t tensor_length, double crop_fraction);
 
+// In fractions of an image's side. With padding, it extends beyond 0 to 1.
+struct AxisRange {
+  double begin = 0;
+  double length = 1;
+};
+
+struct ImageRegion {
+  AxisRange rows;
+  AxisRange columns;
+};
+
+// The part of an upright image of this size that the tensor covers.
+ImageRegion find_input_region(uint32_t height, uint32_t width, const Preprocessing& preprocessing);
+
+struct Preview;
+
 Status check_file_size(size_t byte_count);
 
 // Recognises the format by content. Thread-safe. `preprocessing` must be valid. With `checks_content`, refuses an image
-// whose pixels make it ineligible. See also DecoderPool.
+// whose pixels make it ineligible. Fills `preview` unless it is null. See also DecoderPool.
 Result<PixelTensor> preprocess_image(std::string_view file_contents, const Preprocessing& preprocessing,
-                                     bool checks_content = false);
+                                     bool checks_content = false, Preview* preview = nullptr);
 
 }  // namespace twinfer::imaging

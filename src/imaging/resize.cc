@@ -26,14 +26,6 @@ struct Kernel {
 
 double compute_triangle_weight(double distance) { return std::max(1.0 - distance, 0.0); }
 
-double compute_bicubic_weight(double distance) {
-  constexpr double kSlope = -0.5;
-  if (distance < 1) {
-    return ((kSlope + 2) * distance - (kSlope + 3)) * distance * distance + 1;
-  }
-  return distance < 2 ? (((distance - 5) * distance + 8) * distance - 4) * kSlope : 0;
-}
-
 double compute_lanczos_weight(double distance) {
   const auto compute_sinc = [](double value) {
     return value == 0 ? 1 : std::sin(value * std::numbers::pi) / (value * std::numbers::pi);
@@ -109,6 +101,14 @@ Image resize_like_pillow(const Image& image, ResizeAxis rows, ResizeAxis columns
 }
 
 }  // namespace
+
+double compute_bicubic_weight(double distance) {
+  constexpr double kSlope = -0.5;
+  if (distance < 1) {
+    return ((kSlope + 2) * distance - (kSlope + 3)) * distance * distance + 1;
+  }
+  return distance < 2 ? (((distance - 5) * distance + 8) * distance - 4) * kSlope : 0;
+}
 
 Image resize_image(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter) {
   TWINFER_CHECK(image.channel_count == 1 || image.channel_count == 3);

@@ -13,6 +13,9 @@ struct ResizeAxis {
   uint32_t count = 0;
 };
 
+// The Catmull-Rom kernel, for a `distance` that is not negative.
+double compute_bicubic_weight(double distance);
+
 // An image of the requested size is unchanged. `image` has 1 or 3 channels.
 Image resize_image(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter);
 

@@ -56,16 +56,35 @@ std::vector<ContractTerm> describe_preprocessing(const Manifest& manifest) {
 std::vector<ContractTerm> describe_contract(const Manifest& manifest) {
   const auto join = [](const auto& values) { return fmt::to_string(fmt::join(values, ",")); };
   std::vector<std::string> activations;
-  activations.reserve(manifest.outputs.size());
+  std::vector<std::string> maps;
   for (const OutputDescription& output : manifest.outputs) {
-    activations.push_back(get_name(kActivationNames, output.activation));
+    if (output.map_labels.empty()) {
+      activations.push_back(get_name(kActivationNames, output.activation));
+    }
+    maps.insert(maps.end(), output.map_labels.begin(), output.map_labels.end());
   }
   std::vector<ContractTerm> terms = describe_preprocessing(manifest);
   terms.insert(terms.end(), {{"modalities", join(manifest.eligibility.modalities)},
                              {"body_parts", join(manifest.eligibility.body_parts)},
                              {"views", join(manifest.eligibility.views)},
                              {"output_activation", join(activations)}});
+  std::vector<std::string> thresholds(manifest.thresholds.size());
+  std::ranges::transform(manifest.thresholds, thresholds.begin(), [](const std::optional<double>& threshold) {
+    return threshold ? fmt::to_string(*threshold) : kNoThreshold;
+  });
+  for (const ContractTerm& term : {ContractTerm{"thresholds", join(thresholds)},
+                                   {"heat_maps", join(maps)},
+                                   {"vendor", manifest.vendor},
+                                   {"intended_use", manifest.intended_use}}) {
+    if (!term.value.empty()) {
+      terms.push_back(term);
+    }
+  }
   return terms;
+}
+
+bool has_thresholds(const Manifest& manifest) {
+  return std::ranges::any_of(manifest.thresholds, &std::optional<double>::has_value);
 }
 
 bool has_placeholder_labels(const Manifest& manifest) {

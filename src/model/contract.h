@@ -22,6 +22,8 @@ const std::string& get_name(const NameTable<Value>& names, Value value) {
   return std::ranges::find(names, value, &NameTable<Value>::value_type::second)->first;
 }
 
+inline constexpr const char* kNoThreshold = "none";
+
 struct ContractTerm {
   std::string name;  // The flag's, with underscores.
   std::string value;
@@ -30,8 +32,11 @@ struct ContractTerm {
 // What happens to an image before black and white are mapped to the input range.
 std::vector<ContractTerm> describe_preprocessing(const Manifest& manifest);
 
-// The preprocessing, the eligibility and the output activations.
+// The preprocessing, the eligibility, the output activations, and whichever further terms the vendor has declared.
 std::vector<ContractTerm> describe_contract(const Manifest& manifest);
+
+// Whether any label has one.
+bool has_thresholds(const Manifest& manifest);
 
 // Whether a label is one of the compiler's class_0, class_1, ..., which mean nothing to a reader.
 bool has_placeholder_labels(const Manifest& manifest);

@@ -14,17 +14,17 @@ namespace twinfer::model {
 namespace {
 
 constexpr size_t kMaxTextBytes = 512;
+constexpr size_t kMaxVendorBytes = 64;  // DICOM's limit for Manufacturer.
 // A float32 pipeline can miss the end of the input range by a rounding error. As a fraction of that range.
 constexpr double kRangeTolerance = 1e-6;
 // The same for the channels of a gray pixel. Half an 8-bit level, which also allows for a float16 pipeline.
 constexpr double kGrayTolerance = 0.5 / 255;
 
-Status validate_text(std::string_view kind, const std::string& text) {
+Status validate_text(std::string_view kind, const std::string& text, size_t max_bytes = kMaxTextBytes) {
   const auto is_control_character = [](unsigned char character) { return character < 0x20 || character == 0x7f; };
-  if (text.size() > kMaxTextBytes || std::ranges::any_of(text, is_control_character) ||
+  if (text.size() > max_bytes || std::ranges::any_of(text, is_control_character) ||
       !google::protobuf::internal::IsStructurallyValidUTF8(text)) {
-    return make_error(ErrorCode::kInvalidArgument, "{} is not printable UTF-8 of at most {} bytes", kind,
-                      kMaxTextBytes);
+    return make_error(ErrorCode::kInvalidArgument, "{} is not printable UTF-8 of at most {} bytes", kind, max_bytes);
   }
   return {};
 }
@@ -83,7 +83,7 @@ Status validate_outputs(const Manifest& manifest) {
   for (size_t index = 0; index < manifest.outputs.size(); ++index) {
     const OutputDescription& output = manifest.outputs[index];
     TWINFER_RETURN_IF_ERROR(validate_text("an output's name", output.name));
-    const size_t element_count = program.nodes[program.outputs[index].tensor].shape.get_element_count();
+    const size_t element_count = get_output_shape(manifest, index).get_element_count();
     if ((output.scales.size() != 1 && output.scales.size() != element_count) ||
         !std::ranges::all_of(output.scales, [](double scale) { return std::isfinite(scale * 0x1p32); })) {
       return make_error(ErrorCode::kInvalidArgument, "output '{}' needs 1 or {} finite scales", output.name,
@@ -102,19 +102,64 @@ Status validate_outputs(const Manifest& manifest) {
   return {};
 }
 
-Status validate_labels(const Manifest& manifest) {
-  if (const size_t count = get_output_element_count(manifest.program); manifest.labels.size() != count) {
-    return make_error(ErrorCode::kInvalidArgument, "there are {} labels, but the model has {} output values",
-                      manifest.labels.size(), count);
-  }
+Status validate_distinct_labels(const std::vector<std::string>& labels) {
   std::set<std::string_view> seen_labels;
-  for (const std::string& label : manifest.labels) {
+  for (const std::string& label : labels) {
     TWINFER_RETURN_IF_ERROR(validate_text("a label", label));
     if (label.empty() || !seen_labels.insert(label).second) {
       return make_error(ErrorCode::kInvalidArgument, "label '{}' is empty or repeated", label);
     }
   }
   return {};
+}
+
+bool is_valid_range(imaging::AxisRange range) { return std::isfinite(range.begin) && std::isnormal(range.length); }
+
+Status validate_label_counts(const Manifest& manifest) {
+  size_t score_count = 0;
+  bool follows_map = false;
+  for (size_t index = 0; index < manifest.outputs.size(); ++index) {
+    const OutputDescription& output = manifest.outputs[index];
+    const ring::Shape& shape = get_output_shape(manifest, index);
+    follows_map |= !output.map_labels.empty();
+    if (!follows_map) {
+      score_count += shape.get_element_count();
+    } else if (index == 0 || output.map_labels.size() != shape.channel_count || !output.score_functions.empty() ||
+               !is_valid_range(output.map_region.rows) || !is_valid_range(output.map_region.columns)) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "output '{}' must be a heat map after the scores, with {} labels, a region and no score function",
+          output.name, shape.channel_count);
+    }
+  }
+  if (manifest.labels.size() != score_count) {
+    return make_error(ErrorCode::kInvalidArgument, "there are {} labels, but the model has {} output values",
+                      manifest.labels.size(), score_count);
+  }
+  return {};
+}
+
+Status validate_thresholds(const Manifest& manifest) {
+  const auto is_finite = [](const std::optional<double>& threshold) { return std::isfinite(threshold.value_or(0)); };
+  if (const size_t count = manifest.thresholds.size();
+      (count != 0 && count != manifest.labels.size()) || !std::ranges::all_of(manifest.thresholds, is_finite)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "there are {} thresholds, expected a finite number or 'none' for each of the {} labels", count,
+                      manifest.labels.size());
+  }
+  return {};
+}
+
+void append_heat_maps(const OutputDescription& output, const ring::Shape& shape, std::span<const double> values,
+                      std::vector<HeatMap>& maps) {
+  for (size_t channel = 0; channel < shape.channel_count; ++channel) {
+    HeatMap map = {output.map_labels[channel], shape.height, shape.width, output.map_region};
+    map.has_probabilities = output.activation != OutputActivation::kNone;
+    for (size_t index = channel; index < values.size(); index += shape.channel_count) {
+      map.values.push_back(values[index]);
+    }
+    maps.push_back(std::move(map));
+  }
 }
 
 // The ONNX values of black and white for element `index` of a channels-last tensor.
@@ -197,6 +242,18 @@ Status validate_model_name(std::string_view name) {
   return {};
 }
 
+Status validate_result_description(const Manifest& manifest) {
+  TWINFER_RETURN_IF_ERROR(validate_text("the vendor's name", manifest.vendor, kMaxVendorBytes));
+  TWINFER_RETURN_IF_ERROR(validate_text("the intended use", manifest.intended_use));
+  TWINFER_RETURN_IF_ERROR(validate_thresholds(manifest));
+  TWINFER_RETURN_IF_ERROR(validate_distinct_labels(manifest.labels));
+  std::vector<std::string> map_labels;
+  for (const OutputDescription& output : manifest.outputs) {
+    map_labels.insert(map_labels.end(), output.map_labels.begin(), output.map_labels.end());
+  }
+  return validate_distinct_labels(map_labels);
+}
+
 Status validate_manifest(const Manifest& manifest) {
   TWINFER_RETURN_IF_ERROR(validate_model_name(manifest.name));
   for (const Node& node : manifest.program.nodes) {
@@ -205,7 +262,8 @@ Status validate_manifest(const Manifest& manifest) {
   TWINFER_RETURN_IF_ERROR(validate_program(manifest.program));
   TWINFER_RETURN_IF_ERROR(validate_input(manifest));
   TWINFER_RETURN_IF_ERROR(validate_outputs(manifest));
-  return validate_labels(manifest);
+  TWINFER_RETURN_IF_ERROR(validate_label_counts(manifest));
+  return validate_result_description(manifest);
 }
 
 ring::Shape get_onnx_shape(const Manifest& manifest) {
@@ -292,29 +350,58 @@ std::vector<int64_t> decode_outputs(const Program& program, std::span<const uint
 }
 
 void convert_to_scores(const OutputDescription& output, std::span<double> values) {
-  apply_activation(output.activation, values);
+  const size_t class_count = output.map_labels.empty() ? values.size() : output.map_labels.size();
+  for (size_t offset = 0; offset < values.size(); offset += class_count) {
+    apply_activation(output.activation, values.subspan(offset, class_count));
+  }
   const std::vector<ScoreFunction>& functions = output.score_functions;
   for (size_t index = 0; !functions.empty() && index < values.size(); ++index) {
     values[index] = evaluate_score_function(functions[index % functions.size()], values[index]);
   }
 }
 
-Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> logits_fixed_point) {
-  const Program& program = manifest.program;
-  TWINFER_CHECK(logits_fixed_point.size() == get_output_element_count(program));
-  Prediction prediction{.logits_fixed_point = {logits_fixed_point.begin(), logits_fixed_point.end()}};
-  for (size_t index = 0; index < program.outputs.size(); ++index) {
+Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> outputs) {
+  const size_t label_count = manifest.labels.size();
+  TWINFER_CHECK(outputs.size() == label_count || outputs.size() == get_output_element_count(manifest.program));
+  Prediction prediction{.logits_fixed_point = {outputs.begin(), outputs.begin() + std::ssize(manifest.labels)}};
+  for (size_t index = 0; !outputs.empty(); ++index) {
     const OutputDescription& output = manifest.outputs[index];
-    const size_t offset = prediction.logits.size();
-    const size_t element_count = program.nodes[program.outputs[index].tensor].shape.get_element_count();
-    for (size_t element = 0; element < element_count; ++element) {
-      const double scale = output.scales[element % output.scales.size()];
-      prediction.logits.push_back(static_cast<double>(logits_fixed_point[offset + element]) * scale);
-      prediction.scores.push_back(prediction.logits.back());
+    std::vector<double> logits(get_output_shape(manifest, index).get_element_count());
+    for (size_t element = 0; element < logits.size(); ++element) {
+      logits[element] = static_cast<double>(outputs[element]) * output.scales[element % output.scales.size()];
     }
-    convert_to_scores(output, std::span(prediction.scores).subspan(offset));
+    outputs = outputs.subspan(logits.size());
+    std::vector<double> scores = logits;
+    convert_to_scores(output, scores);
+    if (output.map_labels.empty()) {
+      prediction.logits.insert(prediction.logits.end(), logits.begin(), logits.end());
+      prediction.scores.insert(prediction.scores.end(), scores.begin(), scores.end());
+    } else {
+      append_heat_maps(output, get_output_shape(manifest, index), scores, prediction.heat_maps);
+    }
+  }
+  prediction.findings.resize(label_count);
+  for (size_t index = 0; index < manifest.thresholds.size(); ++index) {
+    if (const std::optional<double> threshold = manifest.thresholds[index]) {
+      prediction.findings[index] = prediction.scores[index] >= *threshold;
+    }
   }
   return prediction;
+}
+
+std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction) {
+  std::vector<std::pair<bool, double>> keys;
+  for (size_t index = 0; keys.size() < manifest.labels.size(); ++index) {
+    const bool has_probabilities = manifest.outputs[index].activation != OutputActivation::kNone;
+    for (size_t count = get_output_shape(manifest, index).get_element_count(); count > 0; --count) {
+      keys.emplace_back(prediction.findings[keys.size()].value_or(false),
+                        has_probabilities ? prediction.scores[keys.size()] : -INFINITY);
+    }
+  }
+  std::vector<size_t> indices(keys.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  std::ranges::stable_sort(indices, std::greater(), [&](size_t index) { return keys[index]; });
+  return indices;
 }
 
 }  // namespace twinfer::model

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -60,6 +61,10 @@ struct OutputDescription {
   OutputActivation activation = OutputActivation::kNone;
   // Applied after a softmax or sigmoid. None, one for the output, or one per element.
   std::vector<ScoreFunction> score_functions;
+  // If not empty, the output has one heat map per channel, with these labels. Such outputs follow all others.
+  std::vector<std::string> map_labels;
+  // The part of the model's input that the cells cover, if each is centred on its receptive field.
+  imaging::ImageRegion map_region;
 };
 
 struct Manifest {
@@ -68,9 +73,14 @@ struct Manifest {
   InputDescription input;
   imaging::Preprocessing preprocessing;
   std::vector<OutputDescription> outputs;
-  // One distinct label per element of the result.
+  // One distinct label per element of the outputs that are not heat maps.
   std::vector<std::string> labels;
   imaging::Eligibility eligibility;
+  // None, or for each label the lowest score that is a finding. Absent for a label that is no finding.
+  std::vector<std::optional<double>> thresholds;
+  // For the reader of a result. Either may be empty.
+  std::string vendor;
+  std::string intended_use;
 };
 
 // The vendor's secret. The parameters are 32-bit two's complement integers.
@@ -82,10 +92,17 @@ struct CompiledModel {
 // A name has 1 to 64 ASCII letters, digits, '_', '-' and '.', and does not begin with '.' or '-'.
 Status validate_model_name(std::string_view name);
 
+// The part of validate_manifest() for the labels, the thresholds and the texts. It needs no program.
+Status validate_result_description(const Manifest& manifest);
+
 // Checks a manifest from an untrusted source, including its program.
 Status validate_manifest(const Manifest& manifest);
 
 inline const ring::Shape& get_input_shape(const Manifest& manifest) { return manifest.program.nodes[0].shape; }
+
+inline const ring::Shape& get_output_shape(const Manifest& manifest, size_t output_index) {
+  return manifest.program.nodes[manifest.program.outputs[output_index].tensor].shape;
+}
 
 // The ONNX input's height, width and channel count.
 ring::Shape get_onnx_shape(const Manifest& manifest);
@@ -111,17 +128,36 @@ Result<RingArray> quantize_onnx_tensor(const Manifest& manifest, std::span<const
 // Requires get_output_element_count() elements.
 std::vector<int64_t> decode_outputs(const Program& program, std::span<const uint32_t> ring_values);
 
-// Each vector has one element per label.
+struct HeatMap {
+  std::string label;
+  uint32_t height = 0;
+  uint32_t width = 0;
+  imaging::ImageRegion region;  // See OutputDescription::map_region.
+  std::vector<double> values;   // Row-major.
+  bool has_probabilities = false;
+};
+
 struct Prediction {
+  // One element per label.
   std::vector<int64_t> logits_fixed_point;
   std::vector<double> logits;
   std::vector<double> scores;
+  std::vector<std::optional<bool>> findings;  // Absent without a threshold.
+
+  std::vector<HeatMap> heat_maps;
 };
 
-// Replaces the logits of `output` in `values` with its scores.
+// Replaces the logits of `output` in `values` with its scores. For a map, at each position.
 void convert_to_scores(const OutputDescription& output, std::span<double> values);
 
-// Applies the scales, activations and score functions. Requires get_output_element_count() elements.
-Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> logits_fixed_point);
+// Applies the scales, activations, score functions and thresholds. `outputs` is the result of decode_outputs(), or
+// only its first element per label, which gives no heat maps.
+Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t> outputs);
+
+// The indices of the labels in the order for a reader: positive findings, then probabilities, each by falling score,
+// and then other values, such as an age.
+std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction);
+
+inline bool has_heat_maps(const Manifest& manifest) { return !manifest.outputs.back().map_labels.empty(); }
 
 }  // namespace twinfer::model

@@ -1,5 +1,6 @@
 #include "model/manifest_codec.h"
 
+#include <cmath>
 #include <utility>
 
 namespace twinfer::model {
@@ -226,16 +227,32 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
     output.set_name(description.name);
     output.mutable_scales()->Assign(description.scales.begin(), description.scales.end());
     output.set_activation(static_cast<uint32_t>(description.activation));
+    output.mutable_map_labels()->Assign(description.map_labels.begin(), description.map_labels.end());
+    if (const auto& [rows, columns] = description.map_region; !description.map_labels.empty()) {
+      const std::array values = {rows.begin, columns.begin, rows.length, columns.length};
+      output.mutable_map_region()->Assign(values.begin(), values.end());
+    }
     for (const ScoreFunction& function : description.score_functions) {
       encode_score_function(function, *output.add_score_functions());
     }
   }
   message.mutable_labels()->Assign(manifest.labels.begin(), manifest.labels.end());
+  for (const std::optional<double>& threshold : manifest.thresholds) {
+    message.add_thresholds(threshold.value_or(NAN));
+  }
+  message.set_vendor(manifest.vendor);
+  message.set_intended_use(manifest.intended_use);
   return message;
 }
 
 Result<Manifest> decode_manifest(const wire::Manifest& message) {
-  Manifest manifest{.name = message.name(), .labels = {message.labels().begin(), message.labels().end()}};
+  Manifest manifest{.name = message.name(),
+                    .labels = {message.labels().begin(), message.labels().end()},
+                    .vendor = message.vendor(),
+                    .intended_use = message.intended_use()};
+  for (const double threshold : message.thresholds()) {
+    manifest.thresholds.push_back(std::isnan(threshold) ? std::nullopt : std::optional(threshold));
+  }
   for (const wire::ProgramNode& node : message.nodes()) {
     TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(message, node));
     manifest.program.nodes.push_back({node.name(),
@@ -253,6 +270,14 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
   for (const wire::Manifest::Output& output : message.outputs()) {
     manifest.program.outputs.push_back({output.tensor(), output.ring_bits()});
     manifest.outputs.push_back({output.name(), {output.scales().begin(), output.scales().end()}});
+    manifest.outputs.back().map_labels = {output.map_labels().begin(), output.map_labels().end()};
+    const auto& region = output.map_region();
+    if (region.size() != (output.map_labels().empty() ? 0 : 4)) {
+      return make_error(ErrorCode::kInvalidArgument, "map_region has {} values, expected 4 for a map", region.size());
+    }
+    if (!region.empty()) {
+      manifest.outputs.back().map_region = {{region[0], region[2]}, {region[1], region[3]}};
+    }
     TWINFER_RETURN_IF_ERROR(decode_enumeration("activation", output.activation(), OutputActivation::kSigmoid,
                                                manifest.outputs.back().activation));
     for (const wire::Manifest::ScoreFunction& function : output.score_functions()) {

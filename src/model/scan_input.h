@@ -7,9 +7,9 @@
 namespace twinfer::model {
 
 // Checks, decodes and preprocesses an image file. Blocks. imaging::find_ineligibility_cause() tells an ineligible image
-// from an unreadable one.
+// from an unreadable one. Fills `preview` unless it is null.
 Result<RingArray> prepare_scan(imaging::DecoderPool& decoders, const Manifest& manifest, std::string_view file_contents,
-                               const imaging::SiteFilter& filter = {});
+                               const imaging::SiteFilter& filter = {}, imaging::Preview* preview = nullptr);
 
 // Checks a tensor in the ONNX input's layout. Refuses one that is evidently not scaled as the model expects.
 Result<RingArray> prepare_tensor(const Manifest& manifest, std::span<const float> tensor);

@@ -90,17 +90,30 @@ class Orthanc:
         return contents
 
 
-def parse_report(contents: bytes) -> tuple[pydicom.Dataset, Json]:
-    """Returns the report's dataset, and its content items by concept name, with the scores by label under "scores"."""
-    report = pydicom.dcmread(io.BytesIO(contents))
+def parse_content(container: pydicom.Dataset) -> Json:
+    """Returns the contained items at any depth by concept name, with the scores by label under "scores"."""
     items: Json = {"scores": {}}
-    for item in report.ContentSequence:
+    for item in container.ContentSequence:
         name = item.ConceptNameCodeSequence[0].CodeMeaning
-        if item.ValueType == "CONTAINER":
-            finding, score = item.ContentSequence
-            items["scores"][finding.TextValue] = score.MeasuredValueSequence[0].FloatingPointValue
+        if item.RelationshipType != "CONTAINS":
+            continue
+        if name == "Measurement Group":
+            group = parse_content(item)
+            items["scores"][group["Finding"]] = group["Score"]
+        elif item.ValueType == "CONTAINER":
+            children = parse_content(item)
+            items |= children | {"scores": items["scores"] | children["scores"]}
         elif item.ValueType == "IMAGE":
             items[name] = item.ReferencedSOPSequence[0].ReferencedSOPInstanceUID
+        elif item.ValueType == "NUM":
+            items[name] = item.MeasuredValueSequence[0].FloatingPointValue
+        elif item.ValueType == "CODE":
+            items[name] = item.ConceptCodeSequence[0].CodeMeaning
         else:
-            items[name] = item.TextValue if item.ValueType == "TEXT" else item.ConceptCodeSequence[0].CodeMeaning
-    return report, items
+            items[name] = item.TextValue
+    return items
+
+
+def parse_report(contents: bytes) -> tuple[pydicom.Dataset, Json]:
+    report = pydicom.dcmread(io.BytesIO(contents))
+    return report, parse_content(report)

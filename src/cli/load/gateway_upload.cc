@@ -32,7 +32,10 @@ Result<nlohmann::json> parse_response(const Result<transport::HttpResponse>& res
 }
 
 Result<client::AttemptResult> parse_outcome(nlohmann::json& request) {
-  const nlohmann::json& logits = request["logits_fixed_point"];
+  nlohmann::json logits = request["logits_fixed_point"];
+  if (const nlohmann::json& maps = request["heat_maps_fixed_point"]; logits.is_array() && maps.is_array()) {
+    logits.insert(logits.end(), maps.begin(), maps.end());
+  }
   if (!logits.is_array() || !std::ranges::all_of(logits, &nlohmann::json::is_number_integer)) {
     return make_error(ErrorCode::kUnavailable, "the gateway's request failed: {}", request["error"].dump());
   }

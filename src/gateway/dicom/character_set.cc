@@ -85,6 +85,8 @@ bool convert_with_dcmtk(DcmDataset& dataset) { return dataset.convertToUTF8().go
 
 }  // namespace
 
+bool is_ascii(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isascii); }
+
 bool convert_to_utf8(DcmDataset& dataset) {
   for (const auto convert_dataset : {convert_japanese_to_utf8, convert_with_dcmtk}) {
     if (DcmDataset converted(dataset); convert_dataset(converted)) {

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <dcmtk/dcmdata/dcdatset.h>
+#include <string_view>
 
 namespace twinfer::gateway {
+
+bool is_ascii(std::string_view text);
 
 // Returns false, and leaves `dataset` unchanged, if its character set is unknown or a value is not valid in it.
 // Only top-level values may be outside ASCII.

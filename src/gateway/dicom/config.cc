@@ -8,6 +8,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kMaxAeTitleLength = 16;
+constexpr size_t kMaxModelCount = 16;
 
 std::string check_ae_title(config::TableReader& table, std::string_view key, std::string title) {
   absl::StripAsciiWhitespace(&title);
@@ -51,6 +52,10 @@ ReportDestination read_report_destination(config::TableReader table) {
                                    check_ae_title(table, "ae_title", table.read_string("ae_title")),
                                    read_tls_files(table, "ca_certificate")};
   table.read_integer("max_association_count", destination.max_association_count, 1, 64);
+  if (bool has_overlays = false; table.has_key("overlays")) {
+    table.read_boolean("overlays", has_overlays);
+    destination.overlay_policy = has_overlays ? OverlayPolicy::kAlways : OverlayPolicy::kNever;
+  }
   if (destination.tls.is_enabled() && destination.tls.peer_ca_certificate.empty()) {
     table.report_error("certificate", "TLS needs dicom.reports.ca_certificate, to verify the PACS");
   }
@@ -58,6 +63,24 @@ ReportDestination read_report_destination(config::TableReader table) {
     table.report_error("address", "expected an IPv4 address or a host name");
   }
   return destination;
+}
+
+std::vector<std::string> read_model_names(config::TableReader& table, const std::string& default_model) {
+  if (!table.has_key("models")) {
+    const std::string name = table.has_key("model") ? table.read_name("model") : default_model;
+    return std::vector(name.empty() ? 0 : 1, name);
+  }
+  std::vector<std::string> names = table.read_strings("models");
+  if (table.has_key("model") || names.empty() || names.size() > kMaxModelCount ||
+      std::set(names.begin(), names.end()).size() != names.size()) {
+    table.report_error("models", fmt::format("expected 1 to {} distinct names, and no dicom.model", kMaxModelCount));
+  }
+  for (const std::string& name : names) {
+    if (const Status status = model::validate_model_name(name); !status.is_ok()) {
+      table.report_error("models", status.get_error().message);
+    }
+  }
+  return names;
 }
 
 void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
@@ -84,7 +107,7 @@ void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
   if (dicom.tls.is_enabled() && !dicom.tls.credentials) {
     table.report_error("client_ca_certificate", "TLS needs dicom.certificate and dicom.private_key");
   }
-  if (dicom.model_name.empty()) {
+  if (dicom.model_names.empty()) {
     table.report_error("listen_address", "DICOM needs dicom.model or default_model");
   }
 }
@@ -92,7 +115,7 @@ void read_listener_keys(config::TableReader& table, DicomConfig& dicom) {
 }  // namespace
 
 DicomConfig read_dicom_config(config::TableReader table, const std::string& default_model) {
-  DicomConfig dicom = {.model_name = table.has_key("model") ? table.read_name("model") : default_model};
+  DicomConfig dicom = {.model_names = read_model_names(table, default_model)};
   if (table.has_key("ae_title")) {
     dicom.ae_title = check_ae_title(table, "ae_title", table.read_string("ae_title"));
   }

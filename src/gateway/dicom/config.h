@@ -27,10 +27,11 @@ struct ReportDestination {
   std::string ae_title;
   DicomTlsFiles tls;
   size_t max_association_count = 16;
+  OverlayPolicy overlay_policy = OverlayPolicy::kWithFindings;
 };
 
 struct DicomConfig {
-  std::string model_name;  // Empty: no DICOM instance is accepted.
+  std::vector<std::string> model_names;  // Each gets every image. Empty: no DICOM instance is accepted.
   std::string ae_title = "TWINFER";
   std::optional<config::Address> listen_address;
   std::set<std::string> calling_ae_titles;

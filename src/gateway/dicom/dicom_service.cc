@@ -16,7 +16,7 @@ DicomService::~DicomService() = default;
 Status DicomService::start_interfaces(HttpServer& http_server) {
   TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
   http_server.add_route(HttpServer::Method::kPost, "/dicomweb/studies(?:/([^/]+))?", [this](HttpRequest& request) {
-    if (config_.model_name.empty()) {
+    if (config_.model_names.empty()) {
       return make_error_response(404, "STOW-RS needs dicom.model or default_model in the gateway's configuration");
     }
     return handle_stow_request(intake_, request);

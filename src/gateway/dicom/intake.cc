@@ -6,6 +6,7 @@
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
+#include "gateway/dicom/secondary_capture.h"
 #include "gateway/telemetry.h"
 #include "imaging/dicom/dataset.h"
 
@@ -28,6 +29,14 @@ Status check_uids(const DicomAttributes& attributes) {
     }
   }
   return {};
+}
+
+// The sender gets the highest-ranking status among the models: it must repeat an image that any model could not take
+// for now, and the others then recognise the resend.
+ptrdiff_t get_rank(const StoreOutcome& outcome) {
+  constexpr std::array kOrder = {StoreStatus::kFiltered, StoreStatus::kUnreadable, StoreStatus::kAccepted,
+                                 StoreStatus::kOutOfResources};
+  return std::ranges::find(kOrder, outcome.status) - kOrder.begin();
 }
 
 }  // namespace
@@ -54,25 +63,35 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     instances_.count_outcome("wrong_study");
     outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
     record_refusal({ErrorCode::kInvalidArgument, outcome.comment}, caller);
+  } else if (is_overlay(*attributes)) {  // A model that accepts every image would otherwise cause an endless loop.
+    outcome = refuse_instance(record_refusal(
+        imaging::make_ineligibility_error(imaging::IneligibilityCause::kNotAnatomy, "the image is a gateway's overlay"),
+        caller));
   } else {
-    outcome = submit_instance(*attributes, file_contents, claimant, caller, receipt);
+    std::vector<StoreOutcome> outcomes(config_.model_names.size());
+    std::ranges::transform(config_.model_names, outcomes.begin(), [&](const std::string& model_name) {
+      return submit_instance(model_name, *attributes, file_contents, claimant, caller, receipt);
+    });
+    outcome = std::ranges::max(outcomes, {}, get_rank);
   }
   outcome.sop_class_uid = attributes->sop_class_uid;
   outcome.sop_instance_uid = attributes->sop_instance_uid;
   return outcome;
 }
 
-StoreOutcome DicomIntake::submit_instance(const DicomAttributes& attributes, std::string_view file_contents,
-                                          const Claimant& claimant, const Caller& caller, const Receipt& receipt) {
+StoreOutcome DicomIntake::submit_instance(const std::string& model_name, const DicomAttributes& attributes,
+                                          std::string_view file_contents, const Claimant& claimant,
+                                          const Caller& caller, const Receipt& receipt) {
   const bool is_urgent_order = claimant.priority == Priority::kLive && attributes.requested_priority == "STAT";
   const Submission submission = {
-      .model_name = config_.model_name,
+      .model_name = model_name,
       .priority = is_urgent_order ? Priority::kUrgent : claimant.priority,
       .interface = Interface::kDicom,
       .sender = claimant.sender,
       .identity = get_resend_identity(attributes),
       .receipt = receipt,
       .delivery_context = config_.report_destination ? encode_delivery_context(attributes) : "",
+      .overlay_policy = config_.report_destination ? config_.report_destination->overlay_policy : OverlayPolicy::kNever,
       .caller = caller,
       .identifiers = get_image_identifiers(attributes)};
   const Status uid_status = check_uids(attributes);

@@ -23,7 +23,7 @@ struct StoreOutcome {
   std::string comment;  // The cause of any other status. Holds no patient identifier.
   std::string sop_class_uid;
   std::string sop_instance_uid;
-  std::optional<RequestId> request_id;
+  std::optional<RequestId> request_id;  // Of the first model that has accepted the instance.
 };
 
 // Thread-safe.
@@ -32,8 +32,8 @@ class DicomIntake {
   DicomIntake(const DicomConfig& config, RequestService& service, imaging::DecoderPool& decoders,
               prometheus::Registry& metrics);
 
-  // Blocks until the request is durable or refused. If `study_instance_uid` is not empty, the file must be in that
-  // study. See Receipt for `is_abandoned`.
+  // Blocks until each model's request is durable or refused. If `study_instance_uid` is not empty, the file must be in
+  // that study. See Receipt for `is_abandoned`.
   StoreOutcome store_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
                               std::function<bool()> is_abandoned, std::string_view study_instance_uid = {});
   // For an instance whose attributes are unknown.
@@ -45,8 +45,9 @@ class DicomIntake {
   StoreOutcome refuse_instance(const Error& error);
   // For an instance that is not submitted to the service.
   Error record_refusal(const Error& error, const Caller& caller) const;
-  StoreOutcome submit_instance(const imaging::DicomAttributes& attributes, std::string_view file_contents,
-                               const Claimant& claimant, const Caller& caller, const Receipt& receipt);
+  StoreOutcome submit_instance(const std::string& model_name, const imaging::DicomAttributes& attributes,
+                               std::string_view file_contents, const Claimant& claimant, const Caller& caller,
+                               const Receipt& receipt);
 
   const DicomConfig& config_;
   RequestService& service_;

@@ -1,4 +1,5 @@
 #include "gateway/dicom/pacs_association.h"
+#include "imaging/dicom/dataset.h"
 
 #include <dcmtk/dcmnet/scu.h>
 
@@ -35,12 +36,17 @@ Status PacsAssociation::open_association() {
   client->setConnectionTimeout(kConnectionTimeoutS);
   client->setACSETimeout(kNegotiationTimeoutS);
   client->setDIMSEBlockingMode(DIMSE_NONBLOCKING);
-  client->addPresentationContext(UID_EnhancedSRStorage,
-                                 {UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax});
+  for (const char* sop_class_uid : {UID_EnhancedSRStorage, UID_SecondaryCaptureImageStorage}) {
+    client->addPresentationContext(sop_class_uid,
+                                   {UID_LittleEndianExplicitTransferSyntax, UID_LittleEndianImplicitTransferSyntax});
+  }
   OFCondition condition = client->initNetwork();
   condition = condition.good() ? client->useSecureConnection(&layer_) : condition;
   condition = condition.good() ? client->negotiateAssociation() : condition;
   client_ = std::move(client);
+  if (condition.good() && !accepts_class(UID_EnhancedSRStorage)) {
+    condition = NET_EC_NoAcceptablePresentationContexts;
+  }
   if (condition.bad()) {
     abort_association();
     return make_error(ErrorCode::kUnavailable, "no association for Enhanced SR with {} at {}: {}", destination.ae_title,
@@ -49,11 +55,16 @@ Status PacsAssociation::open_association() {
   return {};
 }
 
-Status PacsAssociation::store_report(DcmDataset& report, std::chrono::seconds timeout) {
+bool PacsAssociation::accepts_class(const char* sop_class_uid) const {
+  return client_->findAnyPresentationContextID(sop_class_uid, "") != 0;
+}
+
+Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::seconds timeout) {
   client_->setDIMSETimeout(Uint32(timeout.count()));
   Uint16 status = 0;
-  const T_ASC_PresentationContextID context_id = client_->findAnyPresentationContextID(UID_EnhancedSRStorage, "");
-  if (const OFCondition condition = client_->sendSTORERequest(context_id, "", &report, status); condition.bad()) {
+  const T_ASC_PresentationContextID context_id =
+      client_->findAnyPresentationContextID(imaging::get_string(instance, DCM_SOPClassUID), "");
+  if (const OFCondition condition = client_->sendSTORERequest(context_id, "", &instance, status); condition.bad()) {
     abort_association();
     return make_error(ErrorCode::kUnavailable, "C-STORE failed: {}", condition.text());
   }

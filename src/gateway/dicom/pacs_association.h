@@ -17,8 +17,10 @@ class PacsAssociation {
 
   bool is_open() const { return client_ != nullptr; }
   Status open_association();
-  // Succeeds if the PACS has the report. Closes the association if there is no response within `timeout`.
-  Status store_report(DcmDataset& report, std::chrono::seconds timeout);
+  // Whether the PACS has accepted this SOP class on the open association.
+  bool accepts_class(const char* sop_class_uid) const;
+  // Succeeds if the PACS has the instance. Closes the association if there is no response within `timeout`.
+  Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
   void release_association();
   // Makes the current transfer and all later ones fail.
   void cancel_transfers() { layer_.cancel_reads(); }

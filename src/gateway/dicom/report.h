@@ -3,16 +3,11 @@
 
 #include <dcmtk/dcmdata/dcdatset.h>
 
-#include "gateway/request.h"
-#include "imaging/dicom_attributes.h"
+#include "gateway/dicom/instance_header.h"
 
 namespace twinfer::gateway {
 
-// What the spool keeps of an image until its report is delivered.
-std::string encode_delivery_context(const imaging::DicomAttributes& source);
-Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delivery_context);
-
-// An Enhanced SR instance in the image's study, with the scores or the failure. Equal arguments give an equal instance.
+// An Enhanced SR (TID 1500) in the image's study, with the result or the failure. Equal arguments give an equal one.
 // The UIDs of a success that supersedes no request depend only on the copied attributes, the model version and the
 // logits, so a PACS also recognises a copy from another spool, or from after the result has expired.
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,

@@ -1,8 +1,10 @@
 #include "gateway/dicom/report_sender.h"
 
+#include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/dicom/report.h"
+#include "gateway/dicom/secondary_capture.h"
 #include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
@@ -46,7 +48,8 @@ ReportSender::ReportSender(const DicomConfig& config, const std::shared_ptr<DcmT
                           .Name("twinfer_gateway_report_seconds")
                           .Help("From acceptance to the report's delivery")
                           .Register(metrics)),
-      attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS") {
+      attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS"),
+      overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS") {
   while (workers_.size() < max_association_count_) {
     workers_.emplace_back(config, tls_layer);
   }
@@ -181,7 +184,10 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
 Status ReportSender::deliver_report(PacsAssociation& association, const LeasedReport& report) {
   const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
-  const Status status = dataset.is_ok() ? association.store_report(**dataset, timeout) : dataset.get_error();
+  Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
+  if (status.is_ok() && !report.preview.empty()) {  // Second, so that its failure withholds no scores.
+    status = deliver_overlay(association, report, timeout);
+  }
   if (!status.is_ok() && stop_source_.stop_requested()) {
     return queue_.release_report(report);
   }
@@ -195,6 +201,20 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   spdlog::warn("attempt {} to deliver the report of request {} failed: {}", report.refusal_count + 1,
                report.record.id.to_hex(), status.get_error().message);
   return queue_.mark_refused(report, status.get_error().message);
+}
+
+Status ReportSender::deliver_overlay(PacsAssociation& association, const LeasedReport& report,
+                                     std::chrono::seconds timeout) {
+  if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
+    overlays_.count_outcome("unsupported");
+    spdlog::warn("request {} gets no overlay: the PACS does not accept Secondary Capture; see dicom.reports.overlays",
+                 report.record.id.to_hex());
+    return {};
+  }
+  const auto dataset = build_secondary_capture(report.record, report.delivery_context, report.preview);
+  const Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
+  overlays_.count_outcome(status.is_ok() ? "delivered" : "failed");
+  return status.is_ok() ? status : add_context(status.get_error(), "the overlay");
 }
 
 void ReportSender::sleep_until_stopped(Duration timeout) {

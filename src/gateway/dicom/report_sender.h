@@ -48,6 +48,7 @@ class ReportSender {
   std::optional<LeasedReport> claim_next_report(Worker& worker);
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
   Status deliver_report(PacsAssociation& association, const LeasedReport& report);
+  Status deliver_overlay(PacsAssociation& association, const LeasedReport& report, std::chrono::seconds timeout);
   void sleep_until_stopped(Duration timeout);
 
   const size_t max_association_count_;
@@ -56,6 +57,7 @@ class ReportSender {
   const Caller pacs_;
   prometheus::Family<prometheus::Histogram>& report_seconds_;
   OutcomeCounter attempts_;
+  OutcomeCounter overlays_;
   std::stop_source stop_source_;
 
   std::mutex opening_mutex_;  // Held by the one worker that may open an association next.

@@ -13,7 +13,6 @@ namespace {
 // A value, or an error for an absent one. Indexing or converting an error gives an error.
 using Value = simdjson::simdjson_result<simdjson::dom::element>;
 
-constexpr std::array<const char*, 2> kOutputNames = {"logits", "scores"};
 constexpr size_t kMaxReportedRank = 8;
 // Bound the parser's memory by the model's input size.
 constexpr size_t kMaxJsonBytesPerElement = 64;
@@ -100,18 +99,47 @@ Result<std::vector<float>> read_tensor(const model::Manifest& manifest, const Va
   return values;
 }
 
-Result<std::vector<RequestedOutput>> read_outputs(const Value& request) {
+// By name. Heat maps are one tensor, so they are offered only if all have the same size.
+Json describe_outputs(const model::Manifest& manifest) {
+  Json outputs;
+  const auto add_output = [&](const char* name, const char* datatype, const std::vector<size_t>& shape) {
+    outputs[name] = {{"name", name}, {"datatype", datatype}, {"shape", shape}};
+  };
+  add_output("logits", "FP32", {1, manifest.labels.size()});
+  add_output("scores", "FP32", {1, manifest.labels.size()});
+  if (!manifest.thresholds.empty()) {
+    add_output("findings", "BOOL", {1, manifest.labels.size()});
+  }
+  std::map<std::pair<size_t, size_t>, size_t> map_counts;
+  for (size_t index = 0; index < manifest.outputs.size(); ++index) {
+    if (const ring::Shape& shape = model::get_output_shape(manifest, index);
+        !manifest.outputs[index].map_labels.empty()) {
+      map_counts[{shape.height, shape.width}] += shape.channel_count;
+    }
+  }
+  if (map_counts.size() == 1) {
+    const auto& [size, count] = *map_counts.begin();
+    add_output("heat_maps", "FP32", {1, count, size.first, size.second});
+  }
+  return outputs;
+}
+
+Result<std::vector<RequestedOutput>> read_outputs(const model::Manifest& manifest, const Value& request) {
+  std::vector<std::string> names;
+  for (const Json& output : describe_outputs(manifest)) {
+    names.push_back(output["name"]);
+  }
   const bool is_binary_by_default = get_or_default(request["parameters"]["binary_data_output"], false);
   const Value entries = request["outputs"];
-  if ((is_present(entries) && !entries.is_array()) || count_items(entries) > kOutputNames.size()) {
-    return make_request_error("'outputs' is not a list of at most {} objects", kOutputNames.size());
+  if ((is_present(entries) && !entries.is_array()) || count_items(entries) > names.size()) {
+    return make_request_error("'outputs' is not a list of at most {} objects", names.size());
   }
   std::vector<RequestedOutput> outputs;
   for (size_t index = 0; index < count_items(entries); ++index) {
     const std::string name(get_text(entries.at(index)["name"]));
     const Value parameters = entries.at(index)["parameters"];
-    if (std::ranges::count(kOutputNames, name) == 0) {
-      return make_request_error("the output '{:.64}' is unknown, expected 'logits' or 'scores'", name);
+    if (std::ranges::count(names, name) == 0) {
+      return make_request_error("the output '{:.64}' is unknown, expected '{}'", name, fmt::join(names, "' or '"));
     }
     if (is_present(parameters["classification"]) || is_present(parameters["shared_memory_region"])) {
       return make_request_error("the classification and shared memory extensions are not supported");
@@ -119,7 +147,9 @@ Result<std::vector<RequestedOutput>> read_outputs(const Value& request) {
     outputs.push_back({name, get_or_default(parameters["binary_data"], is_binary_by_default)});
   }
   if (outputs.empty()) {
-    outputs = {{kOutputNames[0], is_binary_by_default}, {kOutputNames[1], is_binary_by_default}};
+    for (const std::string& name : names) {
+      outputs.push_back({name, is_binary_by_default});
+    }
   }
   return outputs;
 }
@@ -136,8 +166,22 @@ Result<std::optional<Priority>> read_priority(const Value& value) {
   return std::optional(priority);
 }
 
-Json describe_output(std::string_view name, const model::Manifest& manifest) {
-  return {{"name", name}, {"datatype", "FP32"}, {"shape", {1, manifest.labels.size()}}};
+// In the order of the output's shape. A label without a threshold has no finding.
+std::vector<float> get_output_values(const model::Prediction& prediction, std::string_view name) {
+  std::vector<float> values;
+  if (name == "findings") {
+    for (const std::optional<bool>& finding : prediction.findings) {
+      values.push_back(finding.value_or(false) ? 1 : 0);
+    }
+  } else if (name == "heat_maps") {
+    for (const model::HeatMap& map : prediction.heat_maps) {
+      values.insert(values.end(), map.values.begin(), map.values.end());
+    }
+  } else {
+    const std::vector<double>& exact_values = name == "logits" ? prediction.logits : prediction.scores;
+    values.assign(exact_values.begin(), exact_values.end());
+  }
+  return values;
 }
 
 // The protocol allows no list as a parameter, so values that differ between the channels are a string.
@@ -182,7 +226,7 @@ Result<InferenceRequest> parse_inference_request(const model::Manifest& manifest
   const Value input = json["inputs"].at(0);
   TWINFER_RETURN_IF_ERROR(check_input_description(manifest, input));
   TWINFER_ASSIGN_OR_RETURN(request.tensor, read_tensor(manifest, input, body.substr(json_size)));
-  TWINFER_ASSIGN_OR_RETURN(request.outputs, read_outputs(json));
+  TWINFER_ASSIGN_OR_RETURN(request.outputs, read_outputs(manifest, json));
   return request;
 }
 
@@ -197,14 +241,20 @@ HttpResponse encode_inference_response(const InferenceRequest& request, const Re
   }
   std::string binary_data;
   for (const RequestedOutput& output : request.outputs) {
-    const std::vector<double>& exact_values = output.name == "logits" ? prediction.logits : prediction.scores;
-    const std::vector<float> values(exact_values.begin(), exact_values.end());
-    Json entry = describe_output(output.name, manifest);
+    const std::vector<float> values = get_output_values(prediction, output.name);
+    if (values.empty()) {  // A replayed result has lost its heat maps, or is from a version without this output.
+      continue;
+    }
+    Json entry = describe_outputs(manifest)[output.name];
+    const bool is_boolean = entry["datatype"] == "BOOL";
     if (output.is_binary) {
-      entry["parameters"] = {{"binary_data_size", values.size() * sizeof(float)}};
-      binary_data.append(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float));
+      const std::string bytes =
+          is_boolean ? std::string(values.begin(), values.end())
+                     : std::string(reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float));
+      entry["parameters"] = {{"binary_data_size", bytes.size()}};
+      binary_data += bytes;
     } else {
-      entry["data"] = values;
+      entry["data"] = is_boolean ? Json(std::vector<bool>(values.begin(), values.end())) : Json(values);
     }
     json["outputs"].push_back(std::move(entry));
   }
@@ -228,11 +278,12 @@ Json describe_model(const model::ModelVersion& version) {
                       {"datatype", "FP32"},
                       {"shape", model::get_onnx_input_shape(manifest)},
                       {"parameters", std::move(parameters)}};
+  const Json outputs = describe_outputs(manifest);
   return {{"name", manifest.name},
           {"versions", Json::array({version.id.to_hex()})},
           {"platform", "twinfer"},
           {"inputs", Json::array({input})},
-          {"outputs", {describe_output(kOutputNames[0], manifest), describe_output(kOutputNames[1], manifest)}},
+          {"outputs", std::vector<Json>(outputs.begin(), outputs.end())},
           {"labels", manifest.labels}};
 }
 

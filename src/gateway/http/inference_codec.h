@@ -10,7 +10,7 @@ namespace twinfer::gateway {
 inline constexpr const char* kJsonLengthHeader = "Inference-Header-Content-Length";
 
 struct RequestedOutput {
-  std::string name;  // "logits" or "scores".
+  std::string name;  // "logits", "scores", "findings" or "heat_maps".
   bool is_binary = false;
 };
 

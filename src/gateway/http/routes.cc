@@ -1,4 +1,5 @@
 #include "gateway/http/routes.h"
+#include "model/result_json.h"
 
 #include "gateway/dicom/image_identifiers.h"
 
@@ -107,14 +108,7 @@ Json describe_request(const RequestRecord& record) {
   if (record.state == RequestState::kFailed) {
     description["error"] = record.error.message;
   } else if (record.state == RequestState::kSucceeded) {
-    const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
-    Json::object_t scores;  // The labels are distinct, so appending avoids a linear search per key.
-    for (size_t index = 0; index < manifest.labels.size(); ++index) {
-      scores.emplace_back(manifest.labels[index], prediction.scores[index]);
-    }
-    description["logits_fixed_point"] = prediction.logits_fixed_point;
-    description["logits"] = prediction.logits;
-    description["scores"] = std::move(scores);
+    description.update(model::describe_result(manifest, record.logits_fixed_point));
   }
   return description;
 }

@@ -38,7 +38,7 @@ Json describe_history(const std::vector<HistoryInterval>& intervals) {
 }
 
 Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& request) {
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<RequestRecord> records, context.spool.list_recent(kRecentRequestCount));
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RequestRecord> records, context.spool.list_recent(kRecentRequestCount));
   TWINFER_ASSIGN_OR_RETURN(const Json verdicts, describe_canary_verdicts(context.spool));
   const GatewayState state = context.telemetry.get_state();
   Json status = describe_readiness(state.readiness);
@@ -64,7 +64,8 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
     status["pairs"].back().update({{"id", pair.pair_id}, {"scan_count", pair.scan_count}});
   }
   std::vector<RequestId> ended_ids;
-  for (const RequestRecord& record : records) {
+  for (RequestRecord& record : records) {
+    record.logits_fixed_point.resize(record.version->manifest.labels.size());  // Omits the heat maps.
     if (record.state != RequestState::kPending) {
       ended_ids.push_back(record.id);
     }

@@ -68,6 +68,21 @@ Result<HttpResponse> poll_request(const RouteContext& context, HttpRequest& requ
                             [](const RequestRecord& current) { return make_json_response(describe_request(current)); });
 }
 
+// The gateway keeps no upload, so the client sends its file again. Only a holder of the scan can get the picture.
+Result<HttpResponse> render_overlay(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"priority"}));
+  TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
+  TWINFER_ASSIGN_OR_RETURN(const RequestRecord record, context.service.read_request(id));
+  if (record.state != RequestState::kSucceeded) {
+    return make_error(ErrorCode::kFailedPrecondition, "the status of request {} is {}, so it has no overlay",
+                      id.to_hex(), get_name(record.state));
+  }
+  TWINFER_ASSIGN_OR_RETURN(std::string picture,
+                           context.service.render_overlay(record, request.body.get_contents(), request.claimant));
+  record_read(context.service.get_access_log(), request.caller, record);
+  return HttpResponse{200, "image/png", std::move(picture)};
+}
+
 }  // namespace
 
 void add_upload_routes(HttpServer& server, const RouteContext& context) {
@@ -75,6 +90,7 @@ void add_upload_routes(HttpServer& server, const RouteContext& context) {
   server.add_route(kPost, "/v1/models/([^/]+)/infer", create_handler(context, infer_upload));
   server.add_route(kPost, "/v1/models/([^/]+)/requests", create_handler(context, submit_upload));
   server.add_route(kGet, "/v1/requests/([^/]+)", create_handler(context, poll_request));
+  server.add_route(kPost, "/v1/requests/([^/]+)/overlay", create_handler(context, render_overlay));
 }
 
 }  // namespace twinfer::gateway

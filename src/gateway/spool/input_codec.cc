@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "gateway/spool/resend_rule.h"
 #include "ring/bit_packing.h"
 
 namespace twinfer::gateway {
@@ -56,6 +57,10 @@ Result<RingArray> decode_input(const RequestRecord& record, Bytes encoded) {
   std::transform(offsets.begin(), offsets.begin() + input.size(), input.begin(),
                  [&](uint32_t offset) { return offset + layout.minimum; });
   return input;
+}
+
+std::string compute_input_checksum(std::span<const uint32_t> input) {
+  return compute_short_digest({Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size_bytes())});
 }
 
 }  // namespace twinfer::gateway

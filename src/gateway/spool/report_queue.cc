@@ -11,7 +11,8 @@ constexpr const char* kTable = "reports";
 constexpr uint64_t kNeverUs = INT64_MAX;
 constexpr const char* kEraseStatement =
     "DELETE FROM reports WHERE request_id = ?1 {} RETURNING lane IS NOT NULL, refusal_count, hold_cause IS NOT NULL, "
-    "length(context), (SELECT record FROM requests WHERE id = ?1)";
+    "length(context), (SELECT record FROM requests WHERE id = ?1), "
+    "(SELECT length(preview) FROM previews WHERE previews.request_id = ?1)";
 // The damaged reports that one claim passes over.
 constexpr size_t kMaxDamagedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
@@ -25,15 +26,17 @@ Error make_unknown_report_error(RequestId id) {
   return make_error(ErrorCode::kNotFound, "request {} has no undelivered report", id.to_hex());
 }
 
-// The lane, id, refusal count, context and record of the first due report.
+// The lane, id, refusal count, context and record of the first due report, and whether it has a preview.
 std::optional<SqlRow> find_due_report(Transaction& transaction, const ReportFilter& filter) {
   std::vector<std::string> selections;
   for (uint64_t lane = 0; lane <= get_lane(filter.lowest_priority, true); lane += filter.includes_retries ? 1 : 2) {
-    selections.push_back(fmt::format(
-        "SELECT * FROM (SELECT lane, request_id, refusal_count, context, "
-        "(SELECT record FROM requests WHERE id = request_id) FROM reports WHERE lane = {0} AND due_us <= ?1 "
-        "ORDER BY due_us LIMIT 1) AS lane{0}",
-        lane));
+    selections.push_back(
+        fmt::format("SELECT * FROM (SELECT lane, request_id, refusal_count, context, "
+                    "(SELECT record FROM requests WHERE id = request_id), "
+                    "(SELECT count(*) FROM previews WHERE previews.request_id = reports.request_id) "
+                    "FROM reports WHERE lane = {0} AND due_us <= ?1 "
+                    "ORDER BY due_us LIMIT 1) AS lane{0}",
+                    lane));
   }
   const SqlRows rows =
       transaction.query_rows(fmt::format("{}", fmt::join(selections, " UNION ALL ")), {transaction.get_clock_us()});
@@ -85,7 +88,8 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
     return false;
   }
   subtract_from_counters(transaction, rows[0]);
-  transaction.add_used_bytes(-int64_t(rows[0][3].integer));
+  transaction.add_used_bytes(-int64_t(rows[0][3].integer + rows[0][5].integer));
+  transaction.execute_statement("DELETE FROM previews WHERE request_id = ?1", {id});
   start_retention(transaction, id);
   if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
@@ -143,6 +147,9 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
                          *context,
                          uint32_t(row[2].integer),
                          {stored->predecessor_references().begin(), stored->predecessor_references().end()}};
+  if (row[5].integer != 0) {
+    report.preview = ReportQueue::load_preview(transaction, id);
+  }
   if (create_reference) {
     store_reference(transaction, id, *stored, create_reference(report));
   }
@@ -315,10 +322,26 @@ void ReportQueue::notify_waiters() {
   changed_.notify_all();
 }
 
-void ReportQueue::insert_report(Transaction& transaction, const std::string& id, std::string_view delivery_context) {
+void ReportQueue::insert_report(Transaction& transaction, const std::string& id, std::string_view delivery_context,
+                                std::string_view preview) {
   const std::string context = transaction.get_key().seal_value(kTable, id, delivery_context);
   transaction.execute_statement("INSERT INTO reports VALUES (?1, NULL, 0, 0, 0, NULL, ?2, NULL)", {id, context});
   transaction.add_used_bytes(int64_t(context.size()));
+  if (!preview.empty()) {
+    const std::string sealed = transaction.get_key().seal_value("previews", id, preview);
+    transaction.execute_statement("INSERT INTO previews VALUES (?1, ?2)", {id, sealed});
+    transaction.add_used_bytes(int64_t(sealed.size()));
+  }
+}
+
+std::string ReportQueue::load_preview(Transaction& transaction, const std::string& id) {
+  for (const SqlRow& row : transaction.query_rows("SELECT preview FROM previews WHERE request_id = ?1", {id})) {
+    if (std::optional<std::string> preview = transaction.get_key().open_value("previews", id, row[0].bytes)) {
+      return *std::move(preview);
+    }
+    spdlog::error("a scan's preview in the spool is damaged, so its report gets no overlay");
+  }
+  return "";
 }
 
 void ReportQueue::schedule_report(Transaction& transaction, const std::string& id, Priority priority) {

@@ -22,6 +22,7 @@ struct LeasedReport {
   uint32_t refusal_count = 0;
   // What start_delivery() stored for the latest superseded reports that may have reached the PACS.
   std::vector<std::string> predecessor_references;
+  std::string preview;  // The scan's pixels for the overlay. Empty if the report has none.
 };
 
 // The values are stored in the spool.
@@ -72,7 +73,7 @@ class ReportQueue {
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
 
   // Each of these ends the lease, and does nothing if it has already ended.
-  // Erases the delivery context.
+  // Erases the delivery context and the preview.
   Status mark_delivered(const LeasedReport& report);
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
   Status mark_refused(const LeasedReport& report, std::string_view cause);
@@ -99,7 +100,10 @@ class ReportQueue {
   void notify_waiters();
 
   // The steps that Spool runs in its own transactions.
-  static void insert_report(Transaction& transaction, const std::string& id, std::string_view delivery_context);
+  static void insert_report(Transaction& transaction, const std::string& id, std::string_view delivery_context,
+                            std::string_view preview);
+  // Empty if there is none, or if it is damaged.
+  static std::string load_preview(Transaction& transaction, const std::string& id);
   static void schedule_report(Transaction& transaction, const std::string& id, Priority priority);
   static void raise_priority(Transaction& transaction, const std::string& id, Priority priority);
   // Also ends the report's lease. kPossibleCorrection replaces kRestoredSpool, and not the reverse.

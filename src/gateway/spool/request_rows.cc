@@ -124,7 +124,7 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
     transaction.get_state().set_unindexed_event_count(number);
   }
   if (!contents.delivery_context.empty()) {
-    ReportQueue::insert_report(transaction, contents.id, contents.delivery_context);
+    ReportQueue::insert_report(transaction, contents.id, contents.delivery_context, contents.preview);
   }
   if (contents.hold_cause) {
     ReportQueue::hold_report(transaction, contents.id, *contents.hold_cause);
@@ -256,6 +256,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
       .interface = Interface(stored->interface()),
       .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
       .timeout = std::chrono::microseconds(stored->timeout_us()),
+      .input_checksum = stored->input_checksum(),
       .state = RequestState(stored->state()),
       .end_time = WallTime(WallTime::duration(stored->end_time_us())),
       .logits_fixed_point = {stored->logits_fixed_point().begin(), stored->logits_fixed_point().end()},

@@ -36,6 +36,7 @@ struct RequestContents {
   std::shared_ptr<const model::ModelVersion> version;  // Null if its description is damaged.
   std::string encoded_input;                           // While the request is pending.
   std::string delivery_context;                        // While its report is undelivered.
+  std::string preview;                                 // Likewise, if the report has an overlay.
   std::optional<HoldCause> hold_cause;
 };
 

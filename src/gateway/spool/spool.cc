@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/file.h"
+#include "gateway/spool/heat_map_expiry.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/spool_transfer.h"
@@ -82,6 +83,7 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, input));
   *stored.mutable_origin() = request.origin;
+  stored.set_input_checksum(compute_input_checksum(input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
   return contents;
 }
@@ -105,8 +107,10 @@ Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> conne
       saved_watermark_(watermark) {}
 
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
-  TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest));
+  std::string preview;
+  TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
   RequestContents contents = create_contents(request, input);
+  contents.preview = std::move(preview);
   InputDigests input_digests = {{contents.stored.version_id(), contents.stored.input_digest()}};
   std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
@@ -150,7 +154,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     }
     for (const auto& version : missing_versions) {
       // An image that a version refuses is not the one that it has accepted.
-      const Result<RingArray> other_input = request.create_input(version->manifest);
+      const Result<RingArray> other_input = request.create_input(version->manifest, nullptr);
       if (!other_input.is_ok() && other_input.get_error().code == ErrorCode::kUnavailable) {
         return other_input.get_error();
       }
@@ -188,8 +192,9 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
 Status Spool::check_capacity(Transaction& transaction, const RequestContents& contents) const {
   const auto priority = Priority(contents.stored.priority());
   const double limit_bytes = double(options_.limit_bytes) * kCapacityFractions[size_t(priority)];
-  const int64_t free_bytes = int64_t(limit_bytes) - transaction.get_state().used_bytes() - kRowOverheadBytes -
-                             int64_t(contents.encoded_input.size() + contents.delivery_context.size());
+  const int64_t free_bytes =
+      int64_t(limit_bytes) - transaction.get_state().used_bytes() - kRowOverheadBytes -
+      int64_t(contents.encoded_input.size() + contents.delivery_context.size() + contents.preview.size());
   if (free_bytes > int64_t(limit_bytes) / 2) {  // No share can be exceeded.
     return {};
   }
@@ -259,6 +264,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
   database_.check_recovery();
   Result<SpoolUsage> usage = database_.run_write([&](Transaction& transaction) -> Result<SpoolUsage> {
     transaction.renew_leases();
+    expire_heat_maps(transaction, options_.limit_bytes);
     return delete_expired_requests(transaction);
   });
   update_watermark_file();

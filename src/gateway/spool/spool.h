@@ -19,7 +19,8 @@ struct NewRequest {
   ResendKey resend_key;
   std::optional<Receipt> receipt;
   // The input for the record's version. It is called again if the same instance has a request under another version.
-  std::function<Result<RingArray>(const model::Manifest&)> create_input;
+  // In the first call, `preview` is not null, and may receive the pixels for the report's overlay.
+  std::function<Result<RingArray>(const model::Manifest&, std::string* preview)> create_input;
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
 };

@@ -48,6 +48,7 @@ constexpr const char* kFormat3Schema[] = {
     "record BYTEA NOT NULL)",
     "CREATE INDEX exclusions_by_number ON exclusions (number)",
     "CREATE INDEX exclusions_by_time ON exclusions (time_us)",
+    "CREATE TABLE previews (request_id BYTEA PRIMARY KEY, preview BYTEA NOT NULL)",
 };
 
 // spool_transfer.cc then moves the rows of these tables.

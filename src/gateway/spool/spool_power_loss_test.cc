@@ -91,8 +91,13 @@ class SpoolPowerLossTest : public testing::SpoolFixture {
 
 TEST_F(SpoolPowerLossTest, EveryConfirmedWriteSurvives) {
   for (int round = 0; round < 6; ++round) {
-    const RequestRecord record = add_request({.delivery_context = "context"});
+    const std::string preview(200'000, char(round));
+    const RequestRecord record = add_request({.delivery_context = "context", .preview = preview});
     EXPECT_EQ(recover_spool()->exchange_work({.slots = SlotTable()})->requests.at(0).record.id, record.id);
+    EXPECT_EQ(*recover_spool()->get_database().run_read([&](Transaction& transaction) -> Result<std::string> {
+      return ReportQueue::load_preview(transaction, record.id.to_bytes());
+    }),
+              preview);
 
     end_pending_requests();
     if (round % 2 == 0) {

@@ -54,6 +54,8 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     add_request_row(row, *record, spool.requests[id]);
   } else if (auto input = open_column("inputs", 2, 1)) {
     spool.requests[id].contents.encoded_input = *std::move(input);
+  } else if (auto preview = open_column("previews", 2, 1)) {
+    spool.requests[id].contents.preview = *std::move(preview);
   } else if (auto context = open_column("reports", 8, 6)) {
     RequestContents& contents = spool.requests[id].contents;
     contents.delivery_context = *std::move(context);

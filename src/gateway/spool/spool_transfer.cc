@@ -154,6 +154,7 @@ std::vector<RequestContents> export_batch(Transaction& transaction, uint64_t& la
     }
     batch.push_back({id, *stored, transaction.read_version(stored->version_id()),
                      transaction.get_key().open_value("inputs", id, row[4].bytes).value_or(""), context.value_or("")});
+    batch.back().preview = context ? ReportQueue::load_preview(transaction, id) : "";
     if (row[5].integer != 0) {
       batch.back().hold_cause = HoldCause(row[5].integer);
     }

@@ -22,6 +22,7 @@ class SpoolFixture : public ::testing::Test {
     std::optional<uint64_t> input_seed;  // Absent: from the request's id.
     std::string sender;
     size_t model_index = 0;
+    std::string preview;
   };
 
   SpoolFixture() {
@@ -62,7 +63,11 @@ class SpoolFixture : public ::testing::Test {
             .delivery_context = options.delivery_context,
             .resend_key = compute_resend_key(Interface::kUpload, "model", options.identity, std::nullopt,
                                              model::view_as_bytes(std::to_string(seed))),
-            .create_input = [seed](const model::Manifest& manifest) -> Result<RingArray> {
+            .create_input = [seed, pixels = options.preview](const model::Manifest& manifest,
+                                                             std::string* preview) -> Result<RingArray> {
+              if (preview != nullptr) {
+                *preview = pixels;
+              }
               return model::testing::generate_input(manifest.program, seed);
             }};
   }

@@ -24,7 +24,11 @@ const VERDICT_DESCRIPTIONS = {
 const getElement = (id) => document.getElementById(id);
 const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 const formatSeconds = (seconds) => (seconds == null ? "–" : `${seconds.toFixed(2)} s`);
-const sortScores = (scores) => Object.entries(scores).sort((left, right) => right[1] - left[1]);
+// [label, score, whether it is a positive finding], with those findings first.
+const sortScores = ({ scores, findings = {} }) =>
+  Object.entries(scores)
+    .map(([label, score]) => [label, score, findings[label] === true])
+    .sort((left, right) => right[2] - left[2] || right[1] - left[1]);
 
 function createElement(tag, className, ...children) {
   const element = document.createElement(tag);
@@ -40,9 +44,11 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
+// location.origin omits the credentials that the page's address may hold, which fetch() refuses.
+const fetchPath = (path, options) => fetch(new URL(path, location.origin + location.pathname), options);
+
 async function fetchJson(path, options) {
-  // location.origin omits the credentials that the page's address may hold, which fetch() refuses.
-  const response = await fetch(new URL(path, location.origin + location.pathname), options);
+  const response = await fetchPath(path, options);
   const body = await response.json();
   if (!response.ok && !body.request_id) throw new Error(body.error);
   return body;
@@ -151,7 +157,7 @@ function showSkippedImages(countsByCause) {
 function createRequestRow(request) {
   const link = createElement("a", "", request.request_id.slice(0, 8));
   link.href = `v1/requests/${request.request_id}`;
-  const [label, score] = request.scores ? sortScores(request.scores)[0] : [];
+  const [label, score] = request.scores ? sortScores(request)[0] : [];
   return createElement(
     "tr", "",
     createElement("td", "", new Date(request.accepted_at).toLocaleTimeString()),
@@ -200,11 +206,11 @@ async function refreshPeriodically() {
   }
 }
 
-function createScoreRow([label, score]) {
+function createScoreRow([label, score, isPositive]) {
   const fill = createElement("div", "");
   fill.style.width = `${100 * Math.min(Math.max(score, 0), 1)}%`;
   const name = Object.assign(createElement("span", "", label), { title: label });
-  return createElement("div", "score", name, createElement("div", "bar", fill), createElement("span", "number", score.toFixed(3)));
+  return createElement("div", isPositive ? "score positive" : "score", name, createElement("div", "bar", fill), createElement("span", "number", score.toFixed(3)));
 }
 
 function createPreview(file) {
@@ -214,12 +220,31 @@ function createPreview(file) {
   return preview;
 }
 
+function describeFindings(request) {
+  const labels = sortScores(request).filter(([, , isPositive]) => isPositive).map(([label]) => label);
+  return createElement("div", "findings", `Positive findings: ${labels.join(", ") || "none"}`);
+}
+
+// The gateway draws on the file that this browser sends, so the page can show no other client's scan.
+async function fetchOverlay(request, file) {
+  try {
+    const response = await fetchPath(`v1/requests/${request.request_id}/overlay`, { method: "POST", body: file });
+    if (!response.ok) throw new Error((await response.json()).error);
+    const url = URL.createObjectURL(await response.blob());
+    const image = Object.assign(new Image(), { alt: `The result, drawn on ${file.name}`, src: url });
+    return Object.assign(createElement("a", "overlay", image), { href: url, target: "_blank" });
+  } catch (error) {
+    return createElement("div", "overlay muted", `No overlay: ${error.message}`);
+  }
+}
+
 // Adds the file to the list, and returns the function that classifies it. The file's name is never sent.
 function addUpload(file, modelName) {
   const badge = createElement("span", "badge pending", "pending");
   const details = createElement("div", "");
   const heading = createElement("div", "card-header", createElement("strong", "file-name", file.name), badge);
-  getElement("uploads").prepend(createElement("div", "upload", createPreview(file), createElement("div", "", heading, details)));
+  const upload = createElement("div", "upload", createPreview(file), createElement("div", "", heading, details));
+  getElement("uploads").prepend(upload);
   return async () => {
     try {
       if (!modelName) throw new Error("Enter the model's name first.");
@@ -227,7 +252,9 @@ function addUpload(file, modelName) {
       while (request.status === "pending") request = await pollRequest(request);
       if (request.error) throw new Error(request.error);
       Object.assign(badge, { className: "badge succeeded", textContent: formatSeconds(request.latency_s) });
-      details.append(...sortScores(request.scores).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
+      details.append(...sortScores(request).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
+      if (request.findings) details.append(describeFindings(request));
+      upload.append(await fetchOverlay(request, file));
     } catch (error) {
       Object.assign(badge, { className: "badge failed", textContent: "failed" });
       details.append(createElement("div", "error", error.message));

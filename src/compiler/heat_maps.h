@@ -1,0 +1,37 @@
+// Heat maps as further outputs of a float graph, and their precision (journal/heat-maps.md).
+#pragma once
+
+#include <random>
+
+#include "compiler/graph.h"
+
+namespace twinfer::compiler {
+
+// The bit allocation keeps each element of a map within this fraction of the map's standard deviation, at the miss
+// rate of the scores. That rate is 4.4 deviations of the error, and an error of 0.045 gives a correlation of 0.999.
+inline constexpr double kHeatMapTolerance = 0.15;
+
+// Moves the map outputs of an imported graph behind the others. With `is_enabled`, a graph without any gets the class
+// activation maps (Zhou et al., "Learning Deep Features for Discriminative Localization", CVPR 2016) of each output
+// that is a linear function of global average pools. They include the bias, so a map's mean is its logit. Fails unless
+// the graph then has maps exactly if `is_enabled`.
+Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance);
+
+// One label per channel of a map output. `labels` are those of the graph's scores.
+std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput& map,
+                                           std::span<const std::string> labels);
+
+// See model::OutputDescription::map_region.
+imaging::ImageRegion find_map_region(const Graph& graph, const GraphOutput& map);
+
+// A pseudorandom direction within one channel of the map with these `values`. Its product with the map's errors is
+// distributed like one element's error, in the unit of the scores' tolerance.
+Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, std::span<const double> values,
+                                   std::mt19937& generator);
+
+// The lowest Pearson correlation of `maps` with `expected_values`, which are the elements of the graph's map outputs.
+// Constant expected maps have none, and count as 1.
+double compute_min_correlation(const Graph& graph, std::span<const model::HeatMap> maps,
+                               std::span<const double> expected_values);
+
+}  // namespace twinfer::compiler

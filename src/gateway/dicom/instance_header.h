@@ -1,0 +1,33 @@
+// What the report and the overlay of one request have in common: the patient, the study, the equipment and the UIDs.
+#pragma once
+
+#include <dcmtk/dcmdata/dcitem.h>
+
+#include "gateway/request.h"
+#include "imaging/dicom_attributes.h"
+
+namespace twinfer::gateway {
+
+// What the spool keeps of an image's attributes until its report is delivered.
+std::string encode_delivery_context(const imaging::DicomAttributes& source);
+Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delivery_context);
+
+struct ReportSubject {
+  imaging::DicomAttributes source;
+  std::string identity;  // What the new UIDs depend on. See build_report().
+};
+
+Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_view delivery_context);
+
+// The form 2.25.<UUID>, with a version 8 UUID from a digest.
+std::string derive_uid(std::string_view purpose, const std::string& identity);
+
+void put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values);
+
+// The patient's and the study's attributes, in the source's character set.
+void copy_study_attributes(const imaging::DicomAttributes& source, DcmItem& dataset);
+
+// Those, the content's time, and the equipment.
+void write_instance_header(const RequestRecord& record, const imaging::DicomAttributes& source, DcmItem& dataset);
+
+}  // namespace twinfer::gateway

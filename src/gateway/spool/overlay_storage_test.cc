@@ -1,0 +1,94 @@
+// The previews of undelivered overlays, and the expiry of heat maps.
+#include "gateway/spool/heat_map_expiry.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kPreviewBytes = 100'000;
+constexpr size_t kLabelCount = 3;
+constexpr size_t kOutputCount = kLabelCount + 64;
+
+class OverlayStorageTest : public testing::SpoolFixture {
+ protected:
+  Result<Acceptance> submit_image(const std::string& patient, char pixel) {
+    return submit_request(
+        {.delivery_context = patient, .identity = {patient, patient}, .preview = std::string(kPreviewBytes, pixel)});
+  }
+
+  // Also checks that the spool counts their bytes.
+  size_t count_previews() {
+    size_t count = 0;
+    run_in_transaction(
+        [&](Transaction& transaction) { count = transaction.query_rows("SELECT 1 FROM previews").size(); });
+    EXPECT_EQ(spool_->run_maintenance()->used_bytes / kPreviewBytes, count);
+    return count;
+  }
+
+  // Of a model whose heat map is its input.
+  RequestId add_result(const std::string& delivery_context = "") {
+    model::Manifest manifest = models_[0].version->manifest;
+    manifest.program.outputs.push_back({.tensor = 0});
+    manifest.outputs.push_back({.map_labels = {"input"}});
+    NewRequest request = create_request({.delivery_context = delivery_context});
+    request.record.version = *model::create_version(manifest, {});
+    EXPECT_TRUE(spool_->add_request(request).is_ok());
+    EXPECT_TRUE(store_outcome(claim_requests().at(0), Logits(kOutputCount, 1'000'000)));
+    advance_clock(std::chrono::seconds(1));
+    return request.record.id;
+  }
+
+  std::vector<size_t> count_outputs(std::span<const RequestId> ids) {
+    EXPECT_TRUE(spool_->run_maintenance().is_ok());
+    std::vector<size_t> counts(ids.size());
+    std::ranges::transform(ids, counts.begin(),
+                           [&](RequestId id) { return spool_->read_request(id)->logits_fixed_point.size(); });
+    return counts;
+  }
+};
+
+TEST_F(OverlayStorageTest, PreviewLeavesWithADeliveredDroppedOrCorrectedReport) {
+  const RequestId dropped_id = submit_image("dropped", 'a')->record.id;
+  ASSERT_TRUE(submit_image("corrected", 'b').is_ok());
+  ASSERT_TRUE(submit_image("corrected", 'c').is_ok());
+  end_pending_requests();
+  reopen_spool();
+  EXPECT_EQ(count_previews(), 2);
+  ASSERT_TRUE(spool_->get_reports().drop_report(dropped_id).is_ok());
+  EXPECT_EQ(count_previews(), 1);
+  const LeasedReport report = claim_report().value();
+  EXPECT_EQ(report.preview, std::string(kPreviewBytes, 'c'));
+  ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
+  EXPECT_EQ(count_previews(), 0);
+}
+
+TEST_F(OverlayStorageTest, PreviewCountsAgainstTheLimit) {
+  options_.limit_bytes = kPreviewBytes * 3 / 2;
+  reopen_spool();
+  ASSERT_TRUE(submit_image("first", 'a').is_ok());
+  EXPECT_EQ(submit_image("second", 'b').get_error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(OverlayStorageTest, OldestDeliveredResultsLoseTheirMapsAboveTheCapacity) {
+  using ::testing::ElementsAre;
+  std::vector<RequestId> ids = {add_result("undelivered"), add_result(), add_result()};
+  advance_clock(kMinHeatMapRetention);
+  ids.push_back(add_result());
+  EXPECT_THAT(count_outputs(ids), ::testing::Each(kOutputCount));
+
+  const size_t used_bytes = spool_->run_maintenance()->used_bytes;
+  options_.limit_bytes = size_t(double(used_bytes - 1) / kHeatMapCapacityFraction);
+  reopen_spool();
+  EXPECT_THAT(count_outputs(ids), ElementsAre(kOutputCount, kLabelCount, kOutputCount, kOutputCount));
+  EXPECT_LE(spool_->run_maintenance()->used_bytes, used_bytes - 3 * (kOutputCount - kLabelCount));
+
+  options_.limit_bytes = used_bytes;
+  reopen_spool();
+  EXPECT_THAT(count_outputs(ids), ElementsAre(kOutputCount, kLabelCount, kLabelCount, kOutputCount));
+  EXPECT_THAT(deliver_reports(), ElementsAre("undelivered"));
+  advance_clock(kMinHeatMapRetention);
+  EXPECT_THAT(count_outputs(ids), ::testing::Each(kLabelCount));
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

@@ -1,0 +1,137 @@
+#include "imaging/overlay/overlay.h"
+#include "imaging/resize.h"
+
+#include <png.h>
+
+#include <algorithm>
+#include <cmath>
+
+namespace twinfer::imaging {
+namespace {
+
+constexpr uint32_t kMinShownSideLength = 512;
+constexpr float kMaxOpacity = 0.5F;  // The anatomy stays visible.
+
+// The Catmull-Rom interpolation of a grid's axis at the centre of one pixel.
+struct Taps {
+  bool is_in_input = false;
+  std::array<size_t, 4> indices{};
+  std::array<float, 4> weights{};  // 0 outside the model's input.
+};
+
+std::vector<Taps> compute_taps(uint32_t pixel_count, AxisRange input, AxisRange grid = {}, uint32_t cell_count = 1) {
+  std::vector<Taps> axis(pixel_count);
+  for (uint32_t pixel = 0; pixel < pixel_count; ++pixel) {
+    const double fraction = ((pixel + 0.5) / pixel_count - input.begin) / input.length;
+    if (fraction < 0 || fraction > 1) {
+      continue;
+    }
+    Taps& taps = axis[pixel];
+    taps.is_in_input = true;
+    const double position = std::clamp((fraction - grid.begin) / grid.length, -1.0, 2.0) * cell_count - 0.5;
+    for (int tap = 0; tap < 4; ++tap) {
+      const double cell = std::floor(position) + tap - 1;
+      taps.indices[tap] = static_cast<size_t>(std::clamp(cell, 0.0, cell_count - 1.0));
+      taps.weights[tap] = static_cast<float>(compute_bicubic_weight(std::abs(position - cell)));
+    }
+  }
+  return axis;
+}
+
+void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image) {
+  std::vector<float> wide_rows(size_t{layer.height} * image.width);
+  const std::vector<Taps> columns = compute_taps(image.width, region.columns, layer.region.columns, layer.width);
+  for (size_t index = 0; index < wide_rows.size(); ++index) {
+    const Taps& taps = columns[index % image.width];
+    for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
+      wide_rows[index] += taps.weights[tap] * layer.levels[index / image.width * layer.width + taps.indices[tap]];
+    }
+  }
+  uint8_t* pixel = image.samples.data();
+  for (const Taps& taps : compute_taps(image.height, region.rows, layer.region.rows, layer.height)) {
+    std::vector<float> levels(image.width);
+    for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
+      for (size_t column = 0; column < levels.size(); ++column) {
+        levels[column] += taps.weights[tap] * wide_rows[taps.indices[tap] * levels.size() + column];
+      }
+    }
+    for (const float level : levels) {
+      const float opacity = kMaxOpacity * std::min(2 * level - 1, 1.0F);
+      for (size_t channel = 0; opacity > 0 && channel < layer.colour.size(); ++channel) {
+        pixel[channel] += static_cast<int>(opacity * static_cast<float>(layer.colour[channel] - pixel[channel]));
+      }
+      pixel += layer.colour.size();
+    }
+  }
+}
+
+// Converts to RGB. Sets `is_cropped` if any pixel is outside `region`.
+Image darken_cropped_pixels(const Image& scan, const ImageRegion& region, bool& is_cropped) {
+  Image result = allocate_image(scan.height, scan.width, 3);
+  const std::vector<Taps> columns = compute_taps(scan.width, region.columns);
+  const size_t channel_step = scan.channel_count / 3;
+  const uint8_t* source = scan.samples.data();
+  uint8_t* destination = result.samples.data();
+  for (const Taps& row : compute_taps(scan.height, region.rows)) {
+    for (const Taps& column : columns) {
+      const bool is_outside = !row.is_in_input || !column.is_in_input;
+      is_cropped |= is_outside;
+      for (size_t channel = 0; channel < 3; ++channel) {
+        *destination++ = source[channel * channel_step] >> (is_outside ? 1 : 0);
+      }
+      source += scan.channel_count;
+    }
+  }
+  return result;
+}
+
+Reorientation invert_reorientation(Reorientation change) {
+  if (change.is_transposed) {
+    std::swap(change.reverses_rows, change.reverses_columns);
+  }
+  return change;
+}
+
+void paste_image(const Image& part, size_t first_column, Image& picture) {
+  for (size_t row = 0; row < part.height; ++row) {
+    std::copy_n(&part.samples[row * part.get_row_size()], part.get_row_size(),
+                &picture.samples[row * picture.get_row_size() + first_column * picture.channel_count]);
+  }
+}
+
+}  // namespace
+
+Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
+                             std::span<const HeatLayer> layers, std::vector<TextRow> rows) {
+  const ImageRegion region = find_input_region(preview.source_height, preview.source_width, preprocessing);
+  const uint32_t side_length = std::max({preview.image.height, preview.image.width, kMinShownSideLength});
+  bool is_cropped = false;
+  Image scan = darken_cropped_pixels(resize_long_side(preview.image, side_length), region, is_cropped);
+  std::for_each(layers.rbegin(), layers.rend(), [&](const HeatLayer& layer) { tint_image(layer, region, scan); });
+  scan = reorient_image(std::move(scan), invert_reorientation(preview.reorientation));
+  if (is_cropped) {
+    rows.push_back({.text = "The model has not seen the darkened margins.", .font_size = 14, .starts_section = true});
+  }
+  TWINFER_ASSIGN_OR_RETURN(const Image panel, render_text_panel(rows, scan.height));
+  Image picture = allocate_image(panel.height, scan.width + panel.width, 3);
+  paste_image(scan, 0, picture);
+  paste_image(panel, scan.width, picture);
+  return picture;
+}
+
+Result<std::string> encode_png(const Image& image) {
+  png_image description = {.version = PNG_IMAGE_VERSION,
+                           .width = image.width,
+                           .height = image.height,
+                           .format = PNG_FORMAT_RGB,
+                           .flags = PNG_IMAGE_FLAG_FAST};
+  png_alloc_size_t byte_count = PNG_IMAGE_PNG_SIZE_MAX(description);
+  std::string file(byte_count, '\0');
+  if (png_image_write_to_memory(&description, file.data(), &byte_count, 0, image.samples.data(), 0, nullptr) == 0) {
+    return make_error(ErrorCode::kUnavailable, "cannot encode the overlay: {}", description.message);
+  }
+  file.resize(byte_count);
+  return file;
+}
+
+}  // namespace twinfer::imaging

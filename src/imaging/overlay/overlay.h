@@ -1,0 +1,26 @@
+// The picture for a reader: the scan as a viewer shows its file, tinted by heat maps, beside a panel of text.
+#pragma once
+
+#include "imaging/overlay/preview.h"
+#include "imaging/overlay/text_panel.h"
+
+namespace twinfer::imaging {
+
+// The tint starts at the level 0.5, and is strongest from 1.
+struct HeatLayer {
+  uint32_t height = 0;
+  uint32_t width = 0;
+  ImageRegion region;  // The part of the model's input that the grid covers. Its edge cells extend over the rest.
+  std::vector<float> levels;  // Row-major.
+  Colour colour{};
+};
+
+// An RGB image with the scan at its top left. Darkens the part of the scan that `preprocessing` crops, and then says
+// so below `rows`. Earlier layers cover later ones. Thread-safe.
+Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
+                             std::span<const HeatLayer> layers, std::vector<TextRow> rows);
+
+// `image` is RGB.
+Result<std::string> encode_png(const Image& image);
+
+}  // namespace twinfer::imaging

@@ -1,0 +1,105 @@
+#include "imaging/overlay/preview.h"
+
+#include <charls/charls.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "imaging/dicom/orientation.h"
+#include "imaging/resize.h"
+
+namespace twinfer::imaging {
+namespace {
+
+constexpr int kMaxLevelError = 2;
+
+// Little-endian, and followed by the samples. See docs/formats.md.
+struct Header {
+  uint32_t source_height;
+  uint32_t source_width;
+  uint32_t height;
+  uint32_t width;
+  uint8_t channel_count;
+  uint8_t reverses_rows;
+  uint8_t reverses_columns;
+  uint8_t is_transposed;
+};
+
+std::string compress_samples(const Image& image) {
+  charls::jpegls_encoder encoder;
+  encoder.frame_info({image.width, image.height, 8, static_cast<int32_t>(image.channel_count)})
+      .near_lossless(kMaxLevelError)
+      .interleave_mode(image.channel_count == 1 ? charls::interleave_mode::none : charls::interleave_mode::sample);
+  // The estimate is one byte per sample, and a code has at most four.
+  std::string stream(5 * encoder.estimated_destination_size(), '\0');
+  stream.resize(encoder.destination(stream.data(), stream.size()).encode(image.samples));
+  return stream;
+}
+
+}  // namespace
+
+Image resize_long_side(const Image& image, uint32_t length) {
+  const uint32_t long_side = std::max(image.height, image.width);
+  const auto scale_axis = [&](uint32_t side) {
+    const uint32_t count = std::max((side * length + long_side / 2) / long_side, 1U);
+    return ResizeAxis{count, 0, count};
+  };
+  return long_side == length
+             ? image
+             : resize_image(image, scale_axis(image.height), scale_axis(image.width), ResizeFilter::kPillowBilinear);
+}
+
+Result<Preview> create_preview(const Image& image, std::string_view file_contents) {
+  Preview preview = {resize_long_side(image, std::min(std::max(image.height, image.width), kMaxPreviewSideLength)),
+                     image.height, image.width};
+  if (is_dicom(file_contents)) {  // Viewers apply an EXIF orientation, but show DICOM pixels as they are stored.
+    TWINFER_ASSIGN_OR_RETURN(const DicomAttributes attributes, read_dicom_attributes(file_contents));
+    preview.reorientation = find_patient_reorientation(attributes).value_or(Reorientation());
+  }
+  return preview;
+}
+
+std::string encode_preview(const Preview& preview, PreviewCoding coding) {
+  const auto& [image, source_height, source_width, change] = preview;
+  const Header header = {source_height,
+                         source_width,
+                         image.height,
+                         image.width,
+                         uint8_t(image.channel_count),
+                         uint8_t(change.reverses_rows),
+                         uint8_t(change.reverses_columns),
+                         uint8_t(change.is_transposed)};
+  return std::string(reinterpret_cast<const char*>(&header), sizeof(header))
+      .append(coding == PreviewCoding::kRaw ? std::string(image.samples.begin(), image.samples.end())
+                                            : compress_samples(image));
+}
+
+Result<Preview> decode_preview(std::string_view encoded, PreviewCoding coding) {
+  const Error damage = {ErrorCode::kInvalidArgument, "the scan's preview is damaged"};
+  Header header{};
+  encoded.remove_prefix(encoded.copy(reinterpret_cast<char*>(&header), sizeof(header)));
+  if (!check_image_size(header.source_height, header.source_width).is_ok() ||
+      std::min(header.height, header.width) == 0 || std::max(header.height, header.width) > kMaxPreviewSideLength ||
+      (header.channel_count != 1 && header.channel_count != 3)) {
+    return damage;
+  }
+  Image image = allocate_image(header.height, header.width, header.channel_count);
+  if (coding == PreviewCoding::kRaw) {
+    image.samples.assign(encoded.begin(), encoded.end());
+  } else {
+    try {
+      charls::jpegls_decoder::decode(encoded, image.samples, image.samples.size());
+    } catch (const charls::jpegls_error&) {
+      return damage;
+    }
+  }
+  if (image.samples.size() != image.get_pixel_count() * image.channel_count) {
+    return damage;
+  }
+  return Preview{std::move(image),
+                 header.source_height,
+                 header.source_width,
+                 {header.reverses_rows != 0, header.reverses_columns != 0, header.is_transposed != 0}};
+}
+
+}  // namespace twinfer::imaging

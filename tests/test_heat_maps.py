@@ -1,0 +1,265 @@
+"""Thresholds and heat maps: the compiler, both kinds of cluster, the HTTP interfaces, and the overlay's geometry."""
+
+import io
+import json
+
+import numpy as np
+import onnxruntime
+import pytest
+import tritonclient.http as triton
+from gateway_client import Gateway
+from harness.dicom_files import create_image_dataset, write_dataset
+from harness.json_lines import parse_json_lines
+from onnx.helper import make_node
+from PIL import Image
+from spot_model import (
+    BACKGROUND_LEVEL,
+    CLASS_MAPS,
+    FINDING_FLAGS,
+    LABELS,
+    LINEAR_HEAD,
+    compile_spot_model,
+    draw_spots,
+    locate_tints,
+    write_onnx_model,
+    write_spot_scans,
+)
+
+RESULT_KEYS = ["logits_fixed_point", "scores", "findings", "heat_maps", "heat_maps_fixed_point"]
+BRIGHT, DARK = (0.36, 0.28), (0.6, 0.64)
+POSITION_TOLERANCE = 0.012  # A cell of the map covers 0.03 of the image or more.
+
+
+def read_tensor(path):
+    return np.asarray(Image.open(path), np.float32)[None, None] / 255
+
+
+def select_keys(result):
+    return {key: result[key] for key in RESULT_KEYS}
+
+
+@pytest.fixture(scope="module")
+def scans(tmp_path_factory):
+    return write_spot_scans(tmp_path_factory.mktemp("scans"), 6, seed=1)
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, tmp_path_factory):
+    return compile_spot_model(run_twinfer, tmp_path_factory.mktemp("model"), *FINDING_FLAGS)
+
+
+@pytest.fixture(scope="module")
+def references(run_twinfer, model, scans):
+    return parse_json_lines(run_twinfer("reference", model, scans, "--json").stdout)
+
+
+@pytest.fixture(scope="module")
+def cluster(start_cluster, model):
+    with start_cluster(gateways=1, dealers=2, round_trip_ms=0) as running_cluster:
+        running_cluster.publish_model(model)
+        yield running_cluster
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        LINEAR_HEAD,
+        [CLASS_MAPS, make_node("ReduceMean", ["maps"], ["logits"], axes=[2, 3], keepdims=0)],
+        [
+            make_node("ReduceMean", ["features"], ["rows"], axes=[3]),
+            make_node("ReduceMean", ["rows"], ["flat"], axes=[2, 3], keepdims=0),
+            make_node("MatMul", ["flat", "weights"], ["products"]),
+            make_node("Add", ["products", "bias"], ["logits"]),
+        ],
+    ],
+    ids=["pool_then_linear", "linear_then_pool", "separate_steps"],
+)
+def test_class_activation_maps_match_float32(run_twinfer, scans, tmp_path, head):
+    model = compile_spot_model(run_twinfer, tmp_path, "--heat-maps", head=head)
+    session = onnxruntime.InferenceSession(write_onnx_model(tmp_path / "maps.onnx", [CLASS_MAPS], ["maps"]))
+    for result in parse_json_lines(run_twinfer("reference", model, scans, "--json").stdout):
+        assert list(result["heat_maps"]) == LABELS
+        assert "findings" not in result
+        (expected,) = session.run(None, {"image": read_tensor(result["scan"])})[0]
+        for rows, expected_map in zip(result["heat_maps"].values(), expected, strict=True):
+            assert np.corrcoef(np.ravel(rows), expected_map.ravel())[0, 1] >= 0.999
+            assert np.abs(rows - expected_map).max() <= 0.15 * expected_map.std()
+
+
+@pytest.mark.parametrize(
+    ("nodes", "expected_labels"),
+    [
+        ([CLASS_MAPS, make_node("Identity", ["maps"], ["own"])], LABELS),
+        ([CLASS_MAPS, make_node("Relu", ["maps"], ["own"])], LABELS),
+        ([make_node("Softmax", ["features"], ["own"], axis=1)], ["own_0", "own_1"]),
+        (
+            [
+                make_node("Conv", ["features", "mask_weights", "mask_bias"], ["mask"]),
+                make_node("Sigmoid", ["mask"], ["own"]),
+            ],
+            ["own"],
+        ),
+    ],
+    ids=["per_label", "rectified", "softmax", "mask"],
+)
+def test_own_map_output_matches_float32(run_twinfer, scans, tmp_path, nodes, expected_labels):
+    model = compile_spot_model(
+        run_twinfer, tmp_path, "--heat-maps", head=[*LINEAR_HEAD, *nodes], outputs=["own", "logits"]
+    )
+    session = onnxruntime.InferenceSession(model.with_suffix(".onnx"))
+    for result in parse_json_lines(run_twinfer("reference", model, scans, "--json").stdout):
+        (maps,), (logits,) = session.run(None, {"image": read_tensor(result["scan"])})
+        assert list(result["scores"].values()) == pytest.approx(1 / (1 + np.exp(-logits)), abs=0.01)
+        assert list(result["heat_maps"]) == expected_labels
+        for rows, expected_map in zip(result["heat_maps"].values(), maps, strict=True):
+            assert np.corrcoef(np.ravel(rows), expected_map.ravel())[0, 1] >= 0.999
+            assert np.abs(rows - expected_map).mean() <= 0.05 * expected_map.std()
+
+
+@pytest.mark.parametrize(
+    ("flags", "graph", "message"),
+    [
+        (["--thresholds", "0.5,0.5"], {}, "there are 2 thresholds"),
+        (["--thresholds", "0.5,nan,0.5"], {}, "expected a finite number"),
+        (["--thresholds", "0.5,50%,0.5"], {}, "the value '50%'"),
+        (["--thresholds", "0.5,50,0.5"], {}, "has 50 for 'bright', whose score is from 0 to 1"),
+        (["--vendor", "x" * 65], {}, "the vendor's name is not printable UTF-8 of at most 64 bytes"),
+        (["--intended-use", "two\nlines"], {}, "the intended use is not printable"),
+        ([], {"head": [*LINEAR_HEAD, CLASS_MAPS], "outputs": ["logits", "maps"]}, "give --heat-maps"),
+        (["--heat-maps"], {"head": [CLASS_MAPS], "outputs": ["maps"]}, "at least one output must have one value"),
+        (
+            ["--heat-maps"],
+            {"head": [*LINEAR_HEAD, make_node("Relu", ["logits"], ["hidden"])], "outputs": ["hidden"]},
+            "needs a model that ends in global average pooling and a linear layer",
+        ),
+    ],
+)
+def test_compiler_names_the_cause_of_a_refusal(run_twinfer, tmp_path, flags, graph, message):
+    process = compile_spot_model(run_twinfer, tmp_path, *flags, check=False, **graph)
+    assert process.returncode != 0
+    assert message in process.stderr
+
+
+def test_score_at_its_threshold_is_a_finding(run_twinfer, references, tmp_path):
+    scores = references[0]["scores"]
+    thresholds = f"none,{scores['bright']!r},{float(np.nextafter(scores['dark'], 1))!r}"
+    model = compile_spot_model(run_twinfer, tmp_path, "--heat-maps", "--thresholds", thresholds)
+    result = json.loads(run_twinfer("reference", model, references[0]["scan"], "--json").stdout)
+    assert result["findings"] == {"bright": True, "dark": False}
+    assert run_twinfer("reference", model, references[0]["scan"]).stdout.count("(positive)") == 1
+
+
+@pytest.mark.parametrize("dealer_count", [0, 2])
+def test_cluster_returns_the_reference_maps(run_twinfer, start_cluster, model, scans, references, dealer_count):
+    with start_cluster(gateways=1, dealers=dealer_count, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        arguments = ["--cluster", cluster.file, "--model", "chest", "--json"]
+        results = parse_json_lines(run_twinfer("infer", scans, *arguments).stdout)
+        assert list(map(select_keys, results)) == list(map(select_keys, references))
+        for route in ([], ["--gateway-url", Gateway(cluster).url]):
+            workload = ["--scans", scans, "--rate", 5, "--duration-s", 2, "--deadline-s", 120, "--verify", model]
+            summary = json.loads(run_twinfer("load", *arguments, *workload, *route).stdout)
+            assert summary["succeeded_count"] == summary["submitted_count"] > 0
+            assert summary["mismatch_count"] == 0
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_inference_protocol_has_findings_and_maps(cluster, references, is_binary):
+    expected, tensor = references[0], read_tensor(references[0]["scan"])
+    image = triton.InferInput("image", tensor.shape, "FP32").set_data_from_numpy(tensor)
+    outputs = [triton.InferRequestedOutput(name, binary_data=is_binary) for name in ("findings", "heat_maps")]
+    with triton.InferenceServerClient(Gateway(cluster).address) as client:
+        names = [output["name"] for output in client.get_model_metadata("chest")["outputs"]]
+        result = client.infer("chest", [image], outputs=outputs)
+    assert names == ["logits", "scores", "findings", "heat_maps"]
+    assert result.as_numpy("findings").tolist() == [[False, *expected["findings"].values()]] == [[False, True, False]]
+    assert np.array_equal(result.as_numpy("heat_maps"), np.float32([list(expected["heat_maps"].values())]))
+
+
+def test_only_the_holder_of_a_scan_gets_its_overlay(cluster, scans, references):
+    gateway, (own_scan, other_scan, *_) = Gateway(cluster), sorted(scans.iterdir())
+    result = gateway.wait_for_result(gateway.submit_scan(own_scan).json["request_id"])
+    assert select_keys(result) == select_keys(references[0])
+    assert b"heat_maps" not in gateway.send_request("/v1/status").body
+    path = f"/v1/requests/{result['request_id']}/overlay"
+    response = gateway.send_request(path, own_scan.read_bytes())
+    assert response.headers["Content-Type"] == "image/png"
+    assert locate_tints(Image.open(io.BytesIO(response.body)), 64, 64)[0] is not None
+    refusal = gateway.send_request(path, other_scan.read_bytes())
+    assert (refusal.status, "is not the image" in refusal.json["error"]) == (403, True)
+    assert [gateway.send_request(path, body).status for body in (None, b"")] == [405, 400]
+
+
+def draw_overlays(cluster, model_name, scans, directory):
+    arguments = ["--cluster", cluster.file, "--model", model_name, "--json", "--overlay-directory", directory]
+    results = parse_json_lines(cluster.run_twinfer("infer", *scans, *arguments).stdout)
+    assert len({result["overlay"] for result in results}) == len(scans)
+    return [Image.open(result["overlay"]) for result in results]
+
+
+def assert_tints_cover_spots(picture, shown_pixels, spot_levels=(250, 5)):
+    """`shown_pixels` is the scan as a viewer shows its file. Returns the scan's part of the picture."""
+    height, width = shown_pixels.shape
+    *tints, scan = locate_tints(picture, width, height)
+    for tint, is_spot in zip(tints, [shown_pixels == level for level in spot_levels], strict=True):
+        y, x = (np.argwhere(is_spot).mean(axis=0) + 0.5) / shown_pixels.shape
+        assert tint == pytest.approx((x, y), abs=POSITION_TOLERANCE)
+    expected = np.asarray(Image.fromarray(shown_pixels).resize(scan.shape[1::-1], Image.Resampling.BILINEAR))
+    is_gray = scan[..., 0] == scan[..., 2]
+    errors = np.minimum(np.abs(scan[..., 1] - expected), np.abs(scan[..., 1] - expected // 2))
+    assert np.percentile(errors[is_gray], 99.9) <= 2
+    return scan
+
+
+@pytest.mark.parametrize(
+    ("name", "flags", "is_cropped"),
+    [
+        ("stretch", [], False),
+        ("crop", ["--resize", "center-crop"], True),
+        ("fraction", ["--crop-fraction", 0.8], True),
+        ("stretched-fraction", ["--resize", "stretch", "--crop-fraction", 0.8], True),
+        ("letterbox", ["--resize", "letterbox", "--pad-level", BACKGROUND_LEVEL], False),
+        ("pad", ["--resize", "pad", "--pad-level", BACKGROUND_LEVEL], False),
+    ],
+)
+def test_tint_follows_the_resize_mode(run_twinfer, cluster, tmp_path, name, flags, is_cropped):
+    flags = [*flags, "--heat-maps", "--thresholds", "none,0,0"]
+    cluster.publish_model(compile_spot_model(run_twinfer, tmp_path, *flags, name=name))
+    images = [draw_spots(*size, BRIGHT, DARK) for size in [(1501, 1000), (300, 421)]]
+    paths = [tmp_path / directory / "scan.png" for directory in ("wide", "tall")]
+    for pixels, path in zip(images, paths, strict=True):
+        path.parent.mkdir()
+        Image.fromarray(pixels).save(path)
+    for pixels, picture in zip(images, draw_overlays(cluster, name, paths, tmp_path / "overlays"), strict=True):
+        scan = assert_tints_cover_spots(picture, pixels)
+        assert (scan[0, 0, 0] < 0.6 * pixels[0, 0]) == is_cropped
+
+
+def test_tint_follows_the_receptive_fields(run_twinfer, cluster, tmp_path):
+    pool = make_node("AveragePool", ["features"], ["cells"], kernel_shape=[3, 3], strides=[2, 2], pads=[1] * 4)
+    head = [pool, make_node("GlobalAveragePool", ["cells"], ["pooled"]), *LINEAR_HEAD[1:]]
+    flags = ["--heat-maps", "--thresholds", "none,0,0"]
+    model = compile_spot_model(run_twinfer, tmp_path, *flags, name="padded", head=head, padding=1)
+    cluster.publish_model(model)
+    pixels, path = draw_spots(600, 600, BRIGHT, DARK), tmp_path / "scan.png"
+    Image.fromarray(pixels).save(path)
+    region = json.loads(run_twinfer("reference", model, path, "--json").stdout)["heat_map_regions"]["bright"]
+    assert region == {"top": -1.5 / 64, "left": -1.5 / 64, "height": 1, "width": 1}
+    (picture,) = draw_overlays(cluster, "padded", [path], tmp_path)
+    assert_tints_cover_spots(picture, pixels, (5, 250))  # The zero padding gives "dark" the higher score.
+
+
+def test_tint_follows_the_orientation_and_the_polarity(run_twinfer, cluster, tmp_path):
+    flags = ["--resize", "center-crop", "--heat-maps", "--thresholds", "none,0,0"]
+    cluster.publish_model(compile_spot_model(run_twinfer, tmp_path, *flags, name="rotation"))
+    pixels = draw_spots(700, 520, BRIGHT, DARK)
+    orientations = [[row, column] for axes in [("LR", "HF"), ("HF", "LR")] for row in axes[0] for column in axes[1]]
+    window = {"WindowCenter": 128, "WindowWidth": 256}
+    datasets = [create_image_dataset(pixels, 8, PatientOrientation=value, **window) for value in orientations]
+    datasets.append(create_image_dataset(255 - pixels, 8, PhotometricInterpretation="MONOCHROME1", **window))
+    paths = [write_dataset(dataset, tmp_path / f"{index}.dcm") for index, dataset in enumerate(datasets)]
+    exif = Image.Exif()
+    exif[0x0112] = 6  # A viewer turns the stored pixels clockwise.
+    Image.fromarray(np.rot90(pixels)).convert("RGB").save(tmp_path / "exif.png", exif=exif)
+    for picture in draw_overlays(cluster, "rotation", [*paths, tmp_path / "exif.png"], tmp_path / "overlays"):
+        assert_tints_cover_spots(picture, pixels)
