@@ -19,7 +19,7 @@ is stored under the wrong patient. An erasure refuses two issuers of one ID.
 
 We assumed that SQLite's `secure_delete` and a truncated log remove a row. A test with one patient agreed. With 300 of 600 patients
 erased, three runs found 0, 4 and 1 of their ciphertexts or digests in the file. Our reading is that a rebalancing leaves the old copy
-of a moved cell in its page's unallocated space; zeroing that space alone removes them.
+of a moved cell in its page's unallocated space; after zeroing that space, 15 runs found none.
 
 | Option | Outcome |
 |---|---|

@@ -179,3 +179,16 @@ def test_running_study_outlasts_a_restart_and_resumes_a_cancelled_scan(run_twinf
     assert all(text in error for text in [f"{tmp_path}/1: cancelled by anonymous", "1 scans have no row"])
     assert "2 already in" in run_twinfer(*arguments).stdout
     assert len(read_rows(tmp_path / "study.csv")) == 3
+
+
+def test_study_uses_a_version_that_is_not_active_and_mixes_in_no_other(run_twinfer, gateway, tmp_path):
+    scans, output = write_scans(tmp_path / "scans", 8), tmp_path / "study.csv"
+    models = [compile_linear_model(run_twinfer, tmp_path, "chest", seed=seed) for seed in (1, 2)]
+    replaced_version, active_version = map(gateway.cluster.publish_model, models)
+    run_twinfer(*list_arguments(gateway, scans, output, "--version", replaced_version))
+    references = compute_references(run_twinfer, models[0], [scans])
+    rows = sorted(read_rows(output), key=lambda row: row["scan"])
+    assert list(map(select_scores, rows)) == [reference["scores"] for reference in references.values()]
+    result = run_twinfer(*list_arguments(gateway, scans, output, "--version", active_version), check=False)
+    assert f"belongs to version {replaced_version}" in result.stderr
+    wait_until(lambda: gateway.send_request("/v2/models/chest").json["versions"] == [active_version])

@@ -224,11 +224,12 @@ class StudyRun {
       TWINFER_RETURN_IF_ERROR(fatal_status_);
       const TimePoint now = std::chrono::steady_clock::now();
       if (response.is_ok() || response.get_error().code == scan_error_code) {
-        last_response_time_ = now;
+        outage_start_time_ = TimePoint::max();
         return response;
       }
+      outage_start_time_ = std::min(outage_start_time_, now);
       if (response.get_error().code != ErrorCode::kUnavailable ||
-          now > last_response_time_ + from_seconds(options_.outage_timeout_s)) {
+          now >= outage_start_time_ + from_seconds(options_.outage_timeout_s)) {
         fatal_status_ = response.get_error();
         return response;
       }
@@ -245,7 +246,7 @@ class StudyRun {
   std::mutex mutex_;  // Also guards `file_`.
   std::set<std::filesystem::path>::const_iterator next_scan_ = scans_.begin();
   std::multiset<std::pair<std::string, std::string>> unmatched_rows_;  // The digest, and the path if it is listed.
-  TimePoint last_response_time_ = std::chrono::steady_clock::now();
+  TimePoint outage_start_time_ = TimePoint::max();
   Status fatal_status_;
   std::map<std::string, size_t> counts_;  // By status, which is empty for an existing row.
   size_t row_count_ = 0;
