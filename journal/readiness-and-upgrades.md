@@ -35,3 +35,7 @@ gateway that is never restarted. Every result is compared with the reference. On
 |---|---|---|---|---|
 | 9e97e41 | The same with reversed OT digits | 197 | 0 | 0.40 s |
 | e0e9441, which has client protocol 6 and other OT parameters | 9e97e41 | 250 | 0 | 0.61 s |
+| e0e9441 | 8832b99, which has other gates and evaluation version 3 | 229 | 0 | 0.37 s |
+
+In the last run, a half-upgraded pair reported "the pair's options differ", because the new release lists another option. That would send an
+operator to its configuration, so the handshake now compares the builds first.

@@ -459,6 +459,7 @@ def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, ru
             wait_for_results()
             if name == "pair0-party0":  # A second restart would stop the last pair.
                 assert "0 pairs serve every active model without pair1-party0" in upgrade_server("pair1-party0").stderr
+                wait_until(lambda: "is incompatible" in clients.query_nodes(check=False)["pair0-party0"]["state"])
         fleet.wait_until_current()
     (new_answer,) = list_known_answers()
     assert new_answer != old_answer
