@@ -24,15 +24,13 @@ void PairLoad::set_resources(const ResourceLevels& levels) {
 void PairLoad::add_scans(uint32_t scan_count) {
   backlog += scan_count * scan_time;
   running_count += scan_count;
-  for (uint32_t* count : {&slot_count, &spare_slot_count, &token_count}) {
+  for (uint32_t* count : {&slot_count, &spare_slot_count, &token_count, &offer_count}) {
     *count -= std::min(*count, scan_count);
   }
 }
 
 Decision decide_admission(const PairLoad& load, const AttemptClass& attempt) {
-  // One report interval is left for the shares' way to the pair and back.
-  const bool is_timely =
-      !attempt.is_bulk && attempt.age + load.backlog + load.idle_latency + kReportInterval <= load.target;
+  const bool is_timely = !attempt.is_bulk && attempt.age <= load.get_slack();
   if (is_timely && load.slot_count > 0 && load.token_count > 0) {
     return Decision::kAdmitLive;
   }
@@ -40,7 +38,7 @@ Decision decide_admission(const PairLoad& load, const AttemptClass& attempt) {
     constexpr std::array kByResource{Decision::kNoBundle, Decision::kNoMemory, Decision::kScanLimit};
     return kByResource.at(static_cast<size_t>(load.scarcest_resource));
   }
-  if (load.backlog <= load.get_spare_backlog()) {
+  if (load.backlog <= load.get_spare_backlog() && load.offer_count > 0 && !attempt.is_probe) {
     return Decision::kAdmitSpare;
   }
   return is_timely ? Decision::kNoToken : Decision::kBacklog;

@@ -19,6 +19,8 @@ struct ResourceLevel {
 };
 using ResourceLevels = std::array<ResourceLevel, 3>;  // By Resource.
 
+inline constexpr uint32_t kUnlimitedOfferCount = UINT32_MAX;
+
 // One pair, as it concerns the next scans of one model version from one hospital.
 struct PairLoad {
   Duration target = kDefaultLatencyTarget;
@@ -32,8 +34,12 @@ struct PairLoad {
   uint32_t spare_slot_count = 0;  // The same without the reserve.
   Resource scarcest_resource = Resource::kBundles;
   uint32_t token_count = 0;
+  uint32_t offer_count = kUnlimitedOfferCount;  // The scans for which this client may use the spare capacity.
 
   Duration get_spare_backlog() const { return from_seconds(kSpareFraction * to_seconds(target - idle_latency)); }
+  // What a new scan could lose and still meet the target. One report interval is left for the shares' way to the pair
+  // and back.
+  Duration get_slack() const { return target - idle_latency - backlog - kReportInterval; }
   // Sets the slots. Requires `running_count`: an idle pair starts one scan of any class on its reserve.
   void set_resources(const ResourceLevels& levels);
   // Accounts for scans that the load does not include yet.
@@ -42,7 +48,8 @@ struct PairLoad {
 
 struct AttemptClass {
   bool is_bulk = false;
-  Duration age{};  // The part of the target that a live scan has already used.
+  Duration age{};         // The part of the target that a live scan has already used.
+  bool is_probe = false;  // Asks only for the cause of a wait, and is always refused.
 };
 
 enum class Decision {

@@ -21,6 +21,10 @@ double get_initial_rate(const ScanCost& cost) {
 
 }  // namespace
 
+Duration LoadTracker::get_target(Duration idle_latency) const {
+  return std::max(latency_target_, from_seconds(kMinTargetRatio * to_seconds(idle_latency)));
+}
+
 Duration LoadTracker::get_transfer_time(double byte_count, const ScanCost& cost) const {
   // A version without a profile may be much larger than those that have set the rate.
   const bool is_measured = profiles_.contains(cost.version_id);
@@ -33,7 +37,7 @@ PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
     load.idle_latency = profile->second.times.back();
     load.is_profile_current = now - profile->second.finish_time < kProfileLifetime;
   }
-  load.target = std::max(latency_target_, from_seconds(kMinTargetRatio * to_seconds(load.idle_latency)));
+  load.target = get_target(load.idle_latency);
   load.penalty = get_penalty(now);
   const TimePoint idle_finish_time = get_idle_finish_time(cost.version_id, now);
   double backlog_bytes = 0;
@@ -122,22 +126,43 @@ Duration LoadTracker::advance_scan(Scan& scan, const ScanProgress& progress, Tim
     scan.times[++scan.point_index] = elapsed;
   }
   sample_.byte_count += (progress.byte_fraction - previous.byte_fraction) * scan.cost.online_bytes;
+  if (profiles_.empty() || scan.is_interrupted) {
+    return Duration::zero();
+  }
   const auto profile = profiles_.find(scan.cost.version_id);
-  if (profile == profiles_.end() || scan.is_interrupted) {
+  if (profile == profiles_.end()) {
+    // A new version is usually as fast as the one that it replaces.
+    const auto slowest =
+        std::ranges::max_element(profiles_, {}, [](const auto& entry) { return entry.second.times.back(); });
+    update_lag(scan, slowest->second.times, now);
     return Duration::zero();
   }
   const Profile& idle_times = profile->second.times;
-  const Duration delay = now - std::max(update_time_, scan.start_time) -
-                         interpolate_time(idle_times, progress.frame_fraction) +
-                         interpolate_time(idle_times, previous.frame_fraction);
-  const Duration lag =
-      elapsed - scan.initial_backlog - idle_times[std::min(scan.point_index + 1, idle_times.size() - 1)];
-  if (lag > kLagLimit) {
-    scan.is_lagging = true;
+  if (const Duration lag = update_lag(scan, idle_times, now); lag > kLagLimit) {
     penalty_ = std::max(get_penalty(now), lag);
     penalty_time_ = now;
   }
-  return delay;
+  return now - std::max(update_time_, scan.start_time) - interpolate_time(idle_times, progress.frame_fraction) +
+         interpolate_time(idle_times, previous.frame_fraction);
+}
+
+Duration LoadTracker::update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const {
+  const Duration elapsed = now - scan.start_time;
+  const Duration position = interpolate_time(idle_times, scan.progress.frame_fraction);
+  auto& positions = scan.recent_positions;
+  positions.emplace_back(elapsed, position);
+  while (positions.size() > 1 && elapsed - positions[1].first >= kLagLimit) {
+    positions.pop_front();
+  }
+  const Duration lag = elapsed - scan.initial_backlog - position;
+  if (lag > kLagLimit && elapsed > positions.front().first) {
+    const double speed =
+        to_seconds(position - positions.front().second) / to_seconds(elapsed - positions.front().first);
+    const Duration idle_latency = idle_times.back();
+    const Duration available_time = std::max(idle_latency + kLagLimit, get_target(idle_latency) - elapsed);
+    scan.is_lagging |= speed * to_seconds(available_time) < to_seconds(idle_latency - position);
+  }
+  return lag;
 }
 
 void LoadTracker::update_scans(const std::function<ScanProgress(ScanKey)>& get_progress, TimePoint now) {

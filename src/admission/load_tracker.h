@@ -3,6 +3,7 @@
 // queue, or either server's cores.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -38,6 +39,7 @@ class LoadTracker {
   // The order of scans on the link and the workers. Within a version the oldest is first, and a slow model's scans do
   // not delay a fast one's.
   TimePoint get_idle_finish_time(ModelVersionId version_id, TimePoint start_time) const;
+  // At its recent speed the scan would miss the target, and a new attempt would finish first.
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
   Duration get_penalty(TimePoint now) const;
 
@@ -69,6 +71,8 @@ class LoadTracker {
     ScanProgress progress;
     Profile times{};
     size_t point_index = 0;  // The last one of `times` that the scan has reached.
+    // The elapsed time and the position in the idle profile at the updates of the last kLagLimit.
+    std::deque<std::pair<Duration, Duration>> recent_positions;
     bool is_lagging = false;
     bool is_interrupted = false;
   };
@@ -83,9 +87,12 @@ class LoadTracker {
     Duration wait_time{};  // By which the younger half of the scans fell further behind than the older half.
   };
 
+  Duration get_target(Duration idle_latency) const;
   Duration get_transfer_time(double byte_count, const ScanCost& cost) const;
   // Returns by how much the scan has fallen behind its idle profile since the last update.
   Duration advance_scan(Scan& scan, const ScanProgress& progress, TimePoint now);
+  // Returns the delay that the backlog at its start does not explain.
+  Duration update_lag(Scan& scan, const Profile& idle_times, TimePoint now) const;
   void update_rate();
   // What each hospital's bucket has received since the session's start.
   double get_credit_bytes(TimePoint now) const;

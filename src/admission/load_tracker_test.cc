@@ -134,6 +134,28 @@ TEST_F(LoadTrackerTest, LagBecomesAPenaltyThatDecays) {
   EXPECT_FALSE(get_load().is_profile_current);
 }
 
+TEST_F(LoadTrackerTest, SlowScanLagsOnlyIfANewAttemptWouldFinishFirst) {
+  measure_profile();
+  latency_ = 2s;
+  start_scans(1);
+  run_for(1500ms);
+  EXPECT_GT(get_load().penalty, 2 * kLagLimit);
+  EXPECT_FALSE(tracker_.is_lagging(1));
+  bytes_per_s_ = 0;
+  run_for(kLagLimit);
+  EXPECT_TRUE(tracker_.is_lagging(1));
+}
+
+TEST_F(LoadTrackerTest, FirstScanOfANewVersionCanLagButGivesNoPenalty) {
+  measure_profile();
+  cost_.version_id.bytes[0] = 1;
+  latency_ = 10s;
+  start_scans(1);
+  run_for(400ms);
+  EXPECT_TRUE(tracker_.is_lagging(1));
+  EXPECT_EQ(get_load().penalty, 0s);
+}
+
 TEST_F(LoadTrackerTest, PauseOfTheLeaderIsNoLag) {
   measure_profile();
   start_scans(1);

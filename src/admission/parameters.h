@@ -38,9 +38,8 @@ inline constexpr double kRateDecreaseWeight = 0.05;
 // A pair at which no scan waits can do more than it does. This is the gain with which TCP BBR probes.
 inline constexpr double kUnsaturatedRateFactor = 1.25;
 
-// A client's delay after a refused bulk attempt, and between two probes, is uniform up to this. It spreads 40 clients
-// over 10 reports.
-inline constexpr Duration kMaxBackoff = std::chrono::seconds(1);
+// A client whose requests wait asks a leader for the cause at this interval, which is ten reports.
+inline constexpr Duration kProbeInterval = std::chrono::seconds(1);
 // In requests per further pair: fewer than a pair runs at its capacity, so that one client can fill the fleet.
 inline constexpr size_t kRequestsPerExtraPair = 2;
 // A client with requests replaces its costliest unused pair at this interval, which is 10 times a TLS handshake.
@@ -48,6 +47,8 @@ inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 
 // Derived values.
 
+// One offer in this many ignores the requests' age and urgency, so that no flood starves another hospital's backlog.
+inline constexpr auto kRoundRobinOfferInterval = static_cast<uint64_t>(1 / kTokenRateFraction);
 // A client's subset of the fleet without any request: one study and one faulty pair.
 inline constexpr size_t kMinSubsetSize = kStudyScanCount + 1;
 // Clients ignore an idle latency that no scan has confirmed for this long, so that a recovered pair is tried again.

@@ -5,6 +5,8 @@
 namespace twinfer::admission {
 namespace {
 
+constexpr std::array kPriorities{Priority::kUrgent, Priority::kLive, Priority::kBackfill};
+
 // By how much one more scan on each pair would be slower than on the fastest pair when idle. A pair without a current
 // profile counts as the fastest, and so does one within the resolution of the reports.
 std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
@@ -47,13 +49,11 @@ std::set<Router::Position>& Router::get_waiting_set(const Request& request) {
   return request.is_bulk ? queue.bulk : queue.live;
 }
 
-void Router::add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time,
-                         TimePoint deadline) {
+void Router::add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time) {
   const Request& request = requests_[key] = {.version_id = version_id,
                                              .priority = priority,
                                              .submission_time = submission_time,
                                              .start_time = submission_time,
-                                             .deadline = deadline,
                                              .is_bulk = priority == Priority::kBackfill};
   ++queues_[version_id].request_count;
   get_waiting_set(request).emplace(priority, submission_time, key);
@@ -70,6 +70,7 @@ void Router::remove_request(RequestKey key) {
     queues_.erase(request.version_id);
   }
   running_keys_.erase(key);
+  stalled_keys_.erase(key);
   requests_.erase(entry);
 }
 
@@ -82,8 +83,13 @@ void Router::end_attempt(RequestKey key, PairId pair_id, bool is_refused, TimePo
   Request& request = requests_.at(key);
   const auto attempt = std::ranges::find(request.attempts, pair_id, &OpenAttempt::pair_id);
   if (is_refused && !attempt->is_probe) {
-    queues_.at(request.version_id).refusal_times[pair_id] = now;
-    bulk_resume_time_ = request.is_bulk ? now + draw_backoff() : bulk_resume_time_;
+    Queue& queue = queues_.at(request.version_id);
+    queue.refusal_times[pair_id] = now;
+    queue.probe_time.reset();
+    if (request.is_bulk) {
+      request.backoff = std::clamp(2 * request.backoff, kReportInterval, 2 * kProbeInterval);
+      request.retry_time = now + request.backoff;
+    }
   }
   request.attempts.erase(attempt);
   if (request.attempts.empty()) {
@@ -126,9 +132,7 @@ std::vector<Router::Candidate>& Router::get_candidates(ModelVersionId version_id
   const auto [entry, is_new] = candidates_.try_emplace(version_id);
   std::vector<Candidate>& candidates = entry->second;
   if (is_new) {
-    const std::vector<PairState> pairs = fleet_.list_pairs(version_id);
-    queues_.at(version_id).has_ready_pair = !pairs.empty();
-    candidates = list_candidates(version_id, pairs);
+    candidates = list_candidates(version_id, fleet_.list_pairs(version_id));
     if (!candidates.empty()) {  // Clients break ties differently.
       std::rotate(candidates.begin(), candidates.begin() + ptrdiff_t(random_.generate_uint64() % candidates.size()),
                   candidates.end());
@@ -138,6 +142,11 @@ std::vector<Router::Candidate>& Router::get_candidates(ModelVersionId version_id
     }
   }
   return candidates;
+}
+
+bool Router::is_eligible(RequestKey key, PairId pair_id) const {
+  return std::ranges::count(requests_.at(key).attempts, pair_id, &OpenAttempt::pair_id) == 0 &&
+         fleet_.is_eligible(key, pair_id);
 }
 
 Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement) {
@@ -150,47 +159,34 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
   for (Candidate& candidate : get_candidates(request.version_id)) {
     selection.has_capacity |= is_admitted(decide_admission(candidate.load, {.is_bulk = attempt.is_bulk}));
     if ((requirement == Requirement::kNone || is_admitted(decide_admission(candidate.load, attempt))) &&
-        (requirement != Requirement::kAdmissionWithoutPenalty || candidate.load.penalty <= kLagLimit) &&
+        (requirement != Requirement::kAdmissionDespitePenalty ||
+         candidate.load.penalty <= candidate.load.get_slack()) &&
         (selection.candidate == nullptr || get_rank(candidate) < get_rank(*selection.candidate)) &&
-        std::ranges::count(request.attempts, candidate.id, &OpenAttempt::pair_id) == 0 &&
-        fleet_.is_eligible(key, candidate.id)) {
+        is_eligible(key, candidate.id)) {
       selection.candidate = &candidate;
     }
   }
   return selection;
 }
 
-void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt, bool is_probe) {
+void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt) {
   Request& request = requests_.at(key);
   get_waiting_set(request).erase({request.priority, request.submission_time, key});
-  request.attempts.push_back({.pair_id = candidate.id, .is_probe = is_probe});
+  request.attempts.push_back({.pair_id = candidate.id, .is_probe = attempt.is_probe});
   running_keys_.insert(key);
   candidate.load.add_scans(1);
   fleet_.start_attempt(key, candidate.id, attempt);
 }
 
-// A request that an outage has made late is live again in the second half of its deadline. An overload promotes none,
-// since they would make the new requests late in turn.
-void Router::promote_requests(TimePoint now) {
-  while (!promotion_times_.empty() && promotion_times_.begin()->first <= now) {
-    const auto entry = requests_.find(promotion_times_.extract(promotion_times_.begin()).mapped());
-    if (entry != requests_.end()) {
-      Request& request = entry->second;
-      auto position = get_waiting_set(request).extract({request.priority, request.submission_time, entry->first});
-      request.is_bulk = false;
-      request.is_promoted = true;
-      get_waiting_set(request).insert(std::move(position));
-    }
-  }
-}
-
 void Router::route_requests(TimePoint now) {
-  promote_requests(now);
   start_second_attempts();
   for (auto& [version_id, queue] : queues_) {
+    if (queue.has_waiting_request() && get_candidates(version_id).empty() && fleet_.list_pairs(version_id).empty()) {
+      queue.outage_time = now;
+    }
     route_live_requests(version_id, queue, now);
   }
-  for (const Priority priority : {Priority::kUrgent, Priority::kLive, Priority::kBackfill}) {
+  for (const Priority priority : kPriorities) {
     for (auto& [version_id, queue] : queues_) {
       route_bulk_requests(queue, priority, now);
     }
@@ -201,8 +197,9 @@ void Router::route_requests(TimePoint now) {
   candidates_.clear();
 }
 
-// A slowdown of the whole fleet gives every pair a penalty, and so starts no second attempt.
+// A slowdown of the whole fleet gives every pair a penalty above its slack, and so starts no second attempt.
 void Router::start_second_attempts() {
+  stalled_keys_.clear();
   for (const RequestKey key : running_keys_) {
     const Request& request = requests_.at(key);
     size_t lagging_count = 0;
@@ -216,9 +213,11 @@ void Router::start_second_attempts() {
       continue;
     }
     const AttemptClass attempt{.is_bulk = request.is_bulk};
-    const auto requirement = lagging_count > 0 ? Requirement::kAdmissionWithoutPenalty : Requirement::kAdmission;
+    const auto requirement = lagging_count > 0 ? Requirement::kAdmissionDespitePenalty : Requirement::kAdmission;
     if (Candidate* candidate = select_pair(key, attempt, requirement).candidate) {
       start_attempt(key, *candidate, attempt);
+    } else if (lagging_count == 0) {
+      stalled_keys_.insert(key);
     }
   }
 }
@@ -238,12 +237,9 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, TimePo
     const auto position = next++;
     const RequestKey key = std::get<RequestKey>(*position);
     Request& request = requests_.at(key);
-    const Duration age = request.is_promoted ? Duration::zero() : now - request.start_time;
+    const Duration age = now - request.start_time;
     if (age > max_age) {
       request.is_bulk = true;
-      if (!queue.has_ready_pair) {
-        promotion_times_.emplace(request.deadline - (request.deadline - request.submission_time) / 2, key);
-      }
       queue.bulk.insert(queue.live.extract(position));
     } else if (has_capacity) {
       const AttemptClass attempt{.age = has_late_requests ? age : Duration::zero()};
@@ -257,41 +253,73 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, TimePo
 }
 
 // Requests that have just become late go before an outage's backlog. Within both groups the oldest is first.
-void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now) {
-  if (now < bulk_resume_time_) {
-    return;
-  }
-  const TimePoint boundary = priority == Priority::kBackfill ? TimePoint::min() : now - 2 * queue.reference_load.target;
+void Router::visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
+                                 const std::function<bool(RequestKey)>& visit) const {
+  const TimePoint boundary = priority == Priority::kBackfill ? TimePoint::min() : queue.get_recent_time(now);
   for (const auto& [begin_time, end_time] : {std::pair(boundary, TimePoint::max()), {TimePoint::min(), boundary}}) {
     for (auto next = queue.bulk.lower_bound({priority, begin_time, 0});
          next != queue.bulk.end() && *next < Position(priority, end_time, 0);) {
       const RequestKey key = std::get<RequestKey>(*next++);
-      const Selection selection = select_pair(key, {.is_bulk = true}, Requirement::kAdmission);
-      if (!selection.has_capacity) {
+      if (now >= requests_.at(key).retry_time && !visit(key)) {
         return;
-      }
-      if (selection.candidate != nullptr) {
-        start_attempt(key, *selection.candidate, {.is_bulk = true});
       }
     }
   }
 }
 
-// A probe is an attempt that is expected to be refused. It shows a leader the unmet demand, and the client its cause.
+void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now) {
+  visit_bulk_requests(queue, priority, now, [this](RequestKey key) {
+    const Selection selection = select_pair(key, {.is_bulk = true}, Requirement::kAdmission);
+    if (selection.candidate != nullptr) {
+      start_attempt(key, *selection.candidate, {.is_bulk = true});
+    }
+    return selection.has_capacity;
+  });
+}
+
+// A client that has waited for kProbeInterval without a refusal asks a leader why, which also makes it reclaim memory.
 void Router::send_probe(Queue& queue, TimePoint now) {
-  if (queue.live.empty() && queue.bulk.empty()) {
+  if (!queue.has_waiting_request()) {
     queue.probe_time.reset();
-    return;
-  }
-  if (queue.probe_time && now < *queue.probe_time) {
-    return;
-  }
-  if (std::exchange(queue.probe_time, now + draw_backoff())) {
-    const RequestKey key = std::get<RequestKey>(*(queue.live.empty() ? queue.bulk : queue.live).begin());
-    if (Candidate* candidate = select_pair(key, {.is_bulk = true}, Requirement::kNone).candidate) {
-      start_attempt(key, *candidate, {.is_bulk = true}, /*is_probe=*/true);
+  } else if (!queue.probe_time) {
+    queue.probe_time = now + kProbeInterval;
+  } else if (now >= *queue.probe_time) {
+    constexpr AttemptClass kProbe{.is_bulk = true, .is_probe = true};
+    const RequestKey key = std::get<RequestKey>(*(queue.bulk.empty() ? queue.live : queue.bulk).rbegin());
+    if (Candidate* candidate = select_pair(key, kProbe, Requirement::kNone).candidate;
+        candidate != nullptr && now >= requests_.at(key).retry_time) {
+      start_attempt(key, *candidate, kProbe);
+      queue.probe_time.reset();
     }
   }
+}
+
+Demands Router::find_demands(PairId pair_id, TimePoint now) const {
+  Demands demands;
+  // Returns false for a request that the pair cannot get.
+  const auto add_demand = [&](RequestKey key) {
+    if (!is_eligible(key, pair_id)) {
+      return false;
+    }
+    const Request& request = requests_.at(key);
+    const bool is_recent = request.submission_time >= queues_.at(request.version_id).get_recent_time(now);
+    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time};
+    Demand& first = demands.try_emplace(request.version_id, demand).first->second;
+    first = demand.priority < first.priority ? demand : first;
+    return true;
+  };
+  std::ranges::for_each(stalled_keys_, add_demand);
+  for (const auto& [version_id, queue] : queues_) {
+    for (const Position& position : queue.live) {
+      if (add_demand(std::get<RequestKey>(position))) {
+        break;
+      }
+    }
+    for (const Priority priority : kPriorities) {
+      visit_bulk_requests(queue, priority, now, std::not_fn(add_demand));
+    }
+  }
+  return demands;
 }
 
 std::optional<Decision> Router::predict_refusal(RequestKey key) const {

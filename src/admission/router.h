@@ -8,7 +8,7 @@
 #include <set>
 #include <vector>
 
-#include "admission/decision.h"
+#include "admission/offers.h"
 #include "base/ids.h"
 #include "base/random.h"
 
@@ -17,7 +17,6 @@ namespace twinfer::admission {
 using PairId = uint32_t;
 using RequestKey = uint64_t;
 
-enum class Priority { kUrgent, kLive, kBackfill };
 enum class AttemptHealth {
   kNormal,
   kLagging,
@@ -52,8 +51,7 @@ class Router {
   Router(Fleet& fleet, RandomSource& random) : fleet_(fleet), random_(random) {}
 
   // Keys are never reused. The caller removes a request that has passed its deadline.
-  void add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time,
-                   TimePoint deadline);
+  void add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time);
   // Also ends its attempts.
   void remove_request(RequestKey key);
   void record_acceptance(RequestKey key, PairId pair_id, TimePoint now);
@@ -62,6 +60,8 @@ class Router {
   // Starts every attempt that is due. Call it after each change, and several times per kReportInterval.
   void route_requests(TimePoint now);
 
+  // What the client tells the pair's leader once per kReportInterval, to get its offers.
+  Demands find_demands(PairId pair_id, TimePoint now) const;
   // Why the cheapest pair would refuse the request, if it would.
   std::optional<Decision> predict_refusal(RequestKey key) const;
 
@@ -76,9 +76,9 @@ class Router {
     Priority priority = Priority::kLive;
     TimePoint submission_time;
     TimePoint start_time;  // Of the latency target: the submission, or the last failover.
-    TimePoint deadline;
+    Duration backoff{};    // After its last refusal as bulk.
+    TimePoint retry_time;
     bool is_bulk = false;
-    bool is_promoted = false;
     std::vector<OpenAttempt> attempts;
   };
   using Position = std::tuple<Priority, TimePoint, RequestKey>;
@@ -90,8 +90,12 @@ class Router {
     std::set<Position> bulk;
     std::map<PairId, TimePoint> refusal_times;
     std::optional<TimePoint> probe_time;
-    PairLoad reference_load;  // The last report with the highest target.
-    bool has_ready_pair = false;
+    PairLoad reference_load;                   // The last report with the highest target.
+    TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
+
+    bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
+    // The submission time from which requests are recent.
+    TimePoint get_recent_time(TimePoint now) const { return std::max(now - 2 * reference_load.target, outage_time); }
   };
   struct Candidate {
     PairId id = 0;
@@ -103,28 +107,29 @@ class Router {
     Candidate* candidate = nullptr;
     bool has_capacity = false;  // Some pair would admit such an attempt, perhaps of another request.
   };
-  enum class Requirement { kNone, kAdmission, kAdmissionWithoutPenalty };
+  enum class Requirement { kNone, kAdmission, kAdmissionDespitePenalty };
 
   std::set<Position>& get_waiting_set(const Request& request);
   std::vector<Candidate> list_candidates(ModelVersionId version_id, const std::vector<PairState>& pairs) const;
   std::vector<Candidate>& get_candidates(ModelVersionId version_id);
+  bool is_eligible(RequestKey key, PairId pair_id) const;
   Selection select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement);
-  void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt, bool is_probe = false);
-  void promote_requests(TimePoint now);
+  void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt);
   void start_second_attempts();
   void route_live_requests(ModelVersionId version_id, Queue& queue, TimePoint now);
+  // Calls `visit` for each bulk request that is due, in the order of service, until it returns false.
+  void visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
+                           const std::function<bool(RequestKey)>& visit) const;
   void route_bulk_requests(Queue& queue, Priority priority, TimePoint now);
   void send_probe(Queue& queue, TimePoint now);
-  Duration draw_backoff() { return from_seconds(random_.generate_fraction() * to_seconds(kMaxBackoff)); }
 
   Fleet& fleet_;
   RandomSource& random_;
   std::map<RequestKey, Request> requests_;
   std::set<RequestKey> running_keys_;  // The requests with an attempt.
+  std::set<RequestKey> stalled_keys_;  // Those of them whose attempts have all stalled.
   std::map<ModelVersionId, Queue> queues_;
   std::map<ModelVersionId, std::vector<Candidate>> candidates_;  // Valid during route_requests().
-  std::multimap<TimePoint, RequestKey> promotion_times_;
-  TimePoint bulk_resume_time_;
 };
 
 }  // namespace twinfer::admission

@@ -21,8 +21,8 @@ class RouterTest : public ::testing::Test, private Router::Fleet {
  protected:
   RouterTest() : router_(*this, random_) {}
 
-  void add_request(RequestKey key, Priority priority = Priority::kLive, Duration age = {}, Duration deadline = 1h) {
-    router_.add_request(key, {}, priority, now_ - age, now_ + deadline);
+  void add_request(RequestKey key, Priority priority = Priority::kLive, Duration age = {}) {
+    router_.add_request(key, {}, priority, now_ - age);
   }
   // Each call has a new report.
   void route_after(Duration delay) { router_.route_requests(now_ += delay); }
@@ -125,18 +125,30 @@ TEST_F(RouterTest, FailoverStaysLive) {
   EXPECT_THAT(bulk_flags_, ElementsAre(false, false));
 }
 
-TEST_F(RouterTest, OnlyAnOutageMakesALateRequestLiveAgain) {
-  add_request(0, Priority::kLive, 0s, 30s);
-  route_after(4s);
+TEST_F(RouterTest, LateRequestStatesItsDemandAndWaitsForAnOffer) {
   loads_ = {kIdleLoad};
-  loads_[0].backlog = 1500ms;
-  add_request(1, Priority::kLive, 4s, 26s);
+  loads_[0].offer_count = 0;
+  add_request(0, Priority::kBackfill, 10min);
+  add_request(1, Priority::kLive, 1min);
   route_after(0s);
-  route_after(12s);
-  ASSERT_FALSE(keys_.empty());
-  EXPECT_EQ(keys_[0], 0);
-  EXPECT_EQ(std::ranges::count(bulk_flags_, false), 1);
-  EXPECT_FALSE(bulk_flags_[0]);
+  EXPECT_TRUE(keys_.empty());
+  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min));
+  loads_[0].offer_count = 1;
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(1));
+  EXPECT_EQ(router_.find_demands(0, now_).at({}).priority, Priority::kBackfill);
+}
+
+TEST_F(RouterTest, StalledBulkAttemptIsADemandAtTheOtherPairs) {
+  loads_.assign(2, kIdleLoad);
+  loads_[1].offer_count = 0;
+  add_request(0, Priority::kBackfill);
+  route_after(0s);
+  EXPECT_TRUE(router_.find_demands(1, now_).empty());
+  healths_[0] = AttemptHealth::kStalled;
+  route_after(100ms);
+  EXPECT_TRUE(router_.find_demands(0, now_).empty());
+  EXPECT_EQ(router_.find_demands(1, now_).size(), 1);
 }
 
 TEST(SubsetTest, PairWithoutCapacityLeavesBeforeASlowOne) {

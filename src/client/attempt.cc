@@ -3,36 +3,28 @@
 #include <algorithm>
 #include <bit>
 
-#include "ring/prg.h"
+#include "model/input_share.h"
 
 namespace twinfer::client {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "shares are little-endian on the wire");
 
-uint32_t load_word(Bytes bytes, size_t index) {
-  uint32_t word = 0;
-  std::memcpy(&word, bytes.data() + index * sizeof(word), sizeof(word));
-  return word;
-}
-
-// Expands a seed, because the kernel's generator is slower than AES.
-void fill_mask(RandomSource& random, MutableBytes mask) {
-  constexpr size_t kPrgByteMultiple = 64;
-  const size_t expanded_byte_count = mask.size() - mask.size() % kPrgByteMultiple;
-  ring::Prg(random.generate_seed()).fill_bytes({}, 0, mask.first(expanded_byte_count));
-  random.fill_bytes(mask.subspan(expanded_byte_count));
-}
-
-// Each share alone is uniform modulo 2^32.
-std::array<Buffer, 2> split_input(std::span<const uint32_t> input, RandomSource& random) {
-  std::array<Buffer, 2> shares = {Buffer(input.size_bytes()), Buffer(input.size_bytes())};
-  fill_mask(random, shares[0]);
-  for (size_t index = 0; index < input.size(); ++index) {
-    const uint32_t difference = input[index] - load_word(shares[0], index);
-    std::memcpy(shares[1].data() + index * sizeof(difference), &difference, sizeof(difference));
+// The payloads by party. Each share alone is pseudorandom modulo 2^32.
+std::array<Buffer, 2> split_input(std::span<const uint32_t> input, std::optional<Party> seed_party,
+                                  RandomSource& random) {
+  const Seed seed = random.generate_seed();
+  const RingArray mask = model::expand_input_share(seed, input.size());
+  RingArray difference(input.size());
+  std::ranges::transform(input, mask, difference.begin(), std::minus());
+  const auto copy_words = [](const RingArray& words) {
+    return Buffer::copy_from({reinterpret_cast<const uint8_t*>(words.data()), words.size() * sizeof(uint32_t)});
+  };
+  std::array payloads{seed_party ? Buffer::copy_from(seed.bytes) : copy_words(mask), copy_words(difference)};
+  if (seed_party == Party::kFollower) {
+    std::swap(payloads[0], payloads[1]);
   }
-  return shares;
+  return payloads;
 }
 
 }  // namespace
@@ -45,7 +37,9 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_version_id(version.id.to_bytes());
   header.set_request_age_ms(static_cast<uint32_t>(attempt_class.age / std::chrono::milliseconds(1)));
   header.set_is_bulk(attempt_class.is_bulk);
-  channel.open_attempt(header, split_input(input, random));
+  header.set_is_probe(attempt_class.is_probe);
+  const std::optional<Party> seed_party = channel.select_seed_party();
+  channel.open_attempt(header, split_input(input, seed_party, random), seed_party);
 }
 
 Attempt::~Attempt() {

@@ -98,7 +98,7 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   } else {
     pool_.set_routed_version(pending.request.version->id);
     router_.add_request(index, pending.request.version->id, pending.request.priority,
-                        pending.submission_time - pending.request.age, pending.deadline);
+                        pending.submission_time - pending.request.age);
     request_routing();
   }
 }
@@ -202,7 +202,7 @@ void Client::run_periodic_checks() {
   for (auto next = requests_.begin(); next != requests_.end();) {
     check_expiry(next++->second);
   }
-  router_.route_requests(loop_.get_time());
+  route_requests();
   // The clients of one process share each wake-up.
   loop_.post_after(kCheckInterval - loop_.get_time().time_since_epoch() % kCheckInterval,
                    lifetime_.bind_callback([this] { run_periodic_checks(); }));
@@ -212,8 +212,18 @@ void Client::request_routing() {
   if (!std::exchange(is_routing_requested_, true)) {
     loop_.post(lifetime_.bind_callback([this] {
       is_routing_requested_ = false;
-      router_.route_requests(loop_.get_time());
+      route_requests();
     }));
+  }
+}
+
+void Client::route_requests() {
+  router_.route_requests(loop_.get_time());
+  for (PairChannel* channel : pool_.get_channels()) {
+    if (channel->is_demand_due()) {
+      channel->send_demands(channel->is_usable() ? router_.find_demands(channel->get_pair().id, loop_.get_time())
+                                                 : admission::Demands());
+    }
   }
 }
 
@@ -261,7 +271,7 @@ Error Client::explain_expiry(const PendingRequest& pending) const {
 std::vector<admission::PairState> Client::list_pairs(ModelVersionId version_id) const {
   std::vector<admission::PairState> pairs;
   for (const PairChannel* channel : pool_.get_channels()) {
-    if (channel->is_ready() && !channel->is_stalled()) {
+    if (channel->is_usable()) {
       pairs.push_back(channel->get_state(version_id));
     }
   }

@@ -158,6 +158,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void report_pending_versions();
   // Requests that are submitted in one task are routed together.
   void request_routing();
+  void route_requests();
   void check_expiry(PendingRequest& pending);
   bool is_version_deleted(const PendingRequest& pending) const;
   Error explain_expiry(const PendingRequest& pending) const;

@@ -94,20 +94,6 @@ class ClientTest : public ::testing::Test {
     EXPECT_EQ(response.pair_id, 1 - first_index);
   }
 
-  // An outage of 10 s, then 10 s in which the pair reports capacity and refuses.
-  void interrupt_request(Duration deadline) {
-    start_fleet(1);
-    pairs_[0]->is_ready = false;
-    loop_.run_for(200ms);
-    submit_scan(deadline);
-    loop_.run_for(10s);
-    pairs_[0]->is_ready = true;
-    pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
-    loop_.run_for(10s);
-    pairs_[0]->refusal.reset();
-    EXPECT_EQ(wait_for_responses(3s).status, RequestStatus::kSucceeded);
-  }
-
   twinfer::testing::SimulatedEventLoop loop_;
   twinfer::testing::SeededRandom random_{1};
   identity::testing::FakeSignatureVerifier verifier_;
@@ -205,6 +191,19 @@ TEST_F(ClientTest, FailsOverWithNewSharesAndTheSameVersionWhenAPartnerIsSilent) 
   EXPECT_TRUE(pairs_[first_index]->cancelled_attempt_ids.contains(first_id));
 }
 
+TEST_F(ClientTest, FartherServerGetsItsShareAsASeed) {
+  start_fleet(1);
+  for (const size_t party_index : {0, 1}) {
+    internet_.set_link_conditions("client", entries_[0].servers[party_index].address.host, {.delay = 25ms});
+    internet_.set_link_conditions("client", entries_[0].servers[1 - party_index].address.host, {.delay = 10ms});
+    client_ = *Client::create(loop_, *network_, random_, verifier_, entries_);
+    pairs_[0]->attempts.clear();
+    submit_scan();
+    EXPECT_EQ(wait_for_responses(2s).status, RequestStatus::kSucceeded);
+    EXPECT_EQ(pairs_[0]->attempts.begin()->second.seed_party_index, party_index);
+  }
+}
+
 TEST_F(ClientTest, TakesTheResultOfAStalledAttemptThatResumesFirst) {
   const size_t first_index = start_first_attempt();
   pairs_[first_index]->is_partner_silent = true;
@@ -240,31 +239,35 @@ TEST_F(ClientTest, WaitsUntilAPairReportsABundle) {
   EXPECT_EQ(responses_[0].pair_id, 1);
 }
 
-TEST_F(ClientTest, LaggingScanGetsASecondAttemptOnlyOnAPairWithoutAPenalty) {
+TEST_F(ClientTest, LaggingScanGetsASecondAttemptOnlyOnAPairThatIsTimelyDespiteItsPenalty) {
   start_fleet(2);
   pairs_[0]->service_time = 5s;
+  pairs_[1]->idle_latency = 2s;
   pairs_[1]->penalty = 1s;
   loop_.run_for(200ms);
   submit_scan();
   pairs_[0]->reports_lag = true;
   loop_.run_for(1s);
   EXPECT_TRUE(pairs_[1]->attempts.empty());
-  pairs_[1]->penalty = 0s;
+  pairs_[1]->penalty = 800ms;
   expect_failover(0, 1200ms);
   EXPECT_NE(pairs_[0]->attempts.begin()->second.shares[0], pairs_[1]->attempts.begin()->second.shares[0]);
 }
 
-TEST_F(ClientTest, InterruptedRequestIsRetriedAsBulkUntilItsDeadline) {
-  interrupt_request(60s);
-  // One attempt per backoff and one probe, both 0.5 s apart on average.
-  EXPECT_THAT(responses_[0].attempt_count, ::testing::AllOf(::testing::Gt(5), ::testing::Le(45)));
+// An outage of 10 s, then 10 s in which the pair reports capacity and refuses.
+TEST_F(ClientTest, InterruptedRequestIsRetriedAsBulkOncePerSecond) {
+  start_fleet(1);
+  pairs_[0]->is_ready = false;
+  loop_.run_for(200ms);
+  submit_scan(30s);
+  loop_.run_for(10s);
+  pairs_[0]->is_ready = true;
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
+  loop_.run_for(10s);
+  pairs_[0]->refusal.reset();
+  EXPECT_EQ(wait_for_responses(3s).status, RequestStatus::kSucceeded);
+  EXPECT_THAT(responses_[0].attempt_count, ::testing::AllOf(::testing::Gt(5), ::testing::Le(11)));
   EXPECT_TRUE(pairs_[0]->attempts.begin()->second.header.is_bulk());
-}
-
-TEST_F(ClientTest, InterruptedRequestIsRetriedAsLiveInTheSecondHalfOfItsDeadline) {
-  interrupt_request(30s);
-  // At most 22 in 5 s as bulk, then one per report for 5 s.
-  EXPECT_THAT(responses_[0].attempt_count, ::testing::AllOf(::testing::Gt(22), ::testing::Le(22 + 50)));
 }
 
 TEST_F(ClientTest, ReportsARetryDelayThatOutlastsTheDeadlineAtOnce) {

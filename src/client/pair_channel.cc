@@ -121,11 +121,28 @@ bool PairChannel::supports_fleet_messages(Party party) const {
   return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
 }
 
-void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares) {
+void PairChannel::send_demands(const admission::Demands& demands) {
+  if ((demand_time_ || !demands.empty()) && supports_fleet_messages(Party::kLeader)) {
+    wire::ClientRequest request;
+    *request.mutable_demands() = encode_demands(demands);
+    send_request(Party::kLeader, request);
+    demand_time_ = demands.empty() ? std::nullopt : std::optional(loop_.get_time());
+  }
+}
+
+std::optional<Party> PairChannel::select_seed_party() const {
+  // The follower wins a tie, because it must also announce its share to the leader.
+  const Party party = links_[0].handshake_duration > links_[1].handshake_duration ? Party::kLeader : Party::kFollower;
+  return supports_fleet_messages(party) ? std::optional(party) : std::nullopt;
+}
+
+void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares,
+                               std::optional<Party> seed_party) {
   ++attempt_count_;
   wire::ClientRequest request;
   *request.mutable_attempt() = attempt;
   for (const Party party : kParties) {
+    request.mutable_attempt()->set_is_seed(party == seed_party);
     send_request(party, request, std::move(shares[get_party_index(party)]));
   }
 }
@@ -159,6 +176,7 @@ std::optional<std::string_view> PairChannel::find_unready_reason(const Link& lin
 
 void PairChannel::connect_link(Party party) {
   get_link(party).is_connecting = true;
+  get_link(party).connect_time = loop_.get_time();
   network_.connect_to(pair_.servers[get_party_index(party)],
                       lifetime_.bind_callback([this, party](Result<std::unique_ptr<transport::Connection>> connection) {
                         handle_connection(party, std::move(connection));
@@ -174,6 +192,7 @@ void PairChannel::handle_connection(Party party, Result<std::unique_ptr<transpor
   }
   link.connection = *std::move(connection);
   link.last_message_time = loop_.get_time();
+  link.handshake_duration = link.last_message_time - link.connect_time;
   link.connection->start_receiving(
       {.max_header_bytes = kMaxHeaderBytes, .max_payload_bytes = kMaxPayloadBytes},
       {.on_message = [this, party](transport::Message message) { handle_message(party, std::move(message)); },

@@ -50,6 +50,7 @@ class PairChannel {
   bool is_reachable(Party party) const;
   // A server or its partner is silent beyond admission::kLagLimit, so open attempts make no progress.
   bool is_stalled() const;
+  bool is_usable() const { return is_ready() && !is_stalled(); }
   // A server reports that it admits no attempt, for example because its ledger cannot be written.
   bool has_unready_report() const;
   // A server has refused or closed its connection, and has not answered since.
@@ -71,8 +72,15 @@ class PairChannel {
   std::vector<ModelVersionId> list_servable_versions() const;
   bool supports_fleet_messages(Party party) const;
 
+  // False until admission::kReportInterval after the leader was last sent a demand.
+  bool is_demand_due() const { return !demand_time_ || loop_.get_time() - *demand_time_ >= admission::kReportInterval; }
+  void send_demands(const admission::Demands& demands);
+
+  // The server that gets its share as a seed: the one with the longer handshake, which takes a fixed number of round
+  // trips. Empty if its protocol version has no seeds.
+  std::optional<Party> select_seed_party() const;
   // Sends each server its share. Requires is_ready().
-  void open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares);
+  void open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares, std::optional<Party> seed_party);
   // Tells the servers to free the attempt's shares.
   void cancel_attempt(AttemptId attempt_id);
   // Called once per open attempt.
@@ -87,6 +95,8 @@ class PairChannel {
     std::unique_ptr<transport::Connection> connection;
     bool is_connecting = false;
     TimePoint reconnect_time;
+    TimePoint connect_time;
+    Duration handshake_duration{};
     uint32_t failure_count = 0;
     std::optional<Error> last_error;
     std::optional<wire::LoadReport> load;
@@ -112,6 +122,7 @@ class PairChannel {
   std::array<Link, 2> links_;
   size_t attempt_count_ = 0;
   TimePoint last_ready_time_;
+  std::optional<TimePoint> demand_time_;  // Empty if the leader knows of no demand.
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/attempt.h"
 
+#include "model/input_share.h"
 #include "server/wire_format.h"
 
 namespace twinfer::server {
@@ -53,7 +54,10 @@ RingArray Attempt::send_acceptance() {
   wire::AttemptUpdate update;
   update.mutable_accepted();
   send_update(std::move(update), server_.metrics.accepted_attempts);
-  return std::move(input_share_);
+  if (const auto* seeded = std::get_if<SeededShare>(&input_share_)) {
+    input_share_ = model::expand_input_share(seeded->seed, seeded->element_count);
+  }
+  return std::get<RingArray>(std::move(input_share_));
 }
 
 void Attempt::send_output(BundleId bundle_id, const RingArray& output_share) {

@@ -3,6 +3,7 @@
 
 #include <memory>
 #include <string>
+#include <variant>
 
 #include "admission/decision.h"
 #include "base/buffer.h"
@@ -31,12 +32,19 @@ struct AttemptRequest {
   admission::AttemptClass attempt_class;  // As the client states it.
 };
 
+struct SeededShare {
+  Seed seed;
+  size_t element_count = 0;
+};
+// A seed is expanded only when its attempt is accepted.
+using InputShare = std::variant<RingArray, SeededShare>;
+
 inline constexpr Duration kDefaultRetryDelay = std::chrono::milliseconds(500);
 
 // Sends exactly one final answer: if it has sent none at its destruction, a refusal or, after acceptance, a failure.
 class Attempt {
  public:
-  Attempt(ServerContext& server, AttemptRequest request, RingArray input_share, std::unique_ptr<AttemptClient> client)
+  Attempt(ServerContext& server, AttemptRequest request, InputShare input_share, std::unique_ptr<AttemptClient> client)
       : server_(server),
         request_(std::move(request)),
         input_share_(std::move(input_share)),
@@ -63,7 +71,7 @@ class Attempt {
 
   ServerContext& server_;
   AttemptRequest request_;
-  RingArray input_share_;
+  InputShare input_share_;
   std::unique_ptr<AttemptClient> client_;
   std::optional<TimePoint> acceptance_time_;
   std::optional<RefusalCause> refusal_cause_;

@@ -40,6 +40,19 @@ TEST_F(BadInputTest, OversizedShareIsRefusedAndItsConnectionKeepsServing) {
   expect_no_harm();
 }
 
+TEST_F(BadInputTest, SeedOfTheWrongSizeIsRefused) {
+  wire::ClientRequest request = create_request('s');
+  request.mutable_attempt()->set_is_seed(true);
+  for (const Party party : {Party::kLeader, Party::kFollower}) {
+    const size_t byte_count = party == Party::kLeader ? 15 : 256;
+    hospital_->send_request(party, request, Buffer::create_zeroed(byte_count));
+    run_for(5ms);
+    EXPECT_THAT(get_refusal(*AttemptId::parse_bytes(request.attempt().attempt_id()), party).error().message(),
+                HasSubstr(fmt::format("the input seed has {} bytes, expected 16", byte_count)));
+  }
+  expect_no_harm();
+}
+
 TEST_F(BadInputTest, UnknownVersionIsRefused) {
   const AttemptId unknown_id = hospital_->submit_scan(ModelVersionId(), RingArray::create_zeroed(64));
   run_for(5ms);
@@ -50,12 +63,16 @@ TEST_F(BadInputTest, UnknownVersionIsRefused) {
 TEST_F(BadInputTest, MalformedMessageClosesOnlyItsConnectionAndNamesTheCause) {
   wire::ClientRequest short_id = create_request('a');
   short_id.mutable_attempt()->set_attempt_id("short");
+  wire::ClientRequest demand;
+  demand.mutable_demands()->add_versions()->set_version_id(version_id_.to_bytes());
+  demand.mutable_demands()->mutable_versions(0)->set_priority(3);
   const std::string valid_header = create_request('b').SerializeAsString();
   for (const auto& [header, payload_bytes, expected] : std::vector<std::tuple<std::string, size_t, std::string>>{
            {"\xff\xff", 0, "the message header is not a"},
            {std::string(9000, 'x'), 0, "9000 header bytes and 0 payload bytes exceeds the limits"},
            {valid_header, ClientService::kMaxInputBytes + 1, "16777217 payload bytes exceeds the limits"},
            {short_id.SerializeAsString(), 256, "identifier has 5 bytes, expected 16"},
+           {demand.SerializeAsString(), 0, "unknown priority 3"},
            {valid_header, 256, "is in use on this connection"}}) {
     TestHospital sender(*harness_, "malformed");
     for (size_t index = 0; index < 2; ++index) {

@@ -4,6 +4,7 @@
 
 #include "model_store/service.h"
 #include "server/wire_format.h"
+#include "wire/load_codec.h"
 
 namespace twinfer::server {
 namespace {
@@ -30,6 +31,18 @@ size_t count_versions_with_spare_slots(const wire::LoadReport& report) {
 
 size_t get_share_bytes(const model_store::ServedModel& model) {
   return model::get_input_shape(model.version->manifest).get_element_count() * sizeof(uint32_t);
+}
+
+// The attempt is refused if `model` is null or the payload has the wrong size.
+InputShare decode_input_share(const model_store::ServedModel* model, bool is_seed, Bytes payload) {
+  if (is_seed) {
+    SeededShare share{.element_count = model == nullptr ? 0 : get_share_bytes(*model) / sizeof(uint32_t)};
+    std::copy_n(payload.begin(), std::min(payload.size(), share.seed.bytes.size()), share.seed.bytes.begin());
+    return share;
+  }
+  RingArray share(payload.size() / sizeof(uint32_t));
+  std::copy_n(payload.begin(), share.size() * sizeof(uint32_t), reinterpret_cast<uint8_t*>(share.data()));
+  return share;
 }
 
 }  // namespace
@@ -109,7 +122,7 @@ ClientService::ClientService(ServerContext& server, UsageRecorder& usage, Callba
 }
 
 void ClientService::handle_catalog_change() {
-  size_t max_share_bytes = 0;
+  size_t max_share_bytes = sizeof(Seed::bytes);
   for (const auto& [version_id, model] : server_.catalog.get_versions()) {
     max_share_bytes = std::max(max_share_bytes, get_share_bytes(*model));
   }
@@ -141,7 +154,7 @@ void ClientService::accept_connection(std::unique_ptr<transport::Connection> con
                                .on_sent = nullptr});
   clients_[client_id].connection = std::move(connection);
   const wire::LoadReport report = callbacks_.report_load();
-  send_load(clients_.at(client_id), report);
+  send_load(client_id, report);
   // Unless the last broadcast is still current, the next poll sends the state to every client.
   if (report.is_ready() != sent_report_.is_ready()) {
     report_time_ = server_.loop.get_time() - kFollowerReportInterval;
@@ -195,6 +208,9 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
       attempt->second = true;
     }
     return {};
+  }
+  if (request.has_demands()) {
+    return handle_demands(client_id, request.demands());
   }
   if (request.has_model_query()) {
     answer_query(client, request.model_query());
@@ -304,6 +320,18 @@ std::map<std::string, bool> ClientService::get_model_states() const {
   return states;
 }
 
+Status ClientService::handle_demands(uint64_t client_id, const wire::Demands& message) {
+  const std::string& hospital_name = clients_.at(client_id).connection->get_peer().organisation;
+  TWINFER_ASSIGN_OR_RETURN(admission::Demands demands, decode_demands(message));
+  std::erase_if(demands, [&](const auto& entry) {
+    const auto model = server_.catalog.find_version(entry.first);
+    return model == nullptr ||
+           !server_.catalog.get_records().check_access(model->version->manifest.name, hospital_name).is_ok();
+  });
+  offer_allocator_.set_demands(client_id, hospital_name, std::move(demands), server_.loop.get_time());
+  return {};
+}
+
 Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& message,
                                      const transport::Message& share) {
   const Bytes payload = share.payload;
@@ -319,8 +347,6 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   const size_t charged_bytes = std::max(payload.size(), kMinChargedBytes);
   const Status quota = check_queue_quota(hospital, charged_bytes);
 
-  RingArray input_share(payload.size() / sizeof(uint32_t));
-  std::copy_n(payload.begin(), input_share.size() * sizeof(uint32_t), reinterpret_cast<uint8_t*>(input_share.data()));
   const TimePoint now = server_.loop.get_time();
   const std::shared_ptr<const model_store::ServedModel> model = server_.catalog.find_version(version_id);
   const std::string model_name = model == nullptr ? "" : model->version->manifest.name;
@@ -330,8 +356,9 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .version_id = version_id,
                      .hospital_name = hospital_name,
                      .arrival_time = now,
-                     .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms())}},
-      std::move(input_share),
+                     .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()),
+                                       message.is_probe()}},
+      decode_input_share(model.get(), message.is_seed(), payload),
       std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes, hospital_name, model_name));
 
   if (model == nullptr) {
@@ -341,7 +368,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   } else if (const Status access = server_.catalog.get_records().check_access(model_name, hospital_name);
              !access.is_ok()) {
     attempt->send_refusal(access.get_error(), {});
-  } else if (const Status validity = check_attempt(*model, payload.size() + share.discarded_payload_bytes);
+  } else if (const Status validity =
+                 check_attempt(*model, message.is_seed(), payload.size() + share.discarded_payload_bytes);
              !validity.is_ok()) {
     attempt->send_refusal(validity.get_error(), {});
   } else if (share.discarded_payload_bytes > 0) {
@@ -355,15 +383,15 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   return {};
 }
 
-Status ClientService::check_attempt(const model_store::ServedModel& model, size_t payload_bytes) const {
-  const size_t expected_bytes = get_share_bytes(model);
+Status ClientService::check_attempt(const model_store::ServedModel& model, bool is_seed, size_t payload_bytes) const {
+  const size_t expected_bytes = is_seed ? sizeof(Seed::bytes) : get_share_bytes(model);
   if (payload_bytes != expected_bytes) {
-    return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes, expected {}", payload_bytes,
-                      expected_bytes);
+    return make_error(ErrorCode::kInvalidArgument, "the input {} has {} bytes, expected {}", is_seed ? "seed" : "share",
+                      payload_bytes, expected_bytes);
   }
-  if (payload_bytes > server_.get_receive_memory_bytes()) {
+  if (get_share_bytes(model) > server_.get_receive_memory_bytes()) {
     return make_error(ErrorCode::kInvalidArgument, "the input share has {} bytes; the memory limit allows {}",
-                      payload_bytes, server_.get_receive_memory_bytes());
+                      get_share_bytes(model), server_.get_receive_memory_bytes());
   }
   return {};
 }
@@ -379,10 +407,17 @@ Status ClientService::check_queue_quota(const Hospital& hospital, size_t charged
   return {};
 }
 
-void ClientService::send_load(const Client& client, const wire::LoadReport& report) {
+void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report) {
+  const Client& client = clients_.at(client_id);
   wire::ClientResponse response;
   wire::LoadReport& own_report = *response.mutable_load() = report;
   own_report.set_token_count(callbacks_.count_tokens(client.connection->get_peer().organisation));
+  for (wire::VersionLoad& version : *own_report.mutable_versions()) {
+    if (const uint32_t count = offers_[version.version_id()].get_count(client_id);
+        count != admission::kUnlimitedOfferCount) {
+      version.set_offer_count(count);
+    }
+  }
   own_report.clear_lagging_attempt_ids();
   for (const std::string& id_bytes : report.lagging_attempt_ids()) {
     if (client.open_attempts.contains(*AttemptId::parse_bytes(id_bytes))) {
@@ -410,13 +445,19 @@ void ClientService::broadcast_load() {
   if (!is_due) {
     return;
   }
+  offers_.clear();
+  for (const wire::VersionLoad& version : report.versions()) {
+    const ModelVersionId version_id = *ModelVersionId::parse_bytes(version.version_id());
+    offers_[version.version_id()] = offer_allocator_.allocate_offers(
+        version_id, decode_load(report, version_id).value_or(admission::PairLoad()), server_.loop.get_time());
+  }
   // The first clients to get a report win the capacity that it shows, so the order rotates.
   auto entry = std::next(clients_.begin(), ptrdiff_t(++broadcast_count_ % std::max<size_t>(clients_.size(), 1)));
   for (size_t count = 0; count < clients_.size(); ++count, ++entry) {
     entry = entry == clients_.end() ? clients_.begin() : entry;
     // Reports do not pile up for a client that has stopped reading.
     if (entry->second.connection->get_queued_byte_count() < kMinChargedBytes) {
-      send_load(entry->second, report);
+      send_load(entry->first, report);
     }
   }
   sent_report_ = report;

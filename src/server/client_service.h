@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "admission/offers.h"
 #include "server/attempt.h"
 #include "server/receive_budget.h"
 #include "server/supply_monitor.h"
@@ -56,16 +57,17 @@ class ClientService {
   };
 
   Status handle_message(uint64_t client_id, const transport::Message& message);
+  Status handle_demands(uint64_t client_id, const wire::Demands& message);
   Status handle_attempt(uint64_t client_id, const wire::Attempt& message, const transport::Message& share);
-  Status check_attempt(const model_store::ServedModel& model, size_t payload_bytes) const;
   Status handle_description(Client& client, const wire::ClientDescription& description);
   void send_pair_update(const Client& client) const;
   void send_servable_versions(const Client& client) const;
   void answer_query(const Client& client, const wire::ModelQuery& query) const;
+  Status check_attempt(const model_store::ServedModel& model, bool is_seed, size_t payload_bytes) const;
   Status check_queue_quota(const Hospital& hospital, size_t charged_bytes) const;
   void close_client(uint64_t client_id, const Error& error);
   void close_slow_readers();
-  void send_load(const Client& client, const wire::LoadReport& report);
+  void send_load(uint64_t client_id, const wire::LoadReport& report);
   void broadcast_load();
 
   ServerContext& server_;
@@ -80,6 +82,8 @@ class ClientService {
   wire::LoadReport sent_report_;
   TimePoint report_time_;
   size_t broadcast_count_ = 0;
+  admission::OfferAllocator offer_allocator_;
+  std::map<std::string, admission::Offers> offers_;  // Of the last broadcast, by version id.
   Lifetime lifetime_;
 };
 

@@ -5,6 +5,7 @@
 namespace twinfer {
 
 using std::chrono::microseconds;
+using std::chrono::milliseconds;
 
 uint32_t encode_microseconds(Duration duration) {
   return static_cast<uint32_t>(std::clamp<int64_t>(duration / microseconds(1), 0, UINT32_MAX));
@@ -38,7 +39,31 @@ std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, M
       .slot_count = version->slot_count(),
       .spare_slot_count = version->spare_slot_count(),
       .scarcest_resource = static_cast<admission::Resource>(std::min(version->scarcest_resource(), kLastResource)),
-      .token_count = report.token_count()};
+      .token_count = report.token_count(),
+      .offer_count = version->has_offer_count() ? version->offer_count() : admission::kUnlimitedOfferCount};
+}
+
+wire::Demands encode_demands(const admission::Demands& demands) {
+  wire::Demands message;
+  for (const auto& [version_id, demand] : demands) {
+    wire::Demands::Demand& entry = *message.add_versions();
+    entry.set_version_id(version_id.to_bytes());
+    entry.set_priority(static_cast<uint32_t>(demand.priority));
+    entry.set_age_ms(static_cast<uint32_t>(std::clamp<int64_t>(demand.age / milliseconds(1), 0, UINT32_MAX)));
+  }
+  return message;
+}
+
+Result<admission::Demands> decode_demands(const wire::Demands& message) {
+  admission::Demands demands;
+  for (const wire::Demands::Demand& entry : message.versions()) {
+    TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(entry.version_id()));
+    if (entry.priority() > static_cast<uint32_t>(admission::Priority::kBackfill)) {
+      return make_error(ErrorCode::kProtocolViolation, "a demand has the unknown priority {}", entry.priority());
+    }
+    demands[version_id] = {static_cast<admission::Priority>(entry.priority()), milliseconds(entry.age_ms())};
+  }
+  return demands;
 }
 
 }  // namespace twinfer

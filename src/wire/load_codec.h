@@ -1,9 +1,9 @@
-// Conversions between a pair's load and its report.
+// Conversions between a pair's load or a client's demands and their messages.
 #pragma once
 
 #include <optional>
 
-#include "admission/decision.h"
+#include "admission/offers.h"
 #include "base/ids.h"
 #include "client.pb.h"
 
@@ -14,6 +14,9 @@ void encode_load(const admission::PairLoad& load, wire::VersionLoad& message);
 
 // Empty if `report` does not list the version. Any report gives a load that is safe to compute with.
 std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, ModelVersionId version_id);
+
+wire::Demands encode_demands(const admission::Demands& demands);
+Result<admission::Demands> decode_demands(const wire::Demands& message);
 
 // Saturates at 71 minutes.
 uint32_t encode_microseconds(Duration duration);

@@ -120,10 +120,8 @@ add_mutant(forgotten_checks DeviationEnds "private" server/server.cc "failed_che
 
 # Planted bugs, which the random scenarios must find.
 add_mutant(reused_bundle seeds "single use" dealer/order.cc "sizeof(input)" "0")
-add_mutant(reused_share seeds "single use" client/attempt.cc
-           "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 7)")
-add_mutant(plaintext_share seeds "private" client/attempt.cc
-           "fill_mask(random, shares[0])" "fill_mask(random, {}), std::ranges::fill(shares[0], 0)")
+add_mutant(reused_share seeds "single use" client/attempt.cc "random.generate_seed()" "Seed{{7}}")
+add_mutant(plaintext_share seeds "private" client/attempt.cc "std::minus()" "[](uint32_t value, uint32_t) { return value$<SEMICOLON> }")
 add_mutant(swapped_result seeds "exact" server/session/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")

@@ -36,15 +36,23 @@ void MalformedClient::send_request() {
   size_t payload_bytes = 0;
   if (generator_.draw_event(25)) {
     request.set_cancelled_attempt_id(attempt_id);
+  } else if (generator_.draw_event(15)) {
+    wire::Demands::Demand& demand = *request.mutable_demands()->add_versions();
+    demand.set_version_id(generator_.draw_event(90) ? version_.id.to_bytes() : attempt_id);
+    demand.set_priority(generator_.draw_index(4));
+    demand.set_age_ms(generator_.draw_element<uint32_t>({0, UINT32_MAX}));
   } else {
     wire::Attempt& attempt = *request.mutable_attempt();
     attempt.set_attempt_id(attempt_id);
     attempt.set_version_id(generator_.draw_event(90) ? version_.id.to_bytes() : attempt_id);
     attempt.set_request_age_ms(generator_.draw_element<uint32_t>({0, 1, 1000, 1000, 1000, UINT32_MAX}));
     attempt.set_is_bulk(generator_.draw_event(40));
-    payload_bytes = generator_.draw_event(80)
-                        ? model::get_input_shape(version_.manifest).get_element_count() * sizeof(uint32_t)
-                        : generator_.draw_index(100'000);
+    attempt.set_is_probe(generator_.draw_event(10));
+    attempt.set_is_seed(generator_.draw_event(30));
+    const size_t share_bytes = model::get_input_shape(version_.manifest).get_element_count() * sizeof(uint32_t);
+    payload_bytes = generator_.draw_event(20) ? generator_.draw_index(100'000)
+                    : attempt.is_seed()       ? sizeof(Seed::bytes)
+                                              : share_bytes;
   }
   for (const auto& connection : connections_) {
     std::string header = request.SerializeAsString();

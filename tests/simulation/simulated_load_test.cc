@@ -175,7 +175,7 @@ TEST_P(SimulatedLoadTest, RestartedPairStartsExpiringBacklogOneWeightMaskAtATime
   simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s});
   run_until_time(1s);
   for (size_t index = 0; index < 16; ++index) {
-    submit_scan(index, 20s);
+    submit_scan(index, 21s);  // The last second opens the weight masks that are reserved for live scans.
   }
   run_until_time(20100ms);
   const server::Server& leader = *simulation_->get_cluster().get_servers()[0].process->server;

@@ -2,6 +2,7 @@
 
 #include "dealer.pb.h"
 #include "model/digest.h"
+#include "model/input_share.h"
 #include "pipeline/frame.h"
 #include "server/wire_format.h"
 
@@ -271,6 +272,13 @@ void WireChecker::check_dealer_response(const std::string& header, Bytes payload
 void WireChecker::check_client_request(const ConnectionState& connection, const std::string& header, Bytes payload) {
   const auto request = parse_message<wire::ClientRequest>(header);
   check_fresh_randomness(view_as_text(payload), "an input share");
+  if (request.attempt().is_seed()) {
+    Seed seed;
+    TWINFER_CHECK(payload.size() == seed.bytes.size());
+    std::ranges::copy(payload, seed.bytes.begin());
+    const RingArray words = model::expand_input_share(seed, kMinRandomBytes / sizeof(uint32_t));
+    check_fresh_randomness({reinterpret_cast<const char*>(words.data()), kMinRandomBytes}, "a seed's input share");
+  }
   if (request.has_attempt() &&
       !share_holders_.emplace(request.attempt().attempt_id(), connection.peer.organisation).second) {
     report_violation(promise::kPrivate, connection.peer.organisation + " is sent two shares of one attempt");

@@ -50,7 +50,9 @@ struct Attempt {
 struct Pair {
   PairId id = 0;
   double idle_latency_s = 0;
+  double noise_fraction = 0;
   LoadTracker tracker{kDefaultLatencyTarget};
+  OfferAllocator allocator;
   std::deque<Attempt> arrivals;
   std::map<ScanKey, Attempt> scans;
   std::array<double, 2> bundle_counts{kActiveSlotCount, kInactiveSlotCount};
@@ -62,6 +64,7 @@ struct Pair {
   // What the clients have last received.
   TimePoint report_time;
   std::array<PairLoad, 2> loads;
+  std::array<Offers, 2> offers;
   std::set<RequestKey> lagging_keys;
 };
 
@@ -122,6 +125,7 @@ class FleetModel {
     PairState get_state(const Pair& pair, size_t version_index) const {
       PairState state{pair.id, pair.report_time, pair.loads[version_index]};
       state.load->token_count = pair.tracker.count_tokens(name, pair.report_time);
+      state.load->offer_count = pair.offers[version_index].get_count(index);
       return state;
     }
     std::vector<PairState> list_pairs(ModelVersionId version_id) const override {
@@ -168,6 +172,25 @@ class FleetModel {
         subset.try_emplace(model.random_.generate_uint64() % model.pairs_.size(), model.now_ + kConnectTime);
       }
     }
+    void send_demands() {
+      if (requests.empty() && demand_times.empty()) {
+        return;
+      }
+      for (const auto& [pair_id, connect_time] : subset) {
+        Pair& pair = model.pairs_[pair_id];
+        const auto demand_time = demand_times.find(pair_id);
+        if (model.now_ < connect_time || !model.is_usable(pair) ||
+            (demand_time != demand_times.end() && model.now_ < demand_time->second + kReportInterval)) {
+          continue;
+        }
+        if (Demands demands = router.find_demands(pair_id, model.now_); !demands.empty()) {
+          demand_times[pair_id] = model.now_;
+          pair.allocator.set_demands(index, name, std::move(demands), model.now_);
+        } else if (demand_times.erase(pair_id) > 0) {
+          pair.allocator.set_demands(index, name, {}, model.now_);
+        }
+      }
+    }
     void run_step() {
       for (auto next = requests.begin(); next != requests.end() && model.is_expired(next->second);) {
         if (const auto& [key, request] = *next++; request.open_attempt_count == 0) {
@@ -178,6 +201,7 @@ class FleetModel {
         update_subset();
         router.route_requests(model.now_);
       }
+      send_demands();
     }
 
     FleetModel& model;
@@ -186,6 +210,7 @@ class FleetModel {
     Router router;
     std::map<RequestKey, Request> requests;
     std::map<PairId, TimePoint> subset;  // With the time at which the connections are open.
+    std::map<PairId, TimePoint> demand_times;
     std::multiset<PairId> used_ids;
     TimePoint rotation_time;
   };
@@ -255,8 +280,7 @@ class FleetModel {
       Gateway& gateway = gateways_[draw_fraction() * rate < scenario_.scans_per_s ? zipf_(generator_) : kHospitalCount];
       for (size_t scan_count = 1 + generator_() % 3; scan_count > 0; --scan_count) {
         gateway.requests[next_key_] = {.submission_time = now_, .version_index = get_active_version()};
-        gateway.router.add_request(next_key_++, get_version_id(get_active_version()), Priority::kLive, now_,
-                                   now_ + from_seconds(scenario_.deadline_s));
+        gateway.router.add_request(next_key_++, get_version_id(get_active_version()), Priority::kLive, now_);
         open_count_ += gateway.index < kHospitalCount ? 1 : 0;
       }
     }
@@ -334,8 +358,10 @@ class FleetModel {
     admit_attempts(pair);
     if (is_report_due) {
       pair.report_time = now_;
+      pair.noise_fraction = -scenario_.noise_fraction * std::log(1 - random_.generate_fraction());
       for (size_t index = 0; index < (scenario_.has_rollback ? 2 : 1); ++index) {
         pair.loads[index] = get_load(pair, index);
+        pair.offers[index] = pair.allocator.allocate_offers(get_version_id(index), pair.loads[index], now_);
       }
       pair.lagging_keys.clear();
       for (const auto& [scan_key, attempt] : pair.scans) {
@@ -352,8 +378,9 @@ class FleetModel {
       return fault && fault->kind == kind && now_ < get_time(fault->start_s + fault->duration_s) ? fault->factor : 1;
     };
     const double step_s = to_seconds(kStep);
-    const double latency_s = pair.idle_latency_s * (1 + kCpuLatencyFraction * (get_factor(FaultKind::kSlowCpu) - 1)) +
-                             kFlightCount * scenario_.round_trip_s * (get_factor(FaultKind::kLongRoundTrip) - 1) / 2;
+    const double latency_s =
+        pair.idle_latency_s * (1 + pair.noise_fraction + kCpuLatencyFraction * (get_factor(FaultKind::kSlowCpu) - 1)) +
+        kFlightCount * scenario_.round_trip_s * (get_factor(FaultKind::kLongRoundTrip) - 1) / 2;
     double free_bytes = scenario_.link_mbit_s * 1e6 / 8 * step_s / get_factor(FaultKind::kSlowLink);
     for (auto next = pair.scans.begin(); next != pair.scans.end();) {
       auto& [scan_key, attempt] = *next++;

@@ -39,6 +39,8 @@ struct FleetScenario {
   size_t pair_count = 64;
   double link_mbit_s = 1000;
   double round_trip_s = 0.030;
+  // The mean fraction by which hosts and generation slow a scan. Each pair draws it anew at every report.
+  double noise_fraction = 0;
   // Of 40 hospitals with Zipf weights, in studies of 1 to 3 scans.
   double scans_per_s = 20;
   double duration_s = 600;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/input_share.h"
 #include "model/testing/test_models.h"
 #include "wire/load_codec.h"
 
@@ -106,8 +107,18 @@ void FakePair::handle_share(size_t party_index, transport::Connection& connectio
   attempt.header = header;
   attempt.time = loop_.get_time();
   attempt.connections[party_index] = &connection;
-  attempt.shares[party_index].resize(payload.size() / sizeof(uint32_t));
-  std::memcpy(attempt.shares[party_index].data(), payload.data(), payload.size());
+  if (header.is_seed()) {
+    Seed seed;
+    TWINFER_CHECK(payload.size() == seed.bytes.size());
+    std::ranges::copy(payload, seed.bytes.begin());
+    const RingArray share =
+        model::expand_input_share(seed, model::get_input_shape(models_[0].version->manifest).get_element_count());
+    attempt.shares[party_index].assign(share.begin(), share.end());
+    attempt.seed_party_index = party_index;
+  } else {
+    attempt.shares[party_index].resize(payload.size() / sizeof(uint32_t));
+    std::memcpy(attempt.shares[party_index].data(), payload.data(), payload.size());
+  }
   if (attempt.connections[1 - party_index] == nullptr || drops_attempts) {
     return;
   }

@@ -33,6 +33,7 @@ class FakePair {
  public:
   struct ReceivedAttempt {
     wire::Attempt header;
+    std::optional<size_t> seed_party_index;
     TimePoint time;
     std::array<std::vector<uint32_t>, 2> shares;
     std::array<transport::Connection*, 2> connections{};

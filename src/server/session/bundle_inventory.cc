@@ -38,7 +38,7 @@ void BundleInventory::record_demand(ModelVersionId version_id, bool is_unmet) {
     version->second.demand_scans_per_s += 1 / kDemandTimeConstantSeconds;
     version->second.demand_time = session_.server.loop.get_time();
     if (is_unmet) {  // A client that still waits sends a probe within this time.
-      version->second.unmet_demand_end_time = *version->second.demand_time + 2 * admission::kMaxBackoff;
+      version->second.unmet_demand_end_time = *version->second.demand_time + 2 * admission::kProbeInterval;
     }
   }
 }

@@ -1,0 +1,52 @@
+// Divides a pair's spare capacity among the clients whose requests wait for it. The requests stay in the clients, and
+// an offer reserves nothing: it only tells one client to send, so that the others do not race for the same capacity.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "admission/decision.h"
+#include "base/ids.h"
+
+namespace twinfer::admission {
+
+using ClientKey = uint64_t;
+
+enum class Priority { kUrgent, kLive, kBackfill };
+
+// The request of one version that a client would send next.
+struct Demand {
+  Priority priority = Priority::kLive;
+  // Zero for a recent request, which goes before the backlog of an outage or an overload.
+  Duration age{};
+};
+using Demands = std::map<ModelVersionId, Demand>;
+
+// The offers of one report for one version.
+struct Offers {
+  std::map<ClientKey, uint32_t> scan_counts;  // Has every client that waits.
+
+  // Any client may use the spare capacity for which none waits.
+  uint32_t get_count(ClientKey key) const;
+};
+
+class OfferAllocator {
+ public:
+  // Replaces the client's demands. They expire after kLagLimit.
+  void set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now);
+  // Call it once per report and version.
+  Offers allocate_offers(ModelVersionId version_id, PairLoad load, TimePoint now);
+
+ private:
+  struct WaitingClient {
+    std::string hospital_name;
+    Demands demands;
+    TimePoint update_time;
+  };
+
+  std::map<ClientKey, WaitingClient> clients_;
+  std::map<std::string, uint64_t> last_offer_numbers_;  // By hospital.
+  uint64_t offer_number_ = 0;
+};
+
+}  // namespace twinfer::admission

@@ -1,0 +1,60 @@
+#include "admission/offers.h"
+
+#include <gmock/gmock.h>
+
+namespace twinfer::admission {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+class OfferAllocatorTest : public ::testing::Test {
+ protected:
+  // Each client is a hospital. Returns their offers in `report_count` reports.
+  std::vector<uint32_t> count_offers(const std::vector<Demand>& demands, size_t report_count) {
+    std::vector<uint32_t> counts(demands.size());
+    for (size_t index = 0; index < report_count; ++index, now_ += kReportInterval) {
+      for (ClientKey key = 0; key < demands.size(); ++key) {
+        allocator_.set_demands(key, std::to_string(key), {{{}, demands[key]}}, now_);
+      }
+      for (const auto& [key, count] : allocator_.allocate_offers({}, load_, now_).scan_counts) {
+        counts[key] += count;
+      }
+    }
+    return counts;
+  }
+
+  OfferAllocator allocator_;
+  PairLoad load_{.idle_latency = 1s, .scan_time = 300ms, .spare_slot_count = 1};
+  TimePoint now_;
+};
+
+TEST_F(OfferAllocatorTest, OffersEqualTheSpareCapacity) {
+  load_.spare_slot_count = 10;
+  EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(2, 2));
+  load_.backlog = 1100ms;
+  EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(0, 0));
+}
+
+TEST_F(OfferAllocatorTest, BackfillWaitsForAnotherHospitalsLateScans) {
+  EXPECT_THAT(count_offers({{Priority::kBackfill, 1h}, {Priority::kLive, 10s}}, 20), ElementsAre(0, 20));
+}
+
+TEST_F(OfferAllocatorTest, UrgentThenRecentThenOldestRequestsGetThreeOfFourOffers) {
+  EXPECT_THAT(count_offers({{Priority::kLive, 0s}, {Priority::kUrgent, 1min}}, 20), ElementsAre(5, 15));
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min}, {Priority::kLive, 0s}}, 20), ElementsAre(5, 15));
+  EXPECT_THAT(count_offers({{Priority::kLive, 1min}, {Priority::kLive, 2min}}, 20), ElementsAre(5, 15));
+}
+
+TEST_F(OfferAllocatorTest, HospitalsWithRecentRequestsAlternate) {
+  EXPECT_THAT(count_offers({{}, {}, {}}, 21), ElementsAre(7, 7, 7));
+}
+
+TEST_F(OfferAllocatorTest, DemandOfASilentClientExpires) {
+  count_offers({{}}, 1);
+  EXPECT_EQ(allocator_.allocate_offers({}, load_, now_).get_count(1), 0);
+  EXPECT_EQ(allocator_.allocate_offers({}, load_, now_ + kLagLimit).get_count(1), kUnlimitedOfferCount);
+}
+
+}  // namespace
+}  // namespace twinfer::admission
