@@ -5,6 +5,20 @@
 #include "base/check.h"
 
 namespace twinfer::admission {
+namespace {
+
+Decision decide_spare_admission(const PairLoad& load) {
+  if (load.spare_slot_count == 0) {
+    constexpr std::array kByResource{Decision::kNoBundle, Decision::kNoMemory, Decision::kScanLimit};
+    return kByResource.at(static_cast<size_t>(load.scarcest_resource));
+  }
+  if (load.backlog <= load.get_spare_backlog() && load.offer_count > 0) {
+    return Decision::kAdmitSpare;
+  }
+  return Decision::kBacklog;
+}
+
+}  // namespace
 
 void PairLoad::set_resources(const ResourceLevels& levels) {
   std::array<std::pair<size_t, size_t>, std::tuple_size_v<ResourceLevels>> counts;  // Spare, then free.
@@ -30,18 +44,25 @@ void PairLoad::add_scans(uint32_t scan_count) {
 }
 
 Decision decide_admission(const PairLoad& load, const AttemptClass& attempt) {
+  if (attempt.is_probe) {  // The cause is what runs out first.
+    PairLoad full_load = load;
+    full_load.add_scans(count_spare_scans(load));
+    return decide_spare_admission(full_load);
+  }
   const bool is_timely = !attempt.is_bulk && attempt.age <= load.get_slack();
   if (is_timely && load.slot_count > 0 && load.token_count > 0) {
     return Decision::kAdmitLive;
   }
-  if (load.spare_slot_count == 0) {
-    constexpr std::array kByResource{Decision::kNoBundle, Decision::kNoMemory, Decision::kScanLimit};
-    return kByResource.at(static_cast<size_t>(load.scarcest_resource));
+  const Decision decision = decide_spare_admission(load);
+  return is_timely && decision == Decision::kBacklog ? Decision::kNoToken : decision;
+}
+
+uint32_t count_spare_scans(PairLoad load) {
+  uint32_t count = 0;
+  for (; is_admitted(decide_spare_admission(load)); ++count) {
+    load.add_scans(1);
   }
-  if (load.backlog <= load.get_spare_backlog() && load.offer_count > 0 && !attempt.is_probe) {
-    return Decision::kAdmitSpare;
-  }
-  return is_timely ? Decision::kNoToken : Decision::kBacklog;
+  return count;
 }
 
 std::string_view describe_refusal(Decision decision) {

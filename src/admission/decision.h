@@ -53,7 +53,7 @@ struct AttemptClass {
 };
 
 enum class Decision {
-  kAdmitLive,  // Takes a token.
+  kAdmitLive,  // On a token.
   kAdmitSpare,
   kNoBundle,
   kNoMemory,
@@ -67,6 +67,8 @@ inline bool is_admitted(Decision decision) {
 }
 
 Decision decide_admission(const PairLoad& load, const AttemptClass& attempt);
+// The bulk scans that the pair would admit now.
+uint32_t count_spare_scans(PairLoad load);
 // Requires a refusal.
 std::string_view describe_refusal(Decision decision);
 

@@ -88,12 +88,12 @@ Duration LoadTracker::get_penalty(TimePoint now) const {
 
 void LoadTracker::record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                                   const ScanCost& cost, TimePoint now) {
-  if (attempt.is_bulk || decision == Decision::kAdmitSpare || count_tokens(hospital_name, now) == 0) {
+  if (attempt.is_bulk || (!is_admitted(decision) && count_tokens(hospital_name, now) == 0)) {
     return;
   }
   update_credit(now);
   TokenBucket& bucket = buckets_[hospital_name];
-  if (decision != Decision::kAdmitLive) {
+  if (!is_admitted(decision)) {
     bucket.competition_end_time = now + latency_target_;
     return;
   }
@@ -101,7 +101,7 @@ void LoadTracker::record_decision(const std::string& hospital_name, const Attemp
   const double missing_count =
       bucket.full_credit_bytes > credit_bytes_ ? (bucket.full_credit_bytes - credit_bytes_) / bucket.token_bytes : 0;
   bucket.token_bytes = std::max(cost.online_bytes + cost.supply_bytes, 1.0);
-  bucket.full_credit_bytes = credit_bytes_ + (missing_count + 1) * bucket.token_bytes;
+  bucket.full_credit_bytes = credit_bytes_ + std::min<double>(missing_count + 1, kStudyScanCount) * bucket.token_bytes;
 }
 
 void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {

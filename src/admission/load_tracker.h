@@ -43,7 +43,8 @@ class LoadTracker {
   bool is_lagging(ScanKey key) const { return scans_.at(key).is_lagging; }
   Duration get_penalty(TimePoint now) const;
 
-  // Takes the hospital's token for kAdmitLive. After a refusal despite a token, the hospital counts as a competitor.
+  // A live scan takes what remains of a token also on spare capacity, so a flood that gets more than its guaranteed
+  // rate has none. After a refusal despite a token, the hospital counts as a competitor.
   void record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                        const ScanCost& cost, TimePoint now);
   void start_scan(ScanKey key, const ScanCost& cost, TimePoint now);

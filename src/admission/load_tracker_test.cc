@@ -175,6 +175,16 @@ TEST_F(LoadTrackerTest, SlowModelAddsNoBacklogForAFastOne) {
   EXPECT_EQ(tracker_.get_load(fast_cost, now_).backlog, 0s);
 }
 
+TEST_F(LoadTrackerTest, LiveScansOnSpareCapacityUseUpTheTokensAndBulkScansDoNot) {
+  measure_profile();
+  for (int index = 0; index < 20; ++index, now_ += 2 * get_load().scan_time) {
+    tracker_.record_decision("flood", {}, Decision::kAdmitSpare, cost_, now_);
+    tracker_.record_decision("backfill", {.is_bulk = true}, Decision::kAdmitSpare, cost_, now_);
+  }
+  EXPECT_EQ(tracker_.count_tokens("flood", now_), 0);
+  EXPECT_EQ(tracker_.count_tokens("backfill", now_), kStudyScanCount);
+}
+
 TEST_F(LoadTrackerTest, TokensReturnAtAQuarterOfTheRateOrAtAnEqualPartOfIt) {
   measure_profile();
   const Duration scan_time = get_load().scan_time;

@@ -17,7 +17,7 @@ void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name
   clients_[key] = {hospital_name, std::move(demands), now};
 }
 
-Offers OfferAllocator::allocate_offers(ModelVersionId version_id, PairLoad load, TimePoint now) {
+Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now) {
   std::erase_if(clients_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
   Offers offers;
   for (const auto& [key, client] : clients_) {
@@ -35,7 +35,7 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, PairLoad load,
                       offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),
                       last_offer_numbers_[client.hospital_name]);
   };
-  for (; !offers.scan_counts.empty() && is_admitted(decide_admission(load, {.is_bulk = true})); load.add_scans(1)) {
+  for (uint32_t count = offers.scan_counts.empty() ? 0 : count_spare_scans(load); count > 0; --count) {
     auto& [key, scan_count] = *std::ranges::min_element(offers.scan_counts, {}, get_rank);
     ++scan_count;
     last_offer_numbers_[clients_.at(key).hospital_name] = ++offer_number_;

@@ -35,7 +35,7 @@ class OfferAllocator {
   // Replaces the client's demands. They expire after kLagLimit.
   void set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now);
   // Call it once per report and version.
-  Offers allocate_offers(ModelVersionId version_id, PairLoad load, TimePoint now);
+  Offers allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now);
 
  private:
   struct WaitingClient {

@@ -1,4 +1,4 @@
-// Every constant of the scheduling policy. None describes a link, a machine or a model: those are measured.
+// Every constant of the scheduling policy. Only the two pacing rates describe a link, and none a machine or a model.
 // journal/scheduling.md has the experiments.
 #pragma once
 
@@ -45,8 +45,24 @@ inline constexpr size_t kRequestsPerExtraPair = 2;
 // A client with requests replaces its costliest unused pair at this interval, which is 10 times a TLS handshake.
 inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 
+// Supply.
+
+// The time constant of a version's demand: several scans of a pair at the customer's peak.
+inline constexpr Duration kDemandDecayTime = std::chrono::seconds(5);
+// The pool holds at least this much consumption, which is about the time that an order takes.
+inline constexpr Duration kBufferedTime = std::chrono::seconds(1);
+// A refill may take this fraction of the time in which the demand would drain the pool to this fraction of its target.
+inline constexpr double kRefillFraction = 0.5;
+// A slower refill would gain nothing. A faster one fills a slow network's queues anyway, so it is not paced.
+inline constexpr double kMinPacedBytesPerSecond = 25e6;
+inline constexpr double kMaxPacedBytesPerSecond = 75e6;
+
 // Derived values.
 
+// The least demand of an active version: a quarter of what one scan adds.
+inline constexpr double kIdleScansPerSecond = 0.25 / std::chrono::duration<double>(kDemandDecayTime).count();
+// The longest time over which the transfer of a bundle is spread.
+inline constexpr Duration kMaxRefillDuration = kDefaultLatencyTarget;
 // One offer in this many ignores the requests' age and urgency, so that no flood starves another hospital's backlog.
 inline constexpr auto kRoundRobinOfferInterval = static_cast<uint64_t>(1 / kTokenRateFraction);
 // A client's subset of the fleet without any request: one study and one faulty pair.

@@ -220,10 +220,8 @@ void Client::request_routing() {
 void Client::route_requests() {
   router_.route_requests(loop_.get_time());
   for (PairChannel* channel : pool_.get_channels()) {
-    if (channel->is_demand_due()) {
-      channel->send_demands(channel->is_usable() ? router_.find_demands(channel->get_pair().id, loop_.get_time())
-                                                 : admission::Demands());
-    }
+    channel->send_demands(channel->is_usable() ? router_.find_demands(channel->get_pair().id, loop_.get_time())
+                                               : admission::Demands());
   }
 }
 

@@ -122,7 +122,9 @@ bool PairChannel::supports_fleet_messages(Party party) const {
 }
 
 void PairChannel::send_demands(const admission::Demands& demands) {
-  if ((demand_time_ || !demands.empty()) && supports_fleet_messages(Party::kLeader)) {
+  const bool is_due = demand_time_ ? demands.empty() || loop_.get_time() - *demand_time_ >= admission::kReportInterval
+                                   : !demands.empty();
+  if (is_due && supports_fleet_messages(Party::kLeader)) {
     wire::ClientRequest request;
     *request.mutable_demands() = encode_demands(demands);
     send_request(Party::kLeader, request);

@@ -72,8 +72,7 @@ class PairChannel {
   std::vector<ModelVersionId> list_servable_versions() const;
   bool supports_fleet_messages(Party party) const;
 
-  // False until admission::kReportInterval after the leader was last sent a demand.
-  bool is_demand_due() const { return !demand_time_ || loop_.get_time() - *demand_time_ >= admission::kReportInterval; }
+  // Sends the first demand and the end of all demands at once, and otherwise one update per admission::kReportInterval.
   void send_demands(const admission::Demands& demands);
 
   // The server that gets its share as a seed: the one with the longer handshake, which takes a fixed number of round

@@ -9,6 +9,10 @@ namespace {
 constexpr size_t kMaxPendingRequestCount = 8;
 constexpr Duration kResponseTimeout = std::chrono::seconds(60);
 constexpr int kMaxAttemptCount = 3;
+constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
+constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
+// An activation does not wait for the slowest of this many pairs, which clients then avoid.
+constexpr size_t kPairsPerUnpreparedPair = 8;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
@@ -39,14 +43,15 @@ Publisher::Publisher(EventLoop& loop, transport::Network& network, const std::ve
   }
 }
 
-void Publisher::run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done) {
+void Publisher::run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done,
+                               const std::function<bool(const Server&)>& is_skipped) {
   TWINFER_CHECK(!on_servers_done_);
   start_server_ = std::move(start);
   on_servers_done_ = std::move(on_done);
   report_ = {};
   for (Server& server : servers_) {
     server = {{server.pair_id, server.party_index}, server.endpoint};
-    connect_server(server);
+    is_skipped&& is_skipped(server) ? finish_server(server, {}) : connect_server(server);
   }
 }
 
@@ -65,6 +70,7 @@ void Publisher::connect_server(Server& server) {
 
 void Publisher::finish_server(Server& server, const Status& status) {
   server.link.reset();
+  server.poll_timer.reset();
   if (status.is_ok()) {
     ++report_.server_counts[server.party_index];
   } else if (server.was_connected && is_transient(status.get_error().code) && server.attempt_count < kMaxAttemptCount) {
@@ -228,8 +234,50 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
     post_error(record.get_error(), std::move(on_done));
     return;
   }
-  outgoing_records_ = {model::sign_lifecycle_record(*record, signer_)};
-  distribute_records([this, record = *record, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
+  const auto is_replaced = [&](const auto& entry) {
+    return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
+  };
+  if (record->kind != model::RecordKind::kActivation || std::ranges::none_of(listing.versions, is_replaced)) {
+    send_change(*record, std::move(on_done));
+    return;
+  }
+  prepare_activation(
+      listing.versions.at(record->version_id), record->version_id,
+      [this, record = *record, on_done = std::move(on_done)]() mutable { send_change(record, std::move(on_done)); });
+}
+
+// A failure costs only latency, so the activation follows in any case.
+void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId version_id, Task on_done) {
+  const TimePoint deadline = loop_.get_time() + kPreparationTimeout;
+  run_on_servers([=, this](Server& server) { poll_preparation(server, version_id, deadline); },
+                 [on_done = std::move(on_done)](const ServerReport& /*report*/) mutable { on_done(); },
+                 [&](const Server& server) {
+                   return server.party_index != get_party_index(Party::kLeader) ||
+                          std::ranges::count(status.ready_pair_ids, server.pair_id) == 0;
+                 });
+}
+
+void Publisher::poll_preparation(Server& server, ModelVersionId version_id, TimePoint deadline) {
+  wire::VendorRequest request;
+  request.set_version_id_to_prepare(version_id.to_bytes());
+  server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
+    const size_t open_count =
+        std::ranges::count_if(servers_, [](const Server& entry) { return entry.link != nullptr; });
+    if (response.is_prepared() || loop_.get_time() >= deadline ||
+        open_count * kPairsPerUnpreparedPair <= servers_.size() / 2) {
+      finish_server(server, {});
+      return;
+    }
+    server.poll_timer = std::make_unique<Lifetime>();
+    loop_.post_after(kPreparationPollInterval, server.poll_timer->bind_callback([=, this, &server] {
+      poll_preparation(server, version_id, deadline);
+    }));
+  });
+}
+
+void Publisher::send_change(const model::LifecycleRecord& record, ReportCallback on_done) {
+  outgoing_records_ = {model::sign_lifecycle_record(record, signer_)};
+  distribute_records([this, record, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && record.kind == model::RecordKind::kRetirement) {
       report->retaining_server_count = std::ranges::count_if(servers_, [&](const Server& server) {
         return std::ranges::count(server.inventory.versions(), record.version_id.to_bytes(),

@@ -42,7 +42,8 @@ class Publisher {
 
   // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
   // the name of its version. `change.sequence` is a minimum. It should be the wall-clock time, which orders the record
-  // after those that only unreachable servers hold.
+  // after those that only unreachable servers hold. An activation that replaces another version first waits, for at
+  // most 30 s, until the pairs have bundles of the new one.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
   // there is none. Without `includes_revoked`, it skips those of a revoked certificate, and then fails and names them.
@@ -52,6 +53,7 @@ class Publisher {
   struct Server : ServerInventory {
     config::Endpoint endpoint;
     std::unique_ptr<transport::ModelStoreLink> link;
+    std::unique_ptr<Lifetime> poll_timer;
     int attempt_count = 0;
     bool was_connected = false;
     size_t sent_count = 0;  // Bytes of the share, or records.
@@ -59,7 +61,12 @@ class Publisher {
     bool has_superseding_record = false;
   };
 
-  void run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done);
+  // A server for which `is_skipped` returns true counts as a success.
+  void run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done,
+                      const std::function<bool(const Server&)>& is_skipped = nullptr);
+  void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Task on_done);
+  void poll_preparation(Server& server, ModelVersionId version_id, TimePoint deadline);
+  void send_change(const model::LifecycleRecord& record, ReportCallback on_done);
   void connect_server(Server& server);
   void finish_server(Server& server, const Status& status);
   void begin_upload(Server& server);

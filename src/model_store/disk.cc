@@ -65,6 +65,8 @@ class DirectoryDisk final : public ModelDisk {
       }
       done += count;
     }
+    // Starts the writeback, so that no sync of the ledger waits behind a whole share. commit_file() reports any error.
+    sync_file_range(descriptor, offset, bytes.size(), SYNC_FILE_RANGE_WRITE);
     return {};
   }
 

@@ -135,6 +135,11 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
                         chunk.is_ok() ? send_response(peer_id, response, *std::move(chunk))
                                       : send_response(peer_id, make_response(chunk.get_error()));
                       }));
+  } else if (request.has_version_id_to_prepare()) {
+    TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
+    wire::VendorResponse response;
+    response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
+    send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,
                              peer.role == identity::Role::kVendor ? std::optional(peer.organisation) : std::nullopt);

@@ -16,8 +16,14 @@ class ModelService {
   static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 
-  ModelService(EventLoop& loop, ModelStore& store, std::string organisation)
-      : loop_(loop), store_(store), organisation_(std::move(organisation)) {}
+  // `prepare_activation` returns whether the vendor need not wait any longer.
+  ModelService(
+      EventLoop& loop, ModelStore& store, std::string organisation,
+      Callback<bool(ModelVersionId)> prepare_activation = [](ModelVersionId) { return true; })
+      : loop_(loop),
+        store_(store),
+        organisation_(std::move(organisation)),
+        prepare_activation_(std::move(prepare_activation)) {}
 
   bool serves_peer(const identity::Identity& peer) const;
 
@@ -39,6 +45,7 @@ class ModelService {
   EventLoop& loop_;
   ModelStore& store_;
   std::string organisation_;
+  Callback<bool(ModelVersionId)> prepare_activation_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
 };

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
+// Well below the timeout of a server that copies a share.
+constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
@@ -45,6 +47,19 @@ void ModelStore::run_on_disk(Work work, Completion on_done) {
         on_done(std::move(result));
         start_next_operation();
       }));
+}
+
+template <typename T>
+Callback<void(Result<T>)> ModelStore::pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done) {
+  return [this, byte_count, on_done = std::move(on_done)](Result<T> result) mutable {
+    const TimePoint now = loop_.get_time();
+    const Duration duration = from_seconds(static_cast<double>(byte_count) / limits_.get_transfer_bytes_per_s());
+    transfer_end_time_ = std::min(std::max(transfer_end_time_, now) + duration, now + kMaxChunkDelay);
+    loop_.post_after(transfer_end_time_ - now,
+                     lifetime_.bind_callback([on_done = std::move(on_done), result = std::move(result)]() mutable {
+                       on_done(std::move(result));
+                     }));
+  };
 }
 
 void ModelStore::start_next_operation() {
@@ -309,12 +324,13 @@ void ModelStore::write_chunk(ModelVersionId version_id, size_t offset, Buffer ch
                             "a chunk of {} bytes at offset {} exceeds the announced {} bytes", chunk.size(), offset,
                             size);
         }
+        ProgressCallback on_written = pace_completion(chunk.size(), std::move(on_done));
         run_on_disk(
             [version_id, offset, chunk = std::move(chunk)](ModelDisk& disk) -> Result<wire::UploadProgress> {
               TWINFER_RETURN_IF_ERROR(disk.write_at(get_partial_name(version_id), offset, chunk));
               return make_progress(offset + chunk.size(), false);
             },
-            std::move(on_done));
+            std::move(on_written));
         return {};
       });
 }
@@ -382,19 +398,25 @@ void ModelStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<v
     if (entry == share_byte_counts_.end() || offset >= entry->second) {
       return make_error(ErrorCode::kNotFound, "no share of version {} has the offset {}", version_id.to_hex(), offset);
     }
+    const size_t byte_count = std::min(entry->second - offset, model::kUploadChunkBytes);
     run_on_disk(
-        [version_id, offset, byte_count = entry->second - offset](ModelDisk& disk) -> Result<Buffer> {
-          Buffer chunk(std::min(byte_count, model::kUploadChunkBytes));
+        [version_id, offset, byte_count](ModelDisk& disk) -> Result<Buffer> {
+          Buffer chunk(byte_count);
           TWINFER_RETURN_IF_ERROR(disk.read_at(get_share_name(version_id), offset, chunk));
           return chunk;
         },
-        std::move(on_done));
+        pace_completion(byte_count, std::move(on_done)));
     return {};
   });
 }
 
 bool ModelStore::lacks_version(const std::string& model_name, ModelVersionId version_id) const {
   return !share_byte_counts_.contains(version_id) && check_not_retired(model_name, version_id).is_ok();
+}
+
+bool ModelStore::is_owner(const std::string& organisation, ModelVersionId version_id) const {
+  const auto model = catalog_.find_version(version_id);
+  return model != nullptr && catalog_.get_records().find_owner(model->version->manifest.name) == organisation;
 }
 
 bool ModelStore::is_activated(const std::string& model_name, ModelVersionId version_id) const {

@@ -2,6 +2,7 @@
 // for a retirement, durable: a retirement takes effect even on a full disk.
 #pragma once
 
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <map>
@@ -28,6 +29,8 @@ struct ModelStoreLimits {
   protocol::Mode mode = protocol::Mode::kDealer;
   PlanLimits plan;
   ModelCheck check_model = [](const ServedModels& /*models*/) { return Status(); };
+  // The present limit for all chunks that are written or read. Called on the event loop.
+  std::function<double()> get_transfer_bytes_per_s = [] { return HUGE_VAL; };
 };
 
 // Used on the server's event loop. Operations run one at a time, in the order of the calls. Each calls `on_done` once,
@@ -57,6 +60,8 @@ class ModelStore {
   void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
   // Whether the version is neither stored nor retired.
   bool lacks_version(const std::string& model_name, ModelVersionId version_id) const;
+  // False for a version that is not stored.
+  bool is_owner(const std::string& organisation, ModelVersionId version_id) const;
   bool is_activated(const std::string& model_name, ModelVersionId version_id) const;
 
   // Verifies the vendor's signature and ownership, makes the record durable and applies it. A superseded record
@@ -81,6 +86,9 @@ class ModelStore {
   void enqueue_operation(Completion on_done, Start start);
   template <typename Work, typename Completion>
   void run_on_disk(Work work, Completion on_done);
+  // Delays `on_done` until `byte_count` more bytes are within the transfer rate.
+  template <typename T>
+  Callback<void(Result<T>)> pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done);
   void start_next_operation();
 
   void load_contents();
@@ -120,6 +128,7 @@ class ModelStore {
   std::set<ModelVersionId> deleted_version_ids_;      // Their files are still on the disk.
   std::map<std::string, std::string> unsaved_files_;  // Retirements and retention times, by file name.
   bool is_maintenance_scheduled_ = false;
+  TimePoint transfer_end_time_;
   Lifetime lifetime_;
 };
 

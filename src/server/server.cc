@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 #include "protocol/plan_memory.h"
 #include "server/model_admission.h"
 #include "supply/known_answer.h"
@@ -13,6 +15,8 @@ namespace {
 constexpr Duration kDrainPollInterval = std::chrono::milliseconds(20);
 // A prepared model takes a few times the size of its share file, and all stored versions are in memory.
 constexpr size_t kMemoryPerShareByte = 6;
+// Of `link_rate_mbit_s`, for uploads and copies of shares while scans run. They may use the same network interface.
+constexpr double kShareTransferFraction = 0.125;
 
 pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
   pipeline::Options options;
@@ -48,8 +52,17 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
            .plan = {get_pipeline_options(config_), protocol::get_max_plan_bytes(config_.node.memory_limit_bytes),
                     config_.node.cluster.link},
            .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters,
-                                             resources.workers.get_thread_count())}),
-      model_service_(resources.loop, model_store_, config_.node.identity.organisation),
+                                             resources.workers.get_thread_count()),
+           .get_transfer_bytes_per_s =
+               [this] {
+                 return report_load().running_scan_count() == 0
+                            ? HUGE_VAL
+                            : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
+               }}),
+      model_service_(resources.loop, model_store_, config_.node.identity.organisation,
+                     [this](ModelVersionId version_id) {
+                       return !check_readiness().is_ok() || session_->prepare_activation(version_id);
+                     }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),

@@ -117,6 +117,33 @@ TEST_F(FleetEventTest, RestartedPairsRefill) {
   expect_p99_within_target(simulate_fleet(scenario_, kSeedCount));
 }
 
+// The spare capacity of 14 scans/s serves the 240 waiting scans in 17 s, but only in the order of their ages.
+TEST_F(FleetEventTest, NoRequestExpiresAfterACutOfTwoThirdsOfItsDeadline) {
+  expect_p99_within_target(
+      simulate_fleet({.pair_count = 4,
+                      .scans_per_s = 12,
+                      .duration_s = 60,
+                      .measure_start_s = 40,
+                      .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 15, .duration_s = 20}}},
+                     kSeedCount));
+}
+
+// The model has no uploads. Every pair loses what they and the prefill may take: 32.5% of the link, and half the CPU.
+TEST_F(FleetEventTest, LargerModelIsPublished) {
+  for (const auto& [kind, factor] : {std::pair(FaultKind::kSlowLink, 1 / (1 - 0.325)), {FaultKind::kSlowCpu, 2}}) {
+    scenario_.faults.push_back({.kind = kind, .start_s = 30, .duration_s = 60, .factor = factor});
+  }
+  expect_p99_within_target(simulate_fleet(scenario_, kSeedCount));
+}
+
+TEST_F(FleetEventTest, NoisyHostsCauseFewSecondAttempts) {
+  scenario_.mode = kWithoutDealers;
+  scenario_.noise_fraction = 0.4;
+  const FleetOutcome outcome = simulate_fleet(scenario_, kSeedCount);
+  expect_p99_within_target(outcome);
+  EXPECT_LE(outcome.attempts_per_result, 1.01);
+}
+
 TEST_F(FleetEventTest, EveryPairServesAfterAFlood) {
   scenario_.flood_scans_per_s = 256;
   scenario_.flood_end_s = 70;

@@ -71,6 +71,24 @@ TEST_P(SimulatedLoadTest, BurstIsDelayedAndNotRefused) {
             has_mask_per_scan() && scenario_.seed != 0 ? 1.25 * get_quantile(summary.succeeded_s, 0) : 3);
 }
 
+TEST_P(SimulatedLoadTest, PublicationAndActivationMakeNoScanLate) {
+  start_simulation();
+  const Duration interval = from_seconds(2 / get_capacity_scans_per_s());
+  for (size_t index = 0; get_time() < start_time_ + 30s; ++index) {
+    if (index == 8) {
+      simulation_->get_vendor().release_version(/*retires_first_version=*/false);
+    }
+    submit_scan(index % 4);
+    simulation_->run_for(interval);
+  }
+  run_until_time(35s);
+  const Summary summary = summarize_requests(0s, 30s);
+  EXPECT_EQ(summary.get_miss_count(), 0);
+  EXPECT_LE(get_quantile(summary.succeeded_s, 1), 2);
+  const auto& history = simulation_->get_hospital(0).get_history();
+  EXPECT_NE(history.front().version_id, history.back().version_id);
+}
+
 TEST_P(SimulatedLoadTest, LongerRoundTripCausesNoRefusals) {
   start_simulation();
   schedule_load(0.7 * get_capacity_scans_per_s(), 0s, 70s);

@@ -60,7 +60,7 @@ struct Pair {
   TimePoint resume_time;
   TimePoint last_scan_time;
   std::optional<TimePoint> session_end_time;
-  std::optional<Fault> slowdown;
+  std::map<FaultKind, Fault> slowdowns;
   // What the clients have last received.
   TimePoint report_time;
   std::array<PairLoad, 2> loads;
@@ -173,20 +173,18 @@ class FleetModel {
       }
     }
     void send_demands() {
-      if (requests.empty() && demand_times.empty()) {
+      if (requests.empty() && demand_pair_ids.empty()) {
         return;
       }
       for (const auto& [pair_id, connect_time] : subset) {
         Pair& pair = model.pairs_[pair_id];
-        const auto demand_time = demand_times.find(pair_id);
-        if (model.now_ < connect_time || !model.is_usable(pair) ||
-            (demand_time != demand_times.end() && model.now_ < demand_time->second + kReportInterval)) {
+        if (model.now_ < connect_time || !model.is_usable(pair)) {
           continue;
         }
         if (Demands demands = router.find_demands(pair_id, model.now_); !demands.empty()) {
-          demand_times[pair_id] = model.now_;
+          demand_pair_ids.insert(pair_id);
           pair.allocator.set_demands(index, name, std::move(demands), model.now_);
-        } else if (demand_times.erase(pair_id) > 0) {
+        } else if (demand_pair_ids.erase(pair_id) > 0) {
           pair.allocator.set_demands(index, name, {}, model.now_);
         }
       }
@@ -210,7 +208,7 @@ class FleetModel {
     Router router;
     std::map<RequestKey, Request> requests;
     std::map<PairId, TimePoint> subset;  // With the time at which the connections are open.
-    std::map<PairId, TimePoint> demand_times;
+    std::set<PairId> demand_pair_ids;
     std::multiset<PairId> used_ids;
     TimePoint rotation_time;
   };
@@ -260,7 +258,7 @@ class FleetModel {
           continue;
         }
         if (fault.kind > FaultKind::kPowerLoss) {
-          pair.slowdown = fault;
+          pair.slowdowns[fault.kind] = fault;
           continue;
         }
         pair.resume_time = now_ + duration;
@@ -374,8 +372,10 @@ class FleetModel {
 
   void advance_scans(Pair& pair) {
     const auto get_factor = [&](FaultKind kind) {
-      const std::optional<Fault>& fault = pair.slowdown;
-      return fault && fault->kind == kind && now_ < get_time(fault->start_s + fault->duration_s) ? fault->factor : 1;
+      const auto fault = pair.slowdowns.find(kind);
+      return fault != pair.slowdowns.end() && now_ < get_time(fault->second.start_s + fault->second.duration_s)
+                 ? fault->second.factor
+                 : 1;
     };
     const double step_s = to_seconds(kStep);
     const double latency_s =

@@ -8,16 +8,8 @@ namespace twinfer::server {
 namespace {
 
 using namespace std::chrono_literals;
+using admission::VersionState;
 
-constexpr double kDemandTimeConstantSeconds = 5;
-// The demand that a loaded version has at least, so that idle versions share the pool equally.
-constexpr double kIdleDemandScansPerSecond = 0.05;
-// The pool grows beyond pool_bundle_count to hold this much consumption. Refused attempts need no bundle.
-constexpr double kBufferSeconds = 1;
-// Running scans may hold this share of the pool's target in bundles before any order is deferred.
-constexpr double kRunningCorrectionShare = 0.25;
-// Orders for this many slots, or half of them, are never deferred, so that new scans find a bundle.
-constexpr size_t kMinOrderableSlotCount = 4;
 constexpr size_t kMaxPrefilledVersionCount = 4;
 constexpr Duration kIdleTimeout = 10min;
 constexpr Duration kLoadRetryDelay = 200ms;
@@ -35,7 +27,7 @@ BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& me
 
 void BundleInventory::record_demand(ModelVersionId version_id, bool is_unmet) {
   if (const auto version = versions_.find(version_id); version != versions_.end()) {
-    version->second.demand_scans_per_s += 1 / kDemandTimeConstantSeconds;
+    version->second.demand_scans_per_s += 1 / to_seconds(admission::kDemandDecayTime);
     version->second.demand_time = session_.server.loop.get_time();
     if (is_unmet) {  // A client that still waits sends a probe within this time.
       version->second.unmet_demand_end_time = *version->second.demand_time + 2 * admission::kProbeInterval;
@@ -43,20 +35,37 @@ void BundleInventory::record_demand(ModelVersionId version_id, bool is_unmet) {
   }
 }
 
-void BundleInventory::record_consumption() { consumed_bundles_per_s_ += 1 / kDemandTimeConstantSeconds; }
+void BundleInventory::record_consumption() { consumed_bundles_per_s_ += 1 / to_seconds(admission::kDemandDecayTime); }
+
+bool BundleInventory::prepare_activation(ModelVersionId version_id) {
+  update_demand();
+  const auto entry = versions_.find(version_id);
+  if (entry == versions_.end() || entry->second.state == VersionState::kActive || !check_version(version_id).is_ok()) {
+    return true;
+  }
+  Version& version = entry->second;
+  version.demand_time = session_.server.loop.get_time();
+  if (std::exchange(version.state, VersionState::kActivating) != VersionState::kActivating) {
+    return false;  // The next refill raises the target.
+  }
+  if (version.pool == nullptr) {
+    return *version.demand_time < version.next_prefill_time;
+  }
+  const VersionPool& pool = *version.pool;
+  if (memory_.get_free_bytes() < pool.get_model().get_minimum_memory_bytes()) {
+    return pool.get_opened_count() == pool.get_slot_count();
+  }
+  // Scans that wait for bundles take most of the supply, so only the weight mask is worth the wait.
+  const bool is_overloaded =
+      std::ranges::any_of(versions_, [](const auto& other) { return other.second.has_unmet_demand; });
+  return pool.get_opened_count() >= std::max<size_t>(is_overloaded ? 0 : version.plan.target_slot_count, 1);
+}
 
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
   update_demand();
   update_loaded_versions();
-  set_targets();
-  limit_orders(running_bundle_bytes);
+  update_plans(running_bundle_bytes);
   reclaim_memory();
-  for (auto& [version_id, version] : versions_) {
-    if (version.pool != nullptr) {
-      version.pool->pace_refill(version.target_slot_count, version.demand_scans_per_s + kIdleDemandScansPerSecond,
-                                !version.is_active && version.demand_scans_per_s == 0);
-    }
-  }
   return order_bundles();
 }
 
@@ -73,17 +82,21 @@ void BundleInventory::update_demand() {
       entry->second.demand_time = update_time_ ? std::optional(now) : std::nullopt;
     }
   }
-  const double decay = std::exp(-to_seconds(now - update_time_.value_or(now)) / kDemandTimeConstantSeconds);
+  const double decay =
+      std::exp(-to_seconds(now - update_time_.value_or(now)) / to_seconds(admission::kDemandDecayTime));
   update_time_ = now;
   consumed_bundles_per_s_ *= decay;
   for (auto& [version_id, version] : versions_) {
     const auto served = catalog.find_version(version_id);
     version.demand_scans_per_s *= decay;
     version.has_unmet_demand = served != nullptr && now < version.unmet_demand_end_time;
-    version.is_retired = served == nullptr;
-    version.is_active = served != nullptr && catalog.is_active(*served);
-    version.is_in_use =
-        served != nullptr && (version.is_active || (version.demand_time && now - *version.demand_time < kIdleTimeout));
+    const bool is_requested = version.demand_time && now - *version.demand_time < kIdleTimeout;
+    if (served == nullptr || catalog.is_active(*served)) {
+      version.state = served == nullptr ? VersionState::kRetired : VersionState::kActive;
+    } else if (version.state != VersionState::kActivating || !is_requested) {
+      version.state = VersionState::kStandby;
+    }
+    version.is_in_use = served != nullptr && (version.state == VersionState::kActive || is_requested);
   }
 }
 
@@ -98,16 +111,17 @@ void BundleInventory::update_loaded_versions() {
       }
       continue;
     }
-    const bool may_prefill =
-        version.is_in_use && loaded_count < kMaxPrefilledVersionCount && now >= version.next_prefill_time;
-    if (!version.is_loading && !version.is_retired && now >= version.next_load_time &&
+    const bool may_prefill = version.is_in_use &&
+                             (loaded_count < kMaxPrefilledVersionCount || version.state == VersionState::kActivating) &&
+                             now >= version.next_prefill_time;
+    if (!version.is_loading && version.state != VersionState::kRetired && now >= version.next_load_time &&
         (version.has_unmet_demand || may_prefill)) {
       load_version(version_id, version);
       ++loaded_count;
     }
   }
   std::erase_if(versions_, [](const auto& entry) {
-    return entry.second.is_retired && entry.second.pool == nullptr && !entry.second.is_loading;
+    return entry.second.state == VersionState::kRetired && entry.second.pool == nullptr && !entry.second.is_loading;
   });
 }
 
@@ -159,48 +173,36 @@ void BundleInventory::unload_version(ModelVersionId version_id, Version& version
   session_.link.send_control_message(message);
 }
 
-// The slots take at most half of the memory that the models leave; running scans get the rest.
-void BundleInventory::set_targets() {
+void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
   const config::ServerConfig& config = session_.server.config;
-  double total_demand = 0;
+  std::vector<admission::VersionSupply> supplies;
   for (const auto& [version_id, version] : versions_) {
-    total_demand += version.pool == nullptr ? 0 : version.demand_scans_per_s + kIdleDemandScansPerSecond;
-  }
-  const double total_slot_count =
-      std::max(static_cast<double>(config.pool_bundle_count), consumed_bundles_per_s_ * kBufferSeconds);
-  const size_t pool_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), fixed_bytes_)) / 2;
-  for (auto& [version_id, version] : versions_) {
     if (version.pool == nullptr) {
       continue;
     }
+    const VersionPool& pool = *version.pool;
+    const size_t running_bytes = running_bundle_bytes.contains(version_id) ? running_bundle_bytes.at(version_id) : 0;
     // Each server has each role in half of the bundles.
-    const size_t slot_bytes = 1 + version.pool->get_bundle_bytes() / 2 +
-                              version.pool->get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
-    const size_t fitting_count = pool_bytes / slot_bytes;
-    const double share = (version.demand_scans_per_s + kIdleDemandScansPerSecond) / total_demand;
-    const auto slot_count =
-        static_cast<size_t>(std::lround(share * std::min(total_slot_count, static_cast<double>(fitting_count))));
-    const size_t min_slot_count = std::min({size_t{2}, config.pool_bundle_count, fitting_count});
-    version.target_slot_count = version.is_retired ? 0 : std::max({slot_count, min_slot_count, size_t{1}});
+    const size_t slot_bytes =
+        1 + pool.get_bundle_bytes() / 2 + pool.get_model().get_mask_memory_bytes() / config.scans_per_weight_mask;
+    supplies.push_back({.state = version.state,
+                        .demand_scans_per_s = version.demand_scans_per_s,
+                        .slot_bytes = slot_bytes,
+                        .transfer_bytes = pool.get_model().cost.bundle_transfer_bytes,
+                        .usable_count = pool.get_opened_count(),
+                        .running_bundle_count = static_cast<double>(running_bytes) /
+                                                std::max(static_cast<double>(pool.get_bundle_bytes()), 1.0)});
   }
-}
-
-// Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
-// the peak memory by up to a whole pool.
-void BundleInventory::limit_orders(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
+  // The slots take at most half of the memory that the models leave; running scans get the rest.
+  const size_t max_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), fixed_bytes_)) / 2;
+  const std::vector<admission::OrderPlan> plans =
+      admission::plan_orders(supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_});
+  auto plan = plans.begin();
   for (auto& [version_id, version] : versions_) {
-    version.orderable_slot_count = version.target_slot_count;
-    const auto running = running_bundle_bytes.find(version_id);
-    if (running == running_bundle_bytes.end() || running->second == 0 ||
-        version.target_slot_count <= kMinOrderableSlotCount) {
-      continue;
+    if (version.pool != nullptr) {
+      version.plan = *plan++;
+      version.pool->pace_refill(version.plan);
     }
-    const auto target_count = static_cast<double>(version.target_slot_count);
-    const double held_count =
-        static_cast<double>(running->second) / static_cast<double>(version.pool->get_bundle_bytes());
-    const double max_deferred_count = std::min(target_count / 2, target_count - kMinOrderableSlotCount);
-    version.orderable_slot_count -=
-        static_cast<size_t>(std::clamp(held_count - kRunningCorrectionShare * target_count, 0.0, max_deferred_count));
   }
 }
 
@@ -221,7 +223,7 @@ void BundleInventory::reclaim_memory() {
     if (version.pool == nullptr || version.has_unmet_demand) {
       continue;
     }
-    if (version.pool->get_slot_count() > version.target_slot_count && version.pool->drop_newest_slot()) {
+    if (version.pool->get_slot_count() > version.plan.target_slot_count && version.pool->drop_newest_slot()) {
       return;
     }
     if (version.pool->is_idle() && (victim == nullptr || version.demand_time < victim->second.demand_time)) {
@@ -239,8 +241,8 @@ Status BundleInventory::order_bundles() {
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->drop_timed_out_slots();
-      if (version.pool->get_slot_count() < version.target_slot_count) {
-        TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.target_slot_count));
+      if (version.pool->get_slot_count() < version.plan.target_slot_count) {
+        TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.plan.target_slot_count));
         candidates.push_back(&version);
       }
     }
@@ -250,12 +252,12 @@ Status BundleInventory::order_bundles() {
   }
   const auto get_fill_ratio = [](const Version* version) {
     return static_cast<double>(version->pool->get_slot_count()) /
-           static_cast<double>(version->target_slot_count + (version->has_unmet_demand ? 1 : 0));
+           static_cast<double>(version->plan.target_slot_count + (version->has_unmet_demand ? 1 : 0));
   };
   while (!candidates.empty()) {
     const auto emptiest = std::ranges::min_element(candidates, {}, get_fill_ratio);
     VersionPool& pool = *(*emptiest)->pool;
-    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*emptiest)->orderable_slot_count
+    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*emptiest)->plan.orderable_slot_count
                                                         ? pool.order_bundle()
                                                         : Result<bool>(false));
     if (!is_ordered) {

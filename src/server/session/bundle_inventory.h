@@ -17,6 +17,8 @@ class BundleInventory {
   void record_demand(ModelVersionId version_id, bool is_unmet);
   // Counts one admitted scan toward the size of the pool.
   void record_consumption();
+  // Prefills a version that its vendor is about to activate. Returns false while a wait would give it more bundles.
+  bool prepare_activation(ModelVersionId version_id);
   // Loads, unloads and orders. `running_bundle_bytes` are those that the running scans have not consumed yet.
   Status refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
 
@@ -26,7 +28,9 @@ class BundleInventory {
   // Null unless both servers have loaded the version.
   VersionPool* find_pool(ModelVersionId version_id) const;
   // Requires a loaded version.
-  size_t get_target_slot_count(ModelVersionId version_id) const { return versions_.at(version_id).target_slot_count; }
+  size_t get_target_slot_count(ModelVersionId version_id) const {
+    return versions_.at(version_id).plan.target_slot_count;
+  }
   // Those that are loaded, or that clients wait for.
   std::vector<ModelVersionId> list_versions() const;
   // Fails if no wait can help: the version was retired before the session loaded it, or not even one of its scans fits
@@ -45,15 +49,13 @@ class BundleInventory {
     TimePoint next_load_time;
     TimePoint next_prefill_time;
 
-    bool is_retired = false;
-    bool is_active = false;
+    admission::VersionState state = admission::VersionState::kStandby;
     bool is_in_use = false;  // Active, or recently published or requested.
     std::optional<TimePoint> demand_time;
     double demand_scans_per_s = 0;
     TimePoint unmet_demand_end_time;
     bool has_unmet_demand = false;
-    size_t target_slot_count = 0;
-    size_t orderable_slot_count = 0;  // At most target_slot_count.
+    admission::OrderPlan plan;
   };
 
   void update_demand();
@@ -61,8 +63,7 @@ class BundleInventory {
   void load_version(ModelVersionId version_id, Version& version);
   void record_load_failure(Version& version, Error error);
   void unload_version(ModelVersionId version_id, Version& version);
-  void set_targets();
-  void limit_orders(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
+  void update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
   void reclaim_memory();
   Status order_bundles();
 

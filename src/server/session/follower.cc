@@ -143,7 +143,7 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
     return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
   }
   TWINFER_RETURN_IF_ERROR(check_memory());
-  return request_bundle_half(session_, mask, {bundle_id, order.dealer_name(), kMaxRefillDuration},
+  return request_bundle_half(session_, mask, {bundle_id, order.dealer_name(), admission::kMaxRefillDuration},
                              [this, bundle_id](Result<protocol::BundleHalf> half) {
                                wire::PeerMessage message;
                                message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());

@@ -21,6 +21,7 @@ class Leader final : public SessionRole {
   uint32_t count_tokens(const std::string& hospital_name) const override {
     return tracker_.count_tokens(hospital_name, get_time());
   }
+  bool prepare_activation(ModelVersionId version_id) override { return inventory_.prepare_activation(version_id); }
 
  private:
   struct RunningScan {

@@ -23,6 +23,7 @@ class Session {
   // Requires readiness.
   void submit_attempt(std::unique_ptr<Attempt> attempt);
   wire::LoadReport report_load() const;
+  bool prepare_activation(ModelVersionId version_id) { return role_->prepare_activation(version_id); }
   uint32_t count_tokens(const std::string& hospital_name) const { return role_->count_tokens(hospital_name); }
   size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
 

@@ -22,7 +22,7 @@ Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMas
 
 Duration get_mask_pacing_duration(const supply::SuppliedModel& model) {
   const auto byte_count = static_cast<double>(model.served->plan->cost.weight_mask_bytes + model.cost.mask_peer_bytes);
-  return std::max(kMaxRefillDuration, from_seconds(byte_count / kMinPacedBytesPerSecond));
+  return std::max(admission::kMaxRefillDuration, from_seconds(byte_count / admission::kMinPacedBytesPerSecond));
 }
 
 Status open_weight_mask(const SessionContext& session, const WeightMask& mask, Task on_opened, Task on_prepared) {

@@ -7,11 +7,6 @@
 
 namespace twinfer::server {
 
-// The longest time over which the transfer of a bundle is spread.
-inline constexpr Duration kMaxRefillDuration = std::chrono::seconds(3);
-// A slower refill would gain nothing.
-inline constexpr double kMinPacedBytesPerSecond = 25e6;
-
 using SessionModel = std::shared_ptr<const supply::SuppliedModel>;
 using supply::WeightMask;
 

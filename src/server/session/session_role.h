@@ -39,6 +39,8 @@ class SessionRole {
   // Fills in everything but the readiness, the running scans and the tokens. Lists the lagging attempts of all clients.
   virtual void report_load(wire::LoadReport& report) const = 0;
   virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
+  // See BundleInventory::prepare_activation().
+  virtual bool prepare_activation(ModelVersionId /*version_id*/) { return true; }
 };
 
 }  // namespace twinfer::server

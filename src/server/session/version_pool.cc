@@ -2,26 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 namespace twinfer::server {
 namespace {
 
-// The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
-constexpr size_t kMaskLookaheadCount = 64;
 constexpr Duration kMaxTimeoutExtension = std::chrono::minutes(1);
-// Below this share of its target, the pool refills at full speed.
-constexpr double kReserveShare = 0.5;
-// A refill may take this share of the time in which the demand would drain the pool to its reserve.
-constexpr double kRefillTimeShare = 0.5;
-// A faster refill fills a slow network's queues anyway, and its timers cost CPU time, so it is not paced.
-constexpr double kMaxPacedBytesPerSecond = 75e6;
 
 }  // namespace
 
 VersionPool::VersionPool(const SessionContext& session, SessionModel model, MemoryBudget& memory,
                          DealerSelector& selector)
-    : session_(session), model_(std::move(model)), memory_(memory), selector_(selector) {}
+    : session_(session),
+      model_(std::move(model)),
+      memory_(memory),
+      selector_(selector),
+      masks_(session, model_, memory) {}
 
 VersionPool::~VersionPool() {
   for (const Slot& slot : slots_) {
@@ -37,63 +31,10 @@ size_t VersionPool::get_opened_count() const {
   return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_opened));
 }
 
-Status VersionPool::prepare_weight_masks(size_t target_slot_count) {
-  const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
-  size_t covered_count = slots_.size();
-  for (const MaskState& mask : masks_) {
-    covered_count += scans_per_mask - mask.assigned_count;
-  }
-  const size_t needed_count = target_slot_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
-  while (covered_count < needed_count && memory_.get_free_bytes() >= model_->get_minimum_memory_bytes()) {
-    TWINFER_RETURN_IF_ERROR(propose_weight_mask());
-    covered_count += scans_per_mask;
-  }
-  return {};
-}
-
-Status VersionPool::propose_weight_mask() {
-  TWINFER_ASSIGN_OR_RETURN(WeightMask mask,
-                           announce_weight_mask(session_, WeightMaskId::generate(session_.server.random), model_));
-  MaskState& state = masks_.emplace_back(
-      MaskState{.mask = std::move(mask), .reservation = memory_.reserve_on_both(model_->get_mask_memory_bytes())});
-  LedgerRecord record;
-  record.kind = RecordKind::kWeightMask;
-  record.version_id = model_->served->version->id;
-  record.weight_mask_id = state.mask.id;
-  session_.record_log.propose_record(std::move(record), {}, [this, &state] {
-    return open_weight_mask(session_, state.mask, bind_mask_event(state.mask.id, &MaskState::is_opened),
-                            bind_mask_event(state.mask.id, &MaskState::is_prepared));
-  });
-  return {};
-}
-
-std::list<VersionPool::MaskState>::iterator VersionPool::find_weight_mask(WeightMaskId mask_id) {
-  return std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
-}
-
-Task VersionPool::bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag) {
-  return lifetime_.bind_callback([this, mask_id, flag] {
-    if (const auto mask = find_weight_mask(mask_id); mask != masks_.end()) {
-      (*mask).*flag = true;
-      session_.request_update();
-    }
-  });
-}
-
-void VersionPool::close_weight_mask(std::list<MaskState>::iterator mask) {
-  wire::PeerMessage message;
-  message.set_weight_mask_id_to_close(mask->mask.id.to_bytes());
-  session_.link.send_control_message(message);
-  release_weight_mask(session_, mask->mask.id);
-  masks_.erase(mask);
-}
-
 Result<bool> VersionPool::order_bundle() {
   ServerContext& server = session_.server;
-  const auto mask = std::ranges::find_if(masks_, [&](const MaskState& state) {
-    return state.is_prepared && state.assigned_count < server.config.scans_per_weight_mask;
-  });
-  if (mask == masks_.end()) {
+  MaskState* mask = masks_.find_assignable_mask();
+  if (mask == nullptr) {
     return false;
   }
   // The server that holds fewer bytes gets the larger half. The pool leaves both the memory for one more scan.
@@ -119,7 +60,7 @@ Result<bool> VersionPool::order_bundle() {
   ++mask->assigned_count;
   const auto slot =
       slots_.insert(slots_.end(), Slot{.order = {BundleId::generate(server.random), dealer->name, pacing_duration_},
-                                       .mask = &*mask,
+                                       .mask = mask,
                                        .order_time = server.loop.get_time(),
                                        .due_time = server.loop.get_time() + pacing_duration_,
                                        .timeout = selector_.record_order(dealer->name),
@@ -143,15 +84,8 @@ Result<bool> VersionPool::order_bundle() {
   return true;
 }
 
-void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_s, bool is_prefilled) {
-  const double spare_count =
-      static_cast<double>(get_opened_count()) - kReserveShare * static_cast<double>(target_slot_count);
-  const double allowed_s = is_prefilled ? HUGE_VAL : kRefillTimeShare * spare_count / demand_scans_per_s;
-  const auto byte_count = static_cast<double>(model_->cost.bundle_transfer_bytes);
-  pacing_duration_ =
-      allowed_s < byte_count / kMaxPacedBytesPerSecond
-          ? Duration::zero()
-          : std::min(kMaxRefillDuration, from_seconds(std::min(allowed_s, byte_count / kMinPacedBytesPerSecond)));
+void VersionPool::pace_refill(const admission::OrderPlan& plan) {
+  pacing_duration_ = plan.pacing_duration;
   const TimePoint due_time = session_.server.loop.get_time() + pacing_duration_;
   for (Slot& slot : slots_) {
     if (!slot.is_ready() && due_time < slot.due_time) {
@@ -159,16 +93,8 @@ void VersionPool::pace_refill(size_t target_slot_count, double demand_scans_per_
       session_.source.advance_due_time(slot.order, due_time);
     }
   }
-  // A mask is needed only when the earlier ones have no order left.
-  size_t earlier_order_count = 0;
-  for (const MaskState& state : masks_) {
-    if (!is_prefilled && !(state.is_opened && state.is_prepared)) {
-      const TimePoint mask_due_time =
-          due_time + from_seconds(kRefillTimeShare * static_cast<double>(earlier_order_count) / demand_scans_per_s);
-      session_.source.advance_due_time(state.mask.id, mask_due_time);
-      session_.engine.advance_due_time(state.mask.id, mask_due_time);
-    }
-    earlier_order_count += session_.server.config.scans_per_weight_mask - state.assigned_count;
+  if (plan.mask_delay_per_order) {
+    masks_.advance_due_times(due_time, *plan.mask_delay_per_order);
   }
 }
 
@@ -249,25 +175,19 @@ TakenBundle VersionPool::take_bundle() {
 }
 
 void VersionPool::finish_scans(WeightMaskId mask_id, size_t scan_count) {
-  const auto mask = find_weight_mask(mask_id);
   running_scan_count_ -= scan_count;
-  mask->finished_count += scan_count;
-  if (mask->finished_count == session_.server.config.scans_per_weight_mask) {
-    close_weight_mask(mask);
-  }
+  masks_.finish_scans(mask_id, scan_count);
 }
 
 bool VersionPool::is_idle() const {
-  return running_scan_count_ == 0 && std::ranges::all_of(masks_, &MaskState::is_prepared) &&
+  return running_scan_count_ == 0 && masks_.are_all_prepared() &&
          std::ranges::all_of(slots_, [this](const Slot& slot) { return can_drop(slot); });
 }
 
 void VersionPool::close_pool() {
   while (drop_newest_slot()) {
   }
-  while (!masks_.empty()) {
-    close_weight_mask(masks_.begin());
-  }
+  masks_.close_all_masks();
 }
 
 }  // namespace twinfer::server

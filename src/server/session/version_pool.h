@@ -4,9 +4,9 @@
 #include <list>
 #include <vector>
 
+#include "admission/order_plan.h"
 #include "server/session/dealer_selector.h"
-#include "server/session/memory_budget.h"
-#include "server/session/session_model.h"
+#include "server/session/weight_mask_registry.h"
 
 namespace twinfer::server {
 
@@ -40,13 +40,14 @@ class VersionPool {
   }
 
   // Proposes weight masks until they cover `target_slot_count` slots and the time for the next opening.
-  Status prepare_weight_masks(size_t target_slot_count);
+  // Requires fewer slots.
+  Status prepare_weight_masks(size_t target_slot_count) {
+    return masks_.cover_orders(target_slot_count - slots_.size());
+  }
   // Returns false without a prepared mask, a free dealer or memory.
   Result<bool> order_bundle();
-  // Sets the due times of the incomplete bundles and weight masks: late while the pool can spare them, so that their
-  // transfers leave the network's queues to the running scans. Call it before ordering. The refill of a version that
-  // `is_prefilled` ahead of any demand is always slow.
-  void pace_refill(size_t target_slot_count, double demand_scans_per_s, bool is_prefilled);
+  // Sets the due times of the incomplete bundles and weight masks. Call it before ordering.
+  void pace_refill(const admission::OrderPlan& plan);
   // Returns false if the bundle is not in this pool.
   bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
   void drop_timed_out_slots();
@@ -64,14 +65,7 @@ class VersionPool {
   void close_pool();
 
  private:
-  struct MaskState {
-    WeightMask mask;
-    MemoryBudget::Reservation reservation;
-    bool is_prepared = false;  // Committed, and prepared by the source.
-    bool is_opened = false;
-    size_t assigned_count = 0;  // Slots, running scans and finished scans.
-    size_t finished_count = 0;
-  };
+  using MaskState = WeightMaskRegistry::MaskState;
   struct Slot {
     supply::BundleOrder order;
     MaskState* mask = nullptr;
@@ -90,10 +84,6 @@ class VersionPool {
 
   const protocol::ByRole<size_t>& get_half_bytes() const { return model_->served->plan->cost.bundle_bytes; }
   bool can_drop(const Slot& slot) const { return slot.is_ready() || session_.source.can_abort_work(); }
-  Status propose_weight_mask();
-  std::list<MaskState>::iterator find_weight_mask(WeightMaskId mask_id);
-  Task bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag);
-  void close_weight_mask(std::list<MaskState>::iterator mask);
   void handle_half(SlotIterator slot, const Status& outcome);
   void fail_slot(SlotIterator slot, const Error& error);
   void drop_slot(SlotIterator slot);
@@ -102,11 +92,10 @@ class VersionPool {
   SessionModel model_;
   MemoryBudget& memory_;
   DealerSelector& selector_;
-  std::list<MaskState> masks_;  // Oldest first.
-  std::list<Slot> slots_;       // Oldest first.
+  WeightMaskRegistry masks_;
+  std::list<Slot> slots_;  // Oldest first.
   size_t running_scan_count_ = 0;
   Duration pacing_duration_{};
-  Lifetime lifetime_;
 };
 
 }  // namespace twinfer::server

@@ -1,0 +1,72 @@
+#include "admission/order_plan.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace twinfer::admission {
+namespace {
+
+size_t get_target_slot_count(const VersionSupply& version, double demand_fraction, const PoolState& pool) {
+  if (version.state == VersionState::kRetired) {
+    return 0;
+  }
+  const double buffered_count = pool.consumed_bundles_per_s * to_seconds(kBufferedTime);
+  const size_t fitting_count = pool.max_bytes / version.slot_bytes;
+  const double total_count = std::min(std::max(static_cast<double>(pool.configured_slot_count), buffered_count),
+                                      static_cast<double>(fitting_count));
+  // All of the pair's demand may move to a version that is being activated.
+  const size_t min_count = version.state == VersionState::kActivating
+                               ? kStudyScanCount + static_cast<size_t>(buffered_count)
+                               : kStudyScanCount - 1;
+  return std::max({static_cast<size_t>(std::lround(demand_fraction * total_count)),
+                   std::min({min_count, pool.configured_slot_count, fitting_count}), size_t{1}});
+}
+
+// Scans that start together wait for the link, and hold their bundles meanwhile. Replacing those at once would raise
+// the peak memory by up to a whole pool. Orders for the reserve and one more scan are never deferred.
+size_t count_deferred_slots(const VersionSupply& version, double target_count) {
+  const double max_count = std::min(kRefillFraction * target_count, target_count - (kStudyScanCount + 1));
+  const double excess_count = version.running_bundle_count - kRefillFraction * target_count / 2;
+  return static_cast<size_t>(std::max(std::min(excess_count, max_count), 0.0));
+}
+
+Duration get_pacing_duration(const VersionSupply& version, double allowed_s) {
+  const auto byte_count = static_cast<double>(version.transfer_bytes);
+  if (allowed_s < byte_count / kMaxPacedBytesPerSecond) {
+    return Duration::zero();
+  }
+  return std::min(kMaxRefillDuration, from_seconds(std::min(allowed_s, byte_count / kMinPacedBytesPerSecond)));
+}
+
+}  // namespace
+
+std::vector<OrderPlan> plan_orders(std::span<const VersionSupply> versions, const PoolState& pool) {
+  // An idle pair divides its pool among the active versions.
+  const bool has_active_version = std::ranges::count(versions, VersionState::kActive, &VersionSupply::state) > 0;
+  const auto get_weight = [&](const VersionSupply& version) {
+    return version.demand_scans_per_s +
+           (version.state == VersionState::kActive || !has_active_version ? kIdleScansPerSecond : 0);
+  };
+  double total_weight = 0;
+  for (const VersionSupply& version : versions) {
+    total_weight += get_weight(version);
+  }
+  std::vector<OrderPlan> plans;
+  for (const VersionSupply& version : versions) {
+    OrderPlan& plan = plans.emplace_back();
+    plan.target_slot_count = get_target_slot_count(version, get_weight(version) / total_weight, pool);
+    const auto target_count = static_cast<double>(plan.target_slot_count);
+    plan.orderable_slot_count = plan.target_slot_count - count_deferred_slots(version, target_count);
+    if (version.state != VersionState::kActive && version.demand_scans_per_s == 0) {
+      plan.pacing_duration = get_pacing_duration(version, HUGE_VAL);
+      continue;
+    }
+    const double time_per_scan_s = kRefillFraction / (version.demand_scans_per_s + kIdleScansPerSecond);
+    const double spare_count = static_cast<double>(version.usable_count) - kRefillFraction * target_count;
+    plan.pacing_duration = get_pacing_duration(version, spare_count * time_per_scan_s);
+    plan.mask_delay_per_order = from_seconds(time_per_scan_s);
+  }
+  return plans;
+}
+
+}  // namespace twinfer::admission

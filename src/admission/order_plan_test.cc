@@ -1,0 +1,61 @@
+#include "admission/order_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace twinfer::admission {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+
+constexpr PoolState kPool{.configured_slot_count = 16, .max_bytes = 1000};
+
+std::vector<size_t> get_targets(const std::vector<VersionSupply>& versions, const PoolState& pool = kPool) {
+  std::vector<size_t> counts;
+  std::ranges::transform(plan_orders(versions, pool), std::back_inserter(counts), &OrderPlan::target_slot_count);
+  return counts;
+}
+
+OrderPlan plan_version(const VersionSupply& version) { return plan_orders({&version, 1}, kPool).front(); }
+
+TEST(OrderPlanTest, PoolIsDividedByDemandAndElseAmongTheActiveVersions) {
+  EXPECT_THAT(get_targets({{.demand_scans_per_s = 3}, {VersionState::kStandby, 1}}), ElementsAre(12, 4));
+  EXPECT_THAT(get_targets({{}, {}, {VersionState::kStandby}, {VersionState::kRetired}}), ElementsAre(8, 8, 2, 0));
+  EXPECT_THAT(get_targets({{VersionState::kStandby}}), ElementsAre(16));
+}
+
+TEST(OrderPlanTest, PoolGrowsWithTheConsumptionWithinItsMemory) {
+  const PoolState busy_pool{16, 1000, 40};
+  EXPECT_THAT(get_targets({{}}, busy_pool), ElementsAre(40));
+  EXPECT_THAT(get_targets({{.slot_bytes = 200}}, busy_pool), ElementsAre(5));
+  EXPECT_THAT(get_targets({{.slot_bytes = 2000}}, busy_pool), ElementsAre(1));
+}
+
+TEST(OrderPlanTest, ActivatingVersionGetsAStudyAndOneSecondOfConsumption) {
+  EXPECT_THAT(get_targets({{.demand_scans_per_s = 4}, {VersionState::kActivating}}, {16, 1000, 4}), ElementsAre(16, 7));
+}
+
+TEST(OrderPlanTest, RunningScansDeferAtMostHalfOfTheOrders) {
+  EXPECT_EQ(plan_version({.running_bundle_count = 4}).orderable_slot_count, 16);
+  EXPECT_EQ(plan_version({.running_bundle_count = 7}).orderable_slot_count, 13);
+  EXPECT_EQ(plan_version({.running_bundle_count = 30}).orderable_slot_count, 8);
+}
+
+TEST(OrderPlanTest, RefillGetsFasterAsThePoolDrains) {
+  VersionSupply version{.demand_scans_per_s = 0.95, .transfer_bytes = 50'000'000};
+  for (const auto& [usable_count, expected_s] : {std::pair(15, 2.0), {10, 1.0}, {9, 0.0}, {0, 0.0}}) {
+    version.usable_count = usable_count;
+    EXPECT_NEAR(to_seconds(plan_version(version).pacing_duration), expected_s, 1e-6);
+  }
+}
+
+TEST(OrderPlanTest, PrefillAheadOfAnyDemandIsAlwaysSlow) {
+  for (const VersionState state : {VersionState::kStandby, VersionState::kActivating}) {
+    const OrderPlan plan = plan_version({.state = state, .transfer_bytes = 50'000'000});
+    EXPECT_EQ(plan.pacing_duration, 2s);
+    EXPECT_FALSE(plan.mask_delay_per_order.has_value());
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::admission

@@ -1,0 +1,96 @@
+#include "server/session/weight_mask_registry.h"
+
+namespace twinfer::server {
+namespace {
+
+// The next mask is proposed this many orders before the current one is exhausted, or after 7/8 of a smaller mask.
+constexpr size_t kMaskLookaheadCount = 64;
+
+}  // namespace
+
+Status WeightMaskRegistry::cover_orders(size_t order_count) {
+  const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
+  size_t covered_count = 0;
+  for (const MaskState& mask : masks_) {
+    covered_count += scans_per_mask - mask.assigned_count;
+  }
+  const size_t needed_count = order_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
+  while (covered_count < needed_count && memory_.get_free_bytes() >= model_->get_minimum_memory_bytes()) {
+    TWINFER_RETURN_IF_ERROR(propose_weight_mask());
+    covered_count += scans_per_mask;
+  }
+  return {};
+}
+
+Status WeightMaskRegistry::propose_weight_mask() {
+  TWINFER_ASSIGN_OR_RETURN(WeightMask mask,
+                           announce_weight_mask(session_, WeightMaskId::generate(session_.server.random), model_));
+  MaskState& state = masks_.emplace_back(
+      MaskState{.mask = std::move(mask), .reservation = memory_.reserve_on_both(model_->get_mask_memory_bytes())});
+  LedgerRecord record;
+  record.kind = RecordKind::kWeightMask;
+  record.version_id = model_->served->version->id;
+  record.weight_mask_id = state.mask.id;
+  session_.record_log.propose_record(std::move(record), {}, [this, &state] {
+    return open_weight_mask(session_, state.mask, bind_mask_event(state.mask.id, &MaskState::is_opened),
+                            bind_mask_event(state.mask.id, &MaskState::is_prepared));
+  });
+  return {};
+}
+
+std::list<WeightMaskRegistry::MaskState>::iterator WeightMaskRegistry::find_weight_mask(WeightMaskId mask_id) {
+  return std::ranges::find(masks_, mask_id, [](const MaskState& state) { return state.mask.id; });
+}
+
+Task WeightMaskRegistry::bind_mask_event(WeightMaskId mask_id, bool MaskState::*flag) {
+  return lifetime_.bind_callback([this, mask_id, flag] {
+    if (const auto mask = find_weight_mask(mask_id); mask != masks_.end()) {
+      (*mask).*flag = true;
+      session_.request_update();
+    }
+  });
+}
+
+void WeightMaskRegistry::close_weight_mask(std::list<MaskState>::iterator mask) {
+  wire::PeerMessage message;
+  message.set_weight_mask_id_to_close(mask->mask.id.to_bytes());
+  session_.link.send_control_message(message);
+  release_weight_mask(session_, mask->mask.id);
+  masks_.erase(mask);
+}
+
+WeightMaskRegistry::MaskState* WeightMaskRegistry::find_assignable_mask() {
+  const auto mask = std::ranges::find_if(masks_, [this](const MaskState& state) {
+    return state.is_prepared && state.assigned_count < session_.server.config.scans_per_weight_mask;
+  });
+  return mask == masks_.end() ? nullptr : &*mask;
+}
+
+void WeightMaskRegistry::advance_due_times(TimePoint due_time, Duration delay_per_order) {
+  for (const MaskState& state : masks_) {
+    if (!(state.is_opened && state.is_prepared)) {
+      session_.source.advance_due_time(state.mask.id, due_time);
+      session_.engine.advance_due_time(state.mask.id, due_time);
+    }
+    if (&state != &masks_.back()) {  // The last mask may cover 2^30 orders, whose time would overflow.
+      due_time +=
+          delay_per_order * static_cast<int64_t>(session_.server.config.scans_per_weight_mask - state.assigned_count);
+    }
+  }
+}
+
+void WeightMaskRegistry::finish_scans(WeightMaskId mask_id, size_t scan_count) {
+  const auto mask = find_weight_mask(mask_id);
+  mask->finished_count += scan_count;
+  if (mask->finished_count == session_.server.config.scans_per_weight_mask) {
+    close_weight_mask(mask);
+  }
+}
+
+void WeightMaskRegistry::close_all_masks() {
+  while (!masks_.empty()) {
+    close_weight_mask(masks_.begin());
+  }
+}
+
+}  // namespace twinfer::server
