@@ -54,11 +54,6 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} retransmits {{ $value | humanizePercentage }} of the packets to its partner"}
-      - alert: TwinferBbrMissing
-        expr: twinfer_link_has_bbr == 0
-        for: 5m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} does not use BBR, so packet loss slows its scans"}
       - alert: TwinferPartnerFailedCheck
         expr: twinfer_failed_check_count > 0
         labels: {severity: critical}

@@ -86,24 +86,17 @@ tests:
           - exp_labels: {instance: g, pair: "2", version: 3f, verdict: dropped, severity: critical}
             exp_annotations: {summary: "Pair 2 failed the canary of version 3f at g"}
 
-  - name: a lossy link and a missing congestion control alert, and the designed loss does not
+  - name: a lossy link alerts, and the designed loss does not
     interval: 1m
     input_series:
       - {series: 'twinfer_link_loss_fraction{instance="a"}', values: '0.001x10'}
       - {series: 'twinfer_link_loss_fraction{instance="b"}', values: '0.0001x10'}
-      - {series: 'twinfer_link_has_bbr{instance="a"}', values: '1x10'}
-      - {series: 'twinfer_link_has_bbr{instance="b"}', values: '0x10'}
     alert_rule_test:
       - alertname: TwinferLinkLossy
         eval_time: 6m
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "a retransmits 0.1% of the packets to its partner"}
-      - alertname: TwinferBbrMissing
-        eval_time: 6m
-        exp_alerts:
-          - exp_labels: {instance: b, severity: warning}
-            exp_annotations: {summary: "b does not use BBR, so packet loss slows its scans"}
 
   - name: one failed OT check alerts at once
     interval: 10s

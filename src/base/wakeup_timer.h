@@ -13,7 +13,17 @@ class WakeupTimer {
   // Returns true if `time` has been reached. Otherwise the callback runs at `time` or earlier.
   bool check_or_schedule(TimePoint time) {
     const Duration delay = time - loop_.get_time();
-    if (delay > Duration::zero() && time < wakeup_time_) {
+    if (delay > Duration::zero()) {
+      schedule_wakeup(time, delay);
+    }
+    return delay <= Duration::zero();
+  }
+  // The callback runs after `delay` or earlier.
+  void schedule_after(Duration delay) { schedule_wakeup(loop_.get_time() + delay, delay); }
+
+ private:
+  void schedule_wakeup(TimePoint time, Duration delay) {
+    if (time < wakeup_time_) {
       wakeup_time_ = time;
       lifetime_.cancel_callbacks();
       loop_.post_after(delay, lifetime_.bind_callback([this] {
@@ -21,10 +31,8 @@ class WakeupTimer {
         on_wakeup_();
       }));
     }
-    return delay <= Duration::zero();
   }
 
- private:
   EventLoop& loop_;
   Callback<void()> on_wakeup_;
   TimePoint wakeup_time_ = TimePoint::max();

@@ -96,9 +96,6 @@ std::string describe_state(const NodeQuery& node, const config::ClusterConfig& c
   if (node.status->failed_check_count() > 0) {
     state += fmt::format("; its partner failed {} OT checks", node.status->failed_check_count());
   }
-  if (node.status->lacks_bbr()) {
-    state += "; does not use BBR, so packet loss slows its scans";
-  }
   if (node.status->link_loss_fraction() > kMaxLossFraction) {
     state +=
         fmt::format("; the link to its partner loses {:.2f}% of the packets", 100 * node.status->link_loss_fraction());
@@ -148,7 +145,6 @@ Json describe_node(const NodeQuery& node, const config::ClusterConfig& cluster) 
       fields.update({{"mode", status.has_dealers() ? "dealers" : "pair"},
                      {"pairs_serial_number", status.pairs_serial_number()},
                      {"failed_check_count", status.failed_check_count()},
-                     {"has_bbr", !status.lacks_bbr()},
                      {"link_loss_fraction", status.link_loss_fraction()},
                      {"pool_bundle_count", status.pool_bundle_count()},
                      {"queued_scan_count", status.queued_scan_count()},

@@ -59,6 +59,14 @@ Result<identity::Identity> identify_hospital(const NodeConfig& node, const std::
   return identity::Identity{Role::kHospital, certified.organisation, name};
 }
 
+// A link without pacing gets the connections of the default rate.
+size_t get_needed_connection_count(double link_rate_mbit_s) {
+  // What one connection carries at 30 ms with a window of 20 segments, which TCP keeps up to a loss of 0.3%.
+  constexpr double kConnectionRateMbitS = 8;
+  const double rate_mbit_s = link_rate_mbit_s > 0 ? link_rate_mbit_s : kDefaultLinkRateMbitS;
+  return std::min(static_cast<size_t>(rate_mbit_s / kConnectionRateMbitS), kMaxPeerConnectionCount);
+}
+
 }  // namespace
 
 NodeConfig read_node_keys(TableReader& table, Role role) {
@@ -148,11 +156,10 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
   table.read_integer("tile_element_count", server.tile_element_count, 1, 1 << 30);
   table.read_integer("max_batch_scan_count", server.max_batch_scan_count, 1, 256);
   table.read_integer("scans_per_weight_mask", server.scans_per_weight_mask, 1, 1 << 30);
-  table.read_integer("peer_connection_count", server.peer_connection_count, 1, 64);
+  table.read_integer("peer_connection_count", server.peer_connection_count, 1, kMaxPeerConnectionCount);
   table.read_number("link_rate_mbit_s", server.link_rate_mbit_s, 0, 1e6);
-  if (table.has_key("congestion_control")) {
-    server.congestion_control = table.read_string("congestion_control");
-  }
+  server.peer_connection_count =
+      std::max(server.peer_connection_count, get_needed_connection_count(server.link_rate_mbit_s));
   table.read_integer("pool_bundle_count", server.pool_bundle_count, 1, 1 << 16);
   table.read_integer("max_running_scan_count", server.max_running_scan_count, 1, 4096);
   table.read_integer("max_queued_scans_per_hospital", server.max_queued_scans_per_hospital, 1, 4096);

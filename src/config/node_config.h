@@ -50,6 +50,9 @@ struct Overlaps {
 // A comma-separated subset of early_send, tiling and interleaving, or "none".
 Result<Overlaps> parse_overlaps(std::string_view list);
 
+inline constexpr double kDefaultLinkRateMbitS = 1000;
+inline constexpr size_t kMaxPeerConnectionCount = 256;
+
 struct ServerConfig {
   NodeConfig node;
   ServerLocation location;
@@ -59,10 +62,9 @@ struct ServerConfig {
   size_t tile_element_count = 32768;
   size_t max_batch_scan_count = 4;
   size_t scans_per_weight_mask = 4096;
-  size_t peer_connection_count = 4;
+  size_t peer_connection_count = 4;  // load_server_config() raises it to what link_rate_mbit_s needs.
   // What the path to the partner carries, with packet headers. 0 turns pacing off.
-  double link_rate_mbit_s = 1000;
-  std::string congestion_control = "bbr";
+  double link_rate_mbit_s = kDefaultLinkRateMbitS;
   size_t pool_bundle_count = 16;
   size_t max_running_scan_count = 256;
   size_t max_queued_scans_per_hospital = 64;

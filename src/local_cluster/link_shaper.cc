@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <cmath>
 #include <deque>
 #include <list>
+#include <map>
 #include <mutex>
 #include <thread>
 
@@ -36,7 +38,7 @@ void disable_pacing(int descriptor) {
 // Runs forwarders until they finish. They share its wake-ups, which cost more CPU time than copying their bytes.
 class ForwardingThread {
  public:
-  ForwardingThread() { TWINFER_CHECK(wakeup_descriptor_ >= 0); }
+  ForwardingThread() { TWINFER_CHECK(wakeup_descriptor_ >= 0 && idle_set_.get_descriptor() >= 0); }
   ~ForwardingThread() {
     thread_.request_stop();
     eventfd_write(wakeup_descriptor_, 1);
@@ -51,7 +53,8 @@ class ForwardingThread {
   }
 
  private:
-  // Returns the events of each forwarder's source and destination, and then those of `wakeup_descriptor_`.
+  // Returns the events of each forwarder's source and destination, and then those of `idle_set_` and
+  // `wakeup_descriptor_`.
   std::vector<pollfd> wait_for_events() const {
     const TimePoint now = Clock::now();
     TimePoint due_time = now + 1h;
@@ -63,6 +66,7 @@ class ForwardingThread {
       events.push_back(forwarder.get_source_request(now));
       events.push_back(forwarder.get_destination_request());
     }
+    events.push_back({idle_set_.get_descriptor(), POLLIN, 0});
     events.push_back({wakeup_descriptor_, POLLIN, 0});
     const Duration delay = std::max(due_time, now) - now;
     const timespec timeout{.tv_sec = delay / 1s, .tv_nsec = delay % 1s / 1ns};
@@ -76,12 +80,41 @@ class ForwardingThread {
       index += 2;
     }
     forwarders_.remove_if([](const Forwarder& forwarder) { return forwarder.is_finished(); });
+    suspend_idle_forwarders();
+    if (events[events.size() - 2].revents != 0) {
+      resume_readable_forwarders();
+    }
     if (eventfd_t count = 0; events.back().revents != 0 && eventfd_read(wakeup_descriptor_, &count) == 0) {
       const std::lock_guard lock(mutex_);
       forwarders_.splice(forwarders_.end(), added_forwarders_);
     }
   }
 
+  // Most of a pair's connections are idle, and poll() takes time for each descriptor.
+  void suspend_idle_forwarders() {
+    for (auto next = forwarders_.begin(); next != forwarders_.end();) {
+      if (const auto forwarder = next++; forwarder->is_idle()) {
+        const int descriptor = forwarder->get_source_descriptor();
+        epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+        TWINFER_CHECK(epoll_ctl(idle_set_.get_descriptor(), EPOLL_CTL_ADD, descriptor, &event) == 0);
+        idle_forwarders_.emplace(descriptor, std::move(*forwarder));
+        forwarders_.erase(forwarder);
+      }
+    }
+  }
+
+  void resume_readable_forwarders() {
+    std::array<epoll_event, 64> events{};
+    const int event_count = epoll_wait(idle_set_.get_descriptor(), events.data(), events.size(), 0);
+    for (const epoll_event& event : std::span(events).first(std::max(event_count, 0))) {
+      const int descriptor = event.data.fd;
+      epoll_ctl(idle_set_.get_descriptor(), EPOLL_CTL_DEL, descriptor, nullptr);
+      forwarders_.push_back(std::move(idle_forwarders_.extract(descriptor).mapped()));
+    }
+  }
+
+  const Socket idle_set_{epoll_create1(EPOLL_CLOEXEC)};
+  std::map<int, Forwarder> idle_forwarders_;  // By source descriptor.
   const int wakeup_descriptor_ = eventfd(0, EFD_CLOEXEC);
   std::mutex mutex_;  // Guards `added_forwarders_`.
   std::list<Forwarder> added_forwarders_;

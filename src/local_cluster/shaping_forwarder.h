@@ -83,6 +83,9 @@ class Forwarder {
       : source_(std::move(source)), destination_(std::move(destination)), channel_(channel) {}
 
   bool is_finished() const { return !is_source_open_ && segments_.empty(); }
+  // Only input can give it work.
+  bool is_idle() const { return is_source_open_ && segments_.empty() && !is_backlogged_; }
+  int get_source_descriptor() const { return source_->get_descriptor(); }
 
   // poll() ignores a negative descriptor.
   pollfd get_source_request(TimePoint now) const {

@@ -9,8 +9,8 @@ bool is_within_credit(const Direction& direction, MessageIndex index, uint32_t g
 }
 
 // The fragments that hold the first `byte_count` bytes of a message.
-uint64_t get_fragment_mask(size_t byte_count) {
-  return (uint64_t{1} << ring::divide_rounding_up(byte_count, kFragmentBytes)) - 1;
+FragmentMask get_fragment_mask(size_t byte_count) {
+  return ~(~FragmentMask() << ring::divide_rounding_up(byte_count, kFragmentBytes));
 }
 
 }  // namespace
@@ -131,10 +131,10 @@ Result<const TileMessage*> Flow::receive_message(const FrameHeader& header, Buff
     return make_error(ErrorCode::kProtocolViolation, "payload has {} bytes at offset {} of a message of {}",
                       payload.size(), offset, message.byte_count);
   }
-  const uint64_t fragments = get_fragment_mask(end_offset) & ~get_fragment_mask(offset);
+  const FragmentMask fragments = get_fragment_mask(end_offset) & ~get_fragment_mask(offset);
   const auto partial = partial_messages_.find(index);
-  const uint64_t earlier_fragments = partial == partial_messages_.end() ? 0 : partial->second.received_fragments;
-  if (is_message_received_[index] || (earlier_fragments & fragments) != 0) {
+  const bool is_first_frame = partial == partial_messages_.end();
+  if (is_message_received_[index] || (!is_first_frame && (partial->second.received_fragments & fragments).any())) {
     return make_error(ErrorCode::kProtocolViolation, "repeated frame");
   }
   if (!is_within_credit(direction, index, sent_grant_count_)) {
@@ -143,7 +143,7 @@ Result<const TileMessage*> Flow::receive_message(const FrameHeader& header, Buff
   received_bytes_ += payload.size();
   if (payload.size() < message.byte_count) {
     PartialMessage& assembled = partial_messages_[index];
-    if (earlier_fragments == 0) {
+    if (is_first_frame) {
       assembled.payload = Buffer(message.byte_count);
     }
     std::ranges::copy(payload, assembled.payload.begin() + offset);

@@ -1,6 +1,7 @@
 // The progress of one tile graph at one party: ready nodes, buffered messages and credits. No I/O and no arithmetic.
 #pragma once
 
+#include <bitset>
 #include <optional>
 #include <queue>
 #include <vector>
@@ -11,6 +12,8 @@
 #include "pipeline/tile_graph.h"
 
 namespace twinfer::pipeline {
+
+using FragmentMask = std::bitset<kMaxFramePayloadBytes / kFragmentBytes>;
 
 class Flow {
  public:
@@ -57,7 +60,7 @@ class Flow {
 
   struct PartialMessage {
     Buffer payload;
-    uint64_t received_fragments = 0;  // One bit per kFragmentBytes.
+    FragmentMask received_fragments;
   };
 
   void complete_node(const TileNode& node);

@@ -15,7 +15,7 @@ namespace twinfer::pipeline {
 inline constexpr size_t kFrameHeaderBytes = 48;
 inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 20;
 // A message may be sent as several frames, which start at multiples of this size.
-inline constexpr size_t kFragmentBytes = kMaxFramePayloadBytes / 32;
+inline constexpr size_t kFragmentBytes = 1024;
 
 struct Frame {
   std::array<uint8_t, kFrameHeaderBytes> header{};
@@ -71,7 +71,7 @@ class FrameLink {
 
   // After returning false, the link calls Engine::resume_sending() once it can take a frame again.
   virtual bool can_send_frame(TrafficClass traffic_class) const = 0;
-  // The largest payload: a multiple of kFragmentBytes. An urgent message overtakes another between its frames.
+  // The largest payload of the next frame: a multiple of kFragmentBytes. Needs a true result of can_send_frame().
   virtual size_t get_max_payload_bytes() const = 0;
   virtual void send_frame(TrafficClass traffic_class, Frame frame) = 0;
 };

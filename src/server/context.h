@@ -53,7 +53,6 @@ struct ServerContext {
 
   bool is_leader() const { return config.location.party == Party::kLeader; }
   bool has_dealers() const { return get_mode(config.node.cluster) == protocol::Mode::kDealer; }
-  bool has_bbr() const { return config.congestion_control == "bbr" && network.has_congestion_control("bbr"); }
   const config::Endpoint& get_partner_endpoint() const {
     return config.node.cluster.pairs[config.location.pair_index]
         .servers[get_party_index(get_partner(config.location.party))];

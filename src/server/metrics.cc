@@ -44,12 +44,11 @@ Metrics::Metrics(prometheus::Registry& registry)
       buffered_message_bytes(add_gauge(registry, "buffered_message_bytes", "Protocol messages held in memory")),
       dealer_count(add_gauge(registry, "dealer_count", "Dealers in the cluster file; 0 if the pair generates bundles")),
       failed_check_count(add_gauge(registry, "failed_check_count", "OT checks that the partner has failed")),
-      link_has_bbr(add_gauge(registry, "link_has_bbr", "1 if the connections to the partner use BBR")),
       link_loss_fraction(add_gauge(registry, "link_loss_fraction", "Retransmitted segments among the recent ones")),
       link_round_trip_seconds(
           add_gauge(registry, "link_round_trip_seconds", "The slowest data connection's round trip")),
       link_pacing_bytes_per_second(
-          add_gauge(registry, "link_pacing_bytes_per_second", "The kernel's rate for all data connections")),
+          add_gauge(registry, "link_pacing_bytes_per_second", "The rate limit of the link to the partner")),
       sessions(add_counter(registry, "sessions", "Sessions started")),
       weight_masks(add_counter(registry, "weight_masks", "Weight masks opened")),
       accepted_attempts(add_counter(registry, "accepted_attempts", "Attempts recorded in both ledgers")),
@@ -67,7 +66,7 @@ Metrics::Metrics(prometheus::Registry& registry)
       generation_seconds(add_counter(registry, "generation_seconds", "The workers' time spent generating bundles")),
       link_sent_segments(add_counter(registry, "link_sent_segments", "TCP segments with data sent to the partner")),
       link_retransmitted_segments(add_counter(registry, "link_retransmitted_segments", "Those that were sent again")),
-      link_restarts(add_counter(registry, "link_restarts", "Restarts of a data connection's congestion control")),
+      link_parity_bytes(add_counter(registry, "link_parity_bytes", "Parity sent to the partner on a lossy link")),
       queue_seconds(add_histogram(registry, "queue_seconds", "From an attempt's arrival to its acceptance")),
       evaluation_seconds(add_histogram(registry, "evaluation_seconds", "From acceptance to the output share")),
       attempt_seconds(add_histogram(registry, "attempt_seconds", "From an attempt's arrival to the output share")),

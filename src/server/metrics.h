@@ -44,7 +44,6 @@ struct Metrics {
   prometheus::Gauge& buffered_message_bytes;
   prometheus::Gauge& dealer_count;
   prometheus::Gauge& failed_check_count;
-  prometheus::Gauge& link_has_bbr;
   prometheus::Gauge& link_loss_fraction;
   prometheus::Gauge& link_round_trip_seconds;
   prometheus::Gauge& link_pacing_bytes_per_second;
@@ -63,7 +62,7 @@ struct Metrics {
   prometheus::Counter& generation_seconds;
   prometheus::Counter& link_sent_segments;
   prometheus::Counter& link_retransmitted_segments;
-  prometheus::Counter& link_restarts;
+  prometheus::Counter& link_parity_bytes;
 
   prometheus::Histogram& queue_seconds;
   prometheus::Histogram& evaluation_seconds;

@@ -195,7 +195,6 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
     }
   }
   status.set_has_dealers(context_.has_dealers());
-  status.set_lacks_bbr(!context_.has_bbr());
   status.set_link_loss_fraction(metrics_.link_loss_fraction.Value());
   status.set_failed_check_count(failed_checks_.get_failure_count());
   for (const auto& [version_id, served] : catalog_.get_versions()) {
@@ -215,7 +214,6 @@ void Server::update_metrics() {
   metrics_.unserved_model_count.Set(static_cast<double>(catalog_.list_unserved_names().size()));
   metrics_.set_servable_models(client_service_.get_model_states());
   metrics_.pool_bundle_count.Set(bundle_count);
-  metrics_.link_has_bbr.Set(context_.has_bbr() ? 1 : 0);
   metrics_.dealer_count.Set(static_cast<double>(config_.node.cluster.dealers.size()));
   metrics_.failed_check_count.Set(static_cast<double>(failed_checks_.get_failure_count()));
   metrics_.queued_scan_count.Set(report.queued_scan_count());

@@ -96,19 +96,32 @@ struct ConnectionCallbacks {
   Callback<void()> on_sent;
 };
 
-struct PathOptions {
-  std::string congestion_control;  // The system's default applies if the kernel refuses this one.
-  uint64_t max_bytes_per_s = 0;    // The kernel spreads the packets at this rate. 0 sets no limit.
-};
-
-struct PathStatistics {
-  std::string congestion_control;
-  Duration round_trip{};
-  uint64_t pacing_bytes_per_s = 0;
-  // The kernel's counters wrap.
+struct PathCounters {
+  // The kernel's segment counters wrap.
   uint32_t sent_segment_count = 0;
   uint32_t retransmitted_segment_count = 0;
-  uint32_t restart_count = 0;  // Of the congestion control.
+  int64_t sent_bytes = 0;
+  int64_t delivered_bytes = 0;  // With an estimate of those that arrived out of order.
+
+  void add_increase(const PathCounters& previous, const PathCounters& current) {
+    sent_segment_count += current.sent_segment_count - previous.sent_segment_count;
+    retransmitted_segment_count += current.retransmitted_segment_count - previous.retransmitted_segment_count;
+    sent_bytes += current.sent_bytes - previous.sent_bytes;
+    delivered_bytes += current.delivered_bytes - previous.delivered_bytes;
+  }
+};
+
+// The kernel's view of a connection. The defaults describe one without TCP, which takes one message at a time.
+struct PathState {
+  size_t segment_bytes = 33 << 10;
+  size_t segment_overhead_bytes = 0;  // On the link.
+  size_t record_overhead_bytes = 0;   // In the stream, for a message's header and for each 16 KiB of its payload.
+  size_t free_segment_count = 2;      // Of the congestion window. 0 while TCP repairs a loss or holds unsent bytes.
+  size_t unacknowledged_segment_count = 0;
+  size_t free_receive_bytes = SIZE_MAX;  // Of the peer's receive window.
+  Duration round_trip{};
+  Duration min_round_trip{};
+  PathCounters counters;
 };
 
 class Connection {
@@ -135,11 +148,10 @@ class Connection {
   // Header and payload bytes of the messages that the kernel has not yet taken whole. The kernel holds about 1 MiB of
   // unsent bytes.
   virtual size_t get_queued_byte_count() const = 0;
-  // For a sender that orders its messages by urgency. The kernel then holds about one message, at the cost of more
-  // wake-ups, and the caller must call update_path() several times per second.
-  virtual void configure_path(const PathOptions& /*options*/) {}
-  // Returns the statistics of an earlier call.
-  virtual PathStatistics update_path() { return {}; }
+  // Prepares the connection for a StripedSender.
+  virtual void configure_path() {}
+  // Needs configure_path(). Costs a system call.
+  virtual PathState read_path_state() const { return {}; }
 };
 
 class Listener {
@@ -163,8 +175,6 @@ class Network {
   // Calls `on_done` once, within the handshake timeout. Fails with kPermissionDenied unless the peer is exactly
   // `endpoint.identity` and accepts this identity. Bind `on_done` to a Lifetime to cancel.
   virtual void connect_to(const Endpoint& endpoint, ConnectCallback on_done) = 0;
-
-  virtual bool has_congestion_control(const std::string& /*name*/) const { return true; }
 };
 
 }  // namespace twinfer::transport

@@ -3,78 +3,67 @@
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
-#include <unistd.h>
 
 namespace twinfer::transport {
 namespace {
 
-// The kernel then holds about one message, so an urgent one can still overtake the others.
-constexpr int kUnsentBytes = 16 << 10;
-constexpr Duration kMinRestartInterval = std::chrono::seconds(1);
-// The kernel's TCP_INFINITE_SSTHRESH, which BBR replaces when it leaves its startup phase.
-constexpr uint32_t kInitialSlowStartThreshold = 0x7fffffff;
-// BBR's window while it measures the round trip. A restart would keep that window.
-constexpr uint32_t kProbeWindowSegmentCount = 4;
+// Linux always has Reno, lets every process select it, and does not pace it.
+constexpr std::string_view kCongestionControl = "reno";
+constexpr uint32_t kInitialWindowSegmentCount = 10;
+// Ethernet framing, the IPv4 and TCP headers with timestamps, and half of an acknowledgement for the other direction.
+constexpr size_t kSegmentOverheadBytes = 38 + 52 + 26;
+// A TLS record's header, content type and tag, and a message's size prefix.
+constexpr size_t kRecordOverheadBytes = 30;
 
-bool set_congestion_control(int descriptor, std::string_view name) {
-  return setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
-}
-
-std::string get_congestion_control(int descriptor) {
-  std::array<char, 32> name{};
-  socklen_t size = name.size() - 1;
-  getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
-  return name.data();
+// At the next write, the kernel halves the window for each retransmission timeout for which the connection was idle.
+uint32_t get_next_window(const tcp_info& info) {
+  const uint32_t timeout_count = info.tcpi_last_data_sent / std::max(info.tcpi_rto / 1000, 1U);
+  return std::max(info.tcpi_snd_cwnd >> std::min(timeout_count, 31U),
+                  std::min(info.tcpi_snd_cwnd, kInitialWindowSegmentCount));
 }
 
 }  // namespace
 
-bool can_select_congestion_control(const std::string& name) {
-  const int descriptor = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const bool is_selected = set_congestion_control(descriptor, name);
-  close(descriptor);
-  return is_selected;
-}
-
-void TcpPath::configure_socket(int descriptor, const PathOptions& options) {
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentBytes, sizeof(kUnsentBytes));
-  set_congestion_control(descriptor, options.congestion_control);
-  if (options.max_bytes_per_s > 0) {
-    setsockopt(descriptor, SOL_SOCKET, SO_MAX_PACING_RATE, &options.max_bytes_per_s, sizeof(options.max_bytes_per_s));
-  }
+void TcpPath::configure_socket(int descriptor) {
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, kCongestionControl.data(), kCongestionControl.size());
   const std::lock_guard lock(mutex_);
-  statistics_.congestion_control = get_congestion_control(descriptor);
+  descriptor_ = descriptor;
 }
 
-// A scan sends in bursts. After a few losses BBR leaves its startup phase, and takes the bursts' mean rate for the
-// link's. It then paces every burst at that rate, which never measures a higher one. Selecting it again clears that
-// state.
-void TcpPath::update_state(int descriptor) {
+void TcpPath::release_socket() {
+  const std::lock_guard lock(mutex_);
+  descriptor_ = -1;
+}
+
+bool TcpPath::is_configured() const {
+  const std::lock_guard lock(mutex_);
+  return descriptor_ >= 0;
+}
+
+PathState TcpPath::read_state() const {
   tcp_info info{};
   socklen_t size = sizeof(info);
-  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-    return;
+  if (const std::lock_guard lock(mutex_); getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return {.free_segment_count = 0};
   }
-  const std::lock_guard lock(mutex_);
-  statistics_.round_trip = std::chrono::microseconds(info.tcpi_rtt);
-  statistics_.pacing_bytes_per_s = info.tcpi_pacing_rate;
-  statistics_.sent_segment_count = info.tcpi_data_segs_out;
-  statistics_.retransmitted_segment_count = info.tcpi_total_retrans;
-
-  const TimePoint now = std::chrono::steady_clock::now();
-  const bool is_idle = info.tcpi_notsent_bytes == 0 && info.tcpi_ca_state == TCP_CA_Open;
-  if (statistics_.congestion_control == "bbr" && info.tcpi_snd_ssthresh < kInitialSlowStartThreshold && is_idle &&
-      info.tcpi_snd_cwnd > kProbeWindowSegmentCount && now - restart_time_ >= kMinRestartInterval) {
-    set_congestion_control(descriptor, "reno");
-    set_congestion_control(descriptor, "bbr");
-    restart_time_ = now;
-    ++statistics_.restart_count;
-  }
-}
-
-PathStatistics TcpPath::get_statistics() const {
-  const std::lock_guard lock(mutex_);
-  return statistics_;
+  const uint32_t window = get_next_window(info);
+  const bool is_blocked = info.tcpi_ca_state != TCP_CA_Open || info.tcpi_notsent_bytes > 0;
+  // tcpi_bytes_acked may include the SYN.
+  const uint64_t stream_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + 1;
+  const uint64_t window_end = info.tcpi_bytes_acked + info.tcpi_snd_wnd;
+  return {.segment_bytes = info.tcpi_snd_mss,
+          .segment_overhead_bytes = kSegmentOverheadBytes,
+          .record_overhead_bytes = kRecordOverheadBytes,
+          .free_segment_count = is_blocked ? 0 : window - std::min(window, info.tcpi_unacked),
+          .unacknowledged_segment_count = info.tcpi_unacked,
+          .free_receive_bytes = window_end - std::min(window_end, stream_bytes),
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .min_round_trip = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
+          .counters = {.sent_segment_count = info.tcpi_data_segs_out,
+                       .retransmitted_segment_count = info.tcpi_total_retrans,
+                       .sent_bytes = static_cast<int64_t>(info.tcpi_bytes_sent),
+                       .delivered_bytes = static_cast<int64_t>(info.tcpi_bytes_acked) +
+                                          int64_t{info.tcpi_sacked} * info.tcpi_snd_mss}};
 }
 
 }  // namespace twinfer::transport

@@ -1,4 +1,4 @@
-// The kernel's side of a connection that carries bulk traffic over a long link. See docs/network.md.
+// The kernel's side of a connection that a StripedSender uses. See docs/network.md.
 #pragma once
 
 #include <mutex>
@@ -7,23 +7,20 @@
 
 namespace twinfer::transport {
 
-// Whether this process may select the congestion control, which depends on the kernel's modules and settings.
-bool can_select_congestion_control(const std::string& name);
-
-// The stream's strand calls the first two methods, with its open socket.
+// Thread-safe.
 class TcpPath {
  public:
-  void configure_socket(int descriptor, const PathOptions& options);
-  // Reads the statistics, and restarts BBR if it has lowered its rate to that of the traffic.
-  void update_state(int descriptor);
+  void configure_socket(int descriptor);
+  // Must precede the socket's close.
+  void release_socket();
+  bool is_configured() const;
 
-  // Thread-safe.
-  PathStatistics get_statistics() const;
+  // The window is closed unless the socket is configured and open.
+  PathState read_state() const;
 
  private:
   mutable std::mutex mutex_;
-  PathStatistics statistics_;
-  TimePoint restart_time_;
+  int descriptor_ = -1;
 };
 
 }  // namespace twinfer::transport

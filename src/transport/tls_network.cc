@@ -6,7 +6,6 @@
 #include <map>
 #include <mutex>
 
-#include "transport/tcp_path.h"
 #include "transport/tls_stream.h"
 
 namespace twinfer::transport {
@@ -27,7 +26,10 @@ class TlsConnection final : public Connection {
  public:
   // On the stream's thread.
   TlsConnection(EventLoop& loop, TlsStream& stream, Identity peer)
-      : stream_(stream.weak_from_this()), peer_(std::move(peer)), protocol_version_(stream.get_protocol_version()) {
+      : stream_(stream.weak_from_this()),
+        peer_(std::move(peer)),
+        protocol_version_(stream.get_protocol_version()),
+        path_(stream.get_path()) {
     mailbox_ = std::make_shared<Mailbox>(
         loop, [stream = stream_] { post_to_stream(stream, std::mem_fn(&TlsStream::read_messages)); });
     stream.set_mailbox(mailbox_);
@@ -51,15 +53,8 @@ class TlsConnection final : public Connection {
       stream.queue_message(std::move(header), std::move(payload));
     });
   }
-  void configure_path(const PathOptions& options) override {
-    post_to_stream(stream_, [path = path_, options](TlsStream& stream) {
-      path->configure_socket(stream.get_descriptor(), options);
-    });
-  }
-  PathStatistics update_path() override {
-    post_to_stream(stream_, [path = path_](TlsStream& stream) { path->update_state(stream.get_descriptor()); });
-    return path_->get_statistics();
-  }
+  void configure_path() override { post_to_stream(stream_, std::mem_fn(&TlsStream::configure_path)); }
+  PathState read_path_state() const override { return path_->read_state(); }
   size_t get_queued_byte_count() const override { return mailbox_->get_queued_byte_count(); }
 
  private:
@@ -67,7 +62,7 @@ class TlsConnection final : public Connection {
   Identity peer_;
   int protocol_version_;
   std::shared_ptr<Mailbox> mailbox_;
-  std::shared_ptr<TcpPath> path_ = std::make_shared<TcpPath>();
+  std::shared_ptr<TcpPath> path_;
 };
 
 // Counts open sockets by a key. Thread-safe.
@@ -243,8 +238,6 @@ class AsioNetwork final : public TlsNetwork {
                         error.code().message());
     }
   }
-
-  bool has_congestion_control(const std::string& name) const override { return can_select_congestion_control(name); }
 
   void connect_to(const Endpoint& endpoint, ConnectCallback on_done) override {
     auto on_handshake = [&loop = settings_.loop, endpoint, on_done = lifetime_.bind_callback(std::move(on_done))](

@@ -230,6 +230,11 @@ void TlsStream::start_reading(MessageLimits limits) {
 void TlsStream::read_messages() {
   read_budget_bytes_ = kTurnBytes;
   while (phase_ == Phase::kOpen && !is_read_waiting_ && !mailbox_->is_full() && read_message()) {
+    if (incoming_sizes_ == std::array<uint32_t, 2>{}) {
+      // A delayed acknowledgement of each keep-alive would double the sender's estimate of the round trip.
+      const int is_enabled = 1;
+      setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+    }
     mailbox_->post_event(std::exchange(incoming_, {}));
   }
 }
@@ -365,6 +370,9 @@ void TlsStream::encrypt_messages() {
       ++unflushed_message_count_;
       unflushed_byte_count_ += offset - kPrefixBytes;
       outgoing_.pop_front();
+      if (path_->is_configured()) {
+        return;  // A StripedSender counts whole segments for each message.
+      }
     }
   }
 }
@@ -465,6 +473,7 @@ void TlsStream::close_socket(const Error& error) {
   } else if (previous_phase == Phase::kOpen) {
     mailbox_->post_event(error);
   }
+  path_->release_socket();
   std::error_code ignored;
   socket_.close(ignored);
   resolver_.cancel();

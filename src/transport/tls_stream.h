@@ -16,6 +16,7 @@
 
 #include "transport/mailbox.h"
 #include "transport/reactor_pool.h"
+#include "transport/tcp_path.h"
 #include "transport/tls_context.h"
 #include "transport/tls_network.h"
 
@@ -59,8 +60,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   void set_mailbox(std::shared_ptr<Mailbox> mailbox) { mailbox_ = std::move(mailbox); }
   void start_reading(MessageLimits limits);
   void read_messages();
-  // -1 after the socket has closed.
-  int get_descriptor() { return socket_.native_handle(); }
+  void configure_path() { path_->configure_socket(socket_.native_handle()); }
   void queue_message(std::string header, Payload payload);
   // Sends the queue, then waits for the peer's close, within Connection::kLingerTimeout.
   void close_gracefully();
@@ -70,6 +70,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
 
   // Thread-safe. Every other method runs on this strand.
   const Strand& get_strand() const { return strand_; }
+  const std::shared_ptr<TcpPath>& get_path() const { return path_; }
   int get_protocol_version() const { return protocol_version_; }
 
  private:
@@ -129,6 +130,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   HandshakeState handshake_;
   TlsSession session_{nullptr, nullptr};
   std::shared_ptr<Mailbox> mailbox_;
+  const std::shared_ptr<TcpPath> path_ = std::make_shared<TcpPath>();
   Phase phase_ = Phase::kHandshake;
 
   MessageLimits limits_;

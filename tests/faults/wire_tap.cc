@@ -32,7 +32,8 @@ struct TapOptions {
 void flip_masked_weight_bit(transport::Message& message) {
   const auto frame = pipeline::parse_frame_header(model::view_as_bytes(message.header));
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage &&
-      std::holds_alternative<WeightMaskId>(frame->flow) && frame->gate_index == 0 && frame->tile_index == 0) {
+      std::holds_alternative<WeightMaskId>(frame->flow) && frame->gate_index == 0 && frame->tile_index == 0 &&
+      frame->fragment_index == 0) {
     message.payload[0] ^= 1;
   }
 }

@@ -18,8 +18,6 @@ constexpr Duration kMaxBackoff = 1s;
 constexpr Duration kMaxSecondCopyBackoff = 60s;
 constexpr ErrorCode kSecondCopyCode = ErrorCode::kResourceExhausted;
 constexpr size_t kNonceBytes = 32;
-// Each loss shrinks the window of a connection without BBR, and more connections leave more of the total window.
-constexpr size_t kConnectionFactorWithoutBbr = 4;
 
 void send_hello(PeerConnection& connection, const wire::PeerHello& hello) {
   wire::PeerMessage message;
@@ -29,7 +27,7 @@ void send_hello(PeerConnection& connection, const wire::PeerHello& hello) {
 
 Status check_hello(const wire::PeerHello& own_hello, const wire::PeerHello& partner_hello) {
   if (partner_hello.nonce().size() != kNonceBytes || partner_hello.data_connection_count() == 0 ||
-      partner_hello.data_connection_count() > kMaxDataConnectionCount) {
+      partner_hello.data_connection_count() > config::kMaxPeerConnectionCount) {
     return make_error(ErrorCode::kProtocolViolation, "the partner's hello has {} nonce bytes and {} data connections",
                       partner_hello.nonce().size(), partner_hello.data_connection_count());
   }
@@ -68,7 +66,7 @@ Connector::Connector(ServerContext& server, Callbacks callbacks) : server_(serve
 }
 
 void Connector::accept_connection(std::unique_ptr<transport::Connection> connection) {
-  if (pending_connections_.size() > 2 * kMaxDataConnectionCount) {
+  if (pending_connections_.size() > 2 * config::kMaxPeerConnectionCount) {
     pending_connections_.pop_front();
   }
   add_pending_connection(std::move(connection));
@@ -97,9 +95,7 @@ wire::PeerHello Connector::create_hello() {
                                        pipeline::format_options(server_.pipeline_options),
                                        config::format_link_profile(server_.config.node.cluster.link)));
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
-  const size_t connection_count =
-      server_.config.peer_connection_count * (server_.has_bbr() ? 1 : kConnectionFactorWithoutBbr);
-  hello.set_data_connection_count(static_cast<uint32_t>(std::min(connection_count, kMaxDataConnectionCount)));
+  hello.set_data_connection_count(static_cast<uint32_t>(server_.config.peer_connection_count));
   *hello.mutable_evaluation() = server_.evaluation;
   hello.set_process_id(process_id_);
   return hello;

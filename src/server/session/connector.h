@@ -10,8 +10,6 @@
 
 namespace twinfer::server {
 
-inline constexpr size_t kMaxDataConnectionCount = 64;
-
 struct Handshake {
   SessionId session_id;               // A hash of both servers' fresh nonces.
   Seed output_mask_key;               // Another hash of the nonces. Unlike the session id, it never leaves the pair.

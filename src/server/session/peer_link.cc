@@ -7,26 +7,9 @@
 namespace twinfer::server {
 namespace {
 
-// Frames beyond this wait in the engine, where an urgent one can still overtake them.
-constexpr size_t kConnectionQueueBytes = size_t{16} << 10;
 constexpr size_t kMaxControlQueueBytes = size_t{64} << 20;
-// Packet headers take the rest.
-constexpr double kPayloadFraction = 0.96;
-// A frame occupies its connection for about this long.
-constexpr double kFrameDurationS = 1e-3;
 // The loss is averaged over about this many segments: those of a few scans, and 20 losses at 0.01%.
 constexpr double kLossSegmentCount = 200'000;
-
-uint64_t get_connection_bytes_per_s(const config::ServerConfig& config, size_t connection_count) {
-  return static_cast<uint64_t>(kPayloadFraction * config.link_rate_mbit_s * 1e6 / 8) / connection_count;
-}
-
-size_t select_payload_bytes(uint64_t bytes_per_s) {
-  const auto byte_count = static_cast<size_t>(kFrameDurationS * static_cast<double>(bytes_per_s));
-  return bytes_per_s == 0 ? pipeline::kMaxFramePayloadBytes
-                          : std::clamp(byte_count - byte_count % pipeline::kFragmentBytes, pipeline::kFragmentBytes,
-                                       pipeline::kMaxFramePayloadBytes);
-}
 
 }  // namespace
 
@@ -38,11 +21,13 @@ PeerLink::PeerLink(ServerContext& server, Handshake handshake, Callbacks callbac
       control_receive_time_(server.loop.get_time()),
       receive_time_(control_receive_time_),
       data_connections_(handshake.data_connection_count),
-      path_options_{server.config.congestion_control,
-                    get_connection_bytes_per_s(server.config, data_connections_.size())},
-      max_payload_bytes_(select_payload_bytes(path_options_.max_bytes_per_s)),
-      // Other algorithms than BBR shrink their window after a pause of one retransmission timeout.
-      keep_alive_interval_(server.has_bbr() ? server.config.session_timeout / 4 : Duration::zero()) {
+      sender_(std::make_unique<transport::StripedSender>(
+          server.loop,
+          transport::StripedSender::Options{.connection_count = data_connections_.size(),
+                                            .link_bytes_per_s = server.config.link_rate_mbit_s * 1e6 / 8,
+                                            .header_bytes = pipeline::kFrameHeaderBytes,
+                                            .payload_unit_bytes = pipeline::kFragmentBytes},
+          [this] { callbacks_.on_writable(); })) {
   control_connection_->set_receiver(*this);
   for (size_t index = 0; index < data_connections_.size(); ++index) {
     data_connections_[index].receive_time = control_receive_time_;
@@ -78,9 +63,8 @@ void PeerLink::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConne
 
 void PeerLink::attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection) {
   connection->set_receiver(*this);
-  connection->get_transport().configure_path(path_options_);
-  const TimePoint now = server_.loop.get_time();
-  data_connections_[index] = {.connection = std::move(connection), .receive_time = now, .send_time = now};
+  sender_->attach_connection(index, connection->get_transport());
+  data_connections_[index] = {std::move(connection), server_.loop.get_time()};
   callbacks_.on_writable();
 }
 
@@ -94,53 +78,14 @@ void PeerLink::send_control_message(const wire::PeerMessage& message) {
   }
 }
 
-// The shortest queue wins, and ties rotate, so that every connection keeps its congestion window open. A background
-// frame needs an empty queue, so a scan's frame waits for at most one of them.
-std::optional<size_t> PeerLink::find_writable_connection(pipeline::TrafficClass traffic_class) const {
-  std::optional<size_t> best_index;
-  size_t best_byte_count = traffic_class == pipeline::TrafficClass::kForeground ? kConnectionQueueBytes : 1;
-  for (size_t offset = 0; offset < data_connections_.size(); ++offset) {
-    const size_t index = (next_connection_index_ + offset) % data_connections_.size();
-    if (const auto& connection = data_connections_[index].connection) {
-      const size_t byte_count = connection->get_transport().get_queued_byte_count();
-      if (byte_count < best_byte_count) {
-        best_index = index;
-        best_byte_count = byte_count;
-      }
-    }
-  }
-  return best_index;
-}
-
-// Background frames use only the link's idle time, including that for the bytes in the kernel.
 bool PeerLink::can_send_frame(pipeline::TrafficClass traffic_class) const {
-  return find_writable_connection(traffic_class).has_value() &&
-         (traffic_class == pipeline::TrafficClass::kForeground ||
-          drain_timer_.check_or_schedule(drain_time_ - from_seconds(kFrameDurationS)));
-}
-
-// The connections cannot hold more than their queues, whatever the estimate.
-void PeerLink::advance_drain_time(size_t byte_count) {
-  if (path_options_.max_bytes_per_s > 0) {
-    const auto get_duration = [this](size_t bytes) {
-      return from_seconds(static_cast<double>(bytes) / static_cast<double>(path_options_.max_bytes_per_s));
-    };
-    const TimePoint now = server_.loop.get_time();
-    drain_time_ = std::min(std::max(drain_time_, now) + get_duration(byte_count) / std::ssize(data_connections_),
-                           now + 2 * get_duration(kConnectionQueueBytes + max_payload_bytes_));
-  }
+  return sender_ != nullptr && sender_->can_send_message(traffic_class == pipeline::TrafficClass::kBackground);
 }
 
 void PeerLink::send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame frame) {
-  const std::optional<size_t> index = find_writable_connection(traffic_class);
-  TWINFER_CHECK(index.has_value());
-  next_connection_index_ = *index + 1;
-  advance_drain_time(frame.header.size() + frame.payload.size());
-  DataConnection& data = data_connections_[*index];
-  data.send_time = server_.loop.get_time();
   server_.metrics.peer_sent_bytes.Increment(static_cast<double>(frame.header.size() + frame.payload.size()));
-  data.connection->get_transport().send_serialized(std::string(model::view_as_text(frame.header)),
-                                                   std::move(frame.payload));
+  sender_->send_message(traffic_class == pipeline::TrafficClass::kBackground,
+                        std::string(model::view_as_text(frame.header)), std::move(frame.payload));
 }
 
 Status PeerLink::check_connections() {
@@ -152,14 +97,10 @@ Status PeerLink::check_connections() {
   if (control_connection_->get_transport().get_queued_byte_count() > kMaxControlQueueBytes) {
     return make_error(ErrorCode::kUnavailable, "the partner does not read the control connection");
   }
-  for (DataConnection& data : data_connections_) {
+  for (const DataConnection& data : data_connections_) {
     // A large frame can take much longer to arrive than a heartbeat.
     if (now - data.receive_time > 2 * timeout) {
       return make_error(ErrorCode::kUnavailable, "a data connection was silent for {} s", to_seconds(2 * timeout));
-    }
-    if (data.connection != nullptr && now - data.send_time > keep_alive_interval_) {
-      data.send_time = now;
-      data.connection->get_transport().send_serialized({}, {});
     }
   }
   update_paths();
@@ -168,31 +109,22 @@ Status PeerLink::check_connections() {
 
 void PeerLink::update_paths() {
   Metrics& metrics = server_.metrics;
-  Duration round_trip{};
-  double pacing_bytes_per_s = 0;
-  for (DataConnection& data : data_connections_) {
-    if (data.connection == nullptr) {
-      continue;
-    }
-    const transport::PathStatistics previous =
-        std::exchange(data.statistics, data.connection->get_transport().update_path());
-    const transport::PathStatistics& current = data.statistics;
-    const double sent_count = current.sent_segment_count - previous.sent_segment_count;
-    const double lost_count = current.retransmitted_segment_count - previous.retransmitted_segment_count;
-    metrics.link_sent_segments.Increment(sent_count);
-    metrics.link_retransmitted_segments.Increment(lost_count);
-    metrics.link_loss_fraction.Set(metrics.link_loss_fraction.Value() * std::exp(-sent_count / kLossSegmentCount) +
-                                   lost_count / kLossSegmentCount);
-    metrics.link_restarts.Increment(current.restart_count - previous.restart_count);
-    round_trip = std::max(round_trip, current.round_trip);
-    pacing_bytes_per_s += static_cast<double>(current.pacing_bytes_per_s);
-  }
+  const auto [increase, round_trip, pacing_bytes_per_s, parity_bytes] =
+      sender_->update_paths(server_.config.session_timeout);
+  const double sent_count = increase.sent_segment_count;
+  const double lost_count = increase.retransmitted_segment_count;
+  metrics.link_sent_segments.Increment(sent_count);
+  metrics.link_retransmitted_segments.Increment(lost_count);
+  metrics.link_loss_fraction.Set(metrics.link_loss_fraction.Value() * std::exp(-sent_count / kLossSegmentCount) +
+                                 lost_count / kLossSegmentCount);
+  metrics.link_parity_bytes.Increment(static_cast<double>(parity_bytes));
   metrics.link_round_trip_seconds.Set(to_seconds(round_trip));
   metrics.link_pacing_bytes_per_second.Set(pacing_bytes_per_s);
 }
 
 void PeerLink::close_connections() {
   lifetime_.cancel_callbacks();
+  sender_.reset();
   control_connection_.reset();
   data_connections_.clear();
 }
@@ -210,8 +142,15 @@ Status PeerLink::dispatch_message(PeerConnection& connection, transport::Message
   if (message.header.empty()) {
     return {};
   }
-  server_.metrics.peer_received_bytes.Increment(static_cast<double>(message.header.size() + message.payload.size()));
-  return callbacks_.on_frame(model::view_as_bytes(message.header), std::move(message.payload));
+  TWINFER_ASSIGN_OR_RETURN(auto frames, parity_decoder_.decode_message(std::move(message)));
+  for (transport::Message& frame : frames) {
+    server_.metrics.peer_received_bytes.Increment(static_cast<double>(frame.header.size() + frame.payload.size()));
+    TWINFER_RETURN_IF_ERROR(callbacks_.on_frame(model::view_as_bytes(frame.header), std::move(frame.payload)));
+    if (sender_ == nullptr) {  // The callback has closed the link.
+      break;
+    }
+  }
+  return {};
 }
 
 void PeerLink::handle_message(PeerConnection& connection, transport::Message message) {

@@ -1,15 +1,14 @@
 // The connections of one session. Control messages have a connection of their own, so they never queue behind frames.
-// Small frames are striped over the data connections, each of which is paced at its part of the link's rate, so that
-// the link's queue stays empty. See docs/network.md.
+// A StripedSender spreads the frames over the data connections. See docs/network.md.
 #pragma once
 
 #include <memory>
 #include <vector>
 
-#include "base/wakeup_timer.h"
 #include "peer.pb.h"
 #include "pipeline/frame.h"
 #include "server/session/connector.h"
+#include "transport/striped_sender.h"
 
 namespace twinfer::server {
 
@@ -33,7 +32,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
 
   void send_control_message(const wire::PeerMessage& message);
   bool can_send_frame(pipeline::TrafficClass traffic_class) const override;
-  size_t get_max_payload_bytes() const override { return max_payload_bytes_; }
+  size_t get_max_payload_bytes() const override { return sender_->get_max_payload_bytes(); }
   void send_frame(pipeline::TrafficClass traffic_class, pipeline::Frame frame) override;
 
   // The time since the last message on any connection.
@@ -48,15 +47,11 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   struct DataConnection {
     std::unique_ptr<PeerConnection> connection;
     TimePoint receive_time;
-    TimePoint send_time;
-    transport::PathStatistics statistics;
   };
 
   void dial_data_connection(size_t index);
   void attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection);
-  void advance_drain_time(size_t byte_count);
   void update_paths();
-  std::optional<size_t> find_writable_connection(pipeline::TrafficClass traffic_class) const;
   Status dispatch_message(PeerConnection& connection, transport::Message message);
 
   void handle_message(PeerConnection& connection, transport::Message message) override;
@@ -70,12 +65,8 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
   TimePoint control_receive_time_;
   TimePoint receive_time_;
   std::vector<DataConnection> data_connections_;
-  transport::PathOptions path_options_;
-  size_t max_payload_bytes_;
-  Duration keep_alive_interval_;
-  size_t next_connection_index_ = 0;
-  TimePoint drain_time_;  // When the frames sent so far will have left, at the link's rate.
-  mutable WakeupTimer drain_timer_{server_.loop, [this] { callbacks_.on_writable(); }};
+  std::unique_ptr<transport::StripedSender> sender_;  // Null after close_connections().
+  transport::ParityDecoder parity_decoder_{pipeline::kFrameHeaderBytes};
   Lifetime lifetime_;
 };
 

@@ -79,6 +79,14 @@ class Socket : public std::enable_shared_from_this<Socket> {
   const Node& get_node() const { return *node_; }
   const Node& get_peer_node() const { return *peer_node_; }
   size_t get_queued_byte_count() const { return queued_byte_count_; }
+  // Of the first queued message. Less than its size until on_sent.
+  size_t get_transmitted_byte_count() const {
+    const Duration elapsed = state_->loop.get_time() - transmission_begin_time_;
+    if (!is_transmitting_ || send_queue_.empty() || elapsed <= Duration::zero()) {
+      return 0;
+    }
+    return get_byte_count(send_queue_.front()) * elapsed.count() / (transmission_duration_.count() + 1);
+  }
 
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) {
     limits_ = std::move(limits);
@@ -147,8 +155,9 @@ class Socket : public std::enable_shared_from_this<Socket> {
     const TimePoint now = state_->loop.get_time();
     Link& link = state_->links[hosts];
     const size_t byte_count = get_byte_count(send_queue_.front());
-    link.idle_time =
-        std::max(link.idle_time, now) + from_seconds(rate_bits_per_s > 0 ? 8.0 * byte_count / rate_bits_per_s : 0);
+    transmission_begin_time_ = std::max(link.idle_time, now);
+    transmission_duration_ = from_seconds(rate_bits_per_s > 0 ? 8.0 * byte_count / rate_bits_per_s : 0);
+    link.idle_time = transmission_begin_time_ + transmission_duration_;
     link.sent_byte_count += byte_count;
     is_transmitting_ = true;
     state_->loop.post_after(link.idle_time - now, [self = shared_from_this()] { self->finish_transmission(); });
@@ -225,6 +234,8 @@ class Socket : public std::enable_shared_from_this<Socket> {
   std::deque<Message> send_queue_;
   size_t queued_byte_count_ = 0;
   size_t unread_byte_count_ = 0;
+  TimePoint transmission_begin_time_;
+  Duration transmission_duration_{};
   bool is_transmitting_ = false;
   bool is_closing_ = false;
   bool is_terminated_ = false;
@@ -253,9 +264,11 @@ class SimulatedConnection final : public Connection {
   void send_serialized(std::string header, Payload payload) override {
     socket_->queue_message({std::move(header), Buffer::copy_from(payload.get_bytes())});
   }
-  size_t get_queued_byte_count() const override { return socket_->get_queued_byte_count(); }
+  size_t get_queued_byte_count() const override { return socket_->get_queued_byte_count() - (is_paced_ ? socket_->get_transmitted_byte_count() : 0); }
+  void configure_path() override { is_paced_ = true; }
 
  private:
+  bool is_paced_ = false;
   std::shared_ptr<Socket> socket_;
 };
 

@@ -1,0 +1,73 @@
+#include "transport/rate_controller.h"
+
+#include <gtest/gtest.h>
+
+namespace twinfer::transport {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr double kConfiguredBytesPerS = 125e6;
+
+// A sender that always has data, behind a bottleneck with a drop-tail queue.
+struct PathModel {
+  // Returns the mean rate as a fraction of the configured one.
+  double run_for(Duration duration) {
+    constexpr Duration kInterval = 25ms;
+    double total_bytes = 0;
+    for (const TimePoint end_time = time + duration; time < end_time;) {
+      const double sent_bytes = controller.get_bytes_per_s() * to_seconds(kInterval);
+      const double lost_bytes = loss_fraction * sent_bytes;
+      queued_bytes += sent_bytes - lost_bytes;
+      const double delivered_bytes =
+          std::min(queued_bytes, rate_fraction * kConfiguredBytesPerS * to_seconds(kInterval));
+      const double dropped_bytes = std::max(0.0, queued_bytes - delivered_bytes - max_queued_bytes);
+      queued_bytes -= delivered_bytes + dropped_bytes;
+      time += kInterval;
+      total_bytes += sent_bytes;
+      controller.add_sample(time,
+                            {.sent_segment_count = static_cast<uint32_t>(sent_bytes / 1500),
+                             .retransmitted_segment_count = static_cast<uint32_t>((lost_bytes + dropped_bytes) / 1500),
+                             .sent_bytes = static_cast<int64_t>(sent_bytes),
+                             .delivered_bytes = static_cast<int64_t>(delivered_bytes)},
+                            30ms);
+    }
+    return total_bytes / to_seconds(duration) / kConfiguredBytesPerS;
+  }
+
+  double rate_fraction = 1;
+  double max_queued_bytes = 250e3;
+  double loss_fraction = 0;
+  double queued_bytes = 0;
+  TimePoint time;
+  RateController controller{kConfiguredBytesPerS, time};
+};
+
+TEST(RateControllerTest, IgnoresRandomLoss) { EXPECT_NEAR(PathModel{.loss_fraction = 0.02}.run_for(60s), 1, 1e-9); }
+
+TEST(RateControllerTest, LosesLittleToAnOutage) {
+  for (const Duration outage : {25ms, 75ms, 400ms, 3000ms}) {
+    PathModel path;
+    path.run_for(1s);
+    path.loss_fraction = 1;
+    path.run_for(outage);
+    path.loss_fraction = 0;
+    EXPECT_GE(path.run_for(1s), outage < 100ms ? 0.999 : 0.9);
+  }
+}
+
+TEST(RateControllerTest, FollowsASlowerPathAndRecoversAfterIt) {
+  for (const double max_queued_bytes : {50e3, 1e9}) {
+    for (const double rate_fraction : {0.05, 0.3, 0.5}) {
+      PathModel path{.rate_fraction = rate_fraction, .max_queued_bytes = max_queued_bytes};
+      path.run_for(2s);
+      EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, max_queued_bytes < 1e6 ? 0.1 : 0.3) << rate_fraction;
+      path.rate_fraction = 1;
+      path.run_for(20s);
+      EXPECT_EQ(path.controller.get_bytes_per_s(), kConfiguredBytesPerS);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::transport
