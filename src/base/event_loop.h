@@ -37,6 +37,9 @@ class EventLoop {
 
 class Executor {
  public:
+  // For tasks that are long enough to delay the I/O that their thread would do next.
+  static constexpr uint64_t kBackgroundPriority = UINT64_MAX;
+
   virtual ~Executor() = default;
 
   // Runs `task` on a worker thread, never inside this call. The lowest `priority` runs first, and equal priorities

@@ -117,17 +117,17 @@ void ReactorPool::run_next_task(Thread& self, Lock& lock) {
   const bool is_compute_task = can_start_compute_task() && (io_tasks_.empty() || self.io_surplus > kMaxIoSurplus);
   Task task;
   if (is_compute_task) {
+    self.runs_background_task = compute_tasks_.begin()->first == kBackgroundPriority;
     task = std::move(compute_tasks_.extract(compute_tasks_.begin()).mapped());
     ++running_compute_task_count_;
   } else {
     task = std::move(io_tasks_.front());
     io_tasks_.pop_front();
   }
-  Thread* helper = nullptr;
-  if (can_start_task() && self.scheduling_time >= backlog_start_time_ + kMaxBacklogDuration &&
-      sleeping_threads_.size() > 1) {
-    helper = &pop_sleeping_thread();
-  }
+  const bool has_backlog = can_start_task() && self.scheduling_time >= backlog_start_time_ + kMaxBacklogDuration;
+  const bool needs_poller = leaves_polling_to_free_worker(self) && poll_state_ == PollState::kNone &&
+                            self.scheduling_time >= get_stall_time(self);
+  Thread* helper = (has_backlog || needs_poller) && sleeping_threads_.size() > 1 ? &pop_sleeping_thread() : nullptr;
   lock.unlock();
   if (helper != nullptr) {
     helper->wakeup.notify_one();
@@ -137,6 +137,7 @@ void ReactorPool::run_next_task(Thread& self, Lock& lock) {
   self.io_surplus =
       std::clamp<Duration>(self.io_surplus + (is_compute_task ? -duration : duration), 0s, 2 * kMaxIoSurplus);
   lock.lock();
+  self.runs_background_task = false;
   running_compute_task_count_ -= is_compute_task ? 1 : 0;
 }
 
@@ -175,10 +176,15 @@ void ReactorPool::monitor_stalls(Thread& self, Lock& lock) {
   }
 }
 
+// Without a free core, a thread in a blocking poll would wake later than the workers poll between their tasks.
+bool ReactorPool::leaves_polling_to_free_worker(const Thread& thread) const {
+  return thread.runs_background_task && running_compute_task_count_ < worker_count_;
+}
+
 TimePoint ReactorPool::get_stall_time(const Thread& self) const {
   TimePoint stall_time;
   for (const Thread& thread : threads_) {
-    if (&thread != &self && !thread.is_sleeping) {
+    if (&thread != &self && !thread.is_sleeping && !leaves_polling_to_free_worker(thread)) {
       stall_time = std::max(stall_time, thread.scheduling_time + kStallTimeout);
     }
   }

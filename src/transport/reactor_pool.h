@@ -2,7 +2,7 @@
 //
 // Waking a thread costs as much CPU time as a typical task, so a thread that is awake does the work that it creates,
 // and polls the sockets between tasks. Another thread wakes only if a backlog lasts, or if every awake thread is inside
-// a long task. See journal/shared-threads.md.
+// a long task. While a worker is free, a background task counts as long from its start. See journal/shared-threads.md.
 #pragma once
 
 #include <asio/executor_work_guard.hpp>
@@ -51,6 +51,7 @@ class ReactorPool final : public Executor {
   struct Thread {
     std::condition_variable wakeup;
     bool is_sleeping = false;
+    bool runs_background_task = false;
     TimePoint scheduling_time;  // When it was last woken or between two tasks.
     Duration io_surplus{};      // Its recent time in I/O tasks minus that in compute tasks.
     std::thread handle;
@@ -63,6 +64,7 @@ class ReactorPool final : public Executor {
   void poll_sockets(Lock& lock, PollState state);
   void sleep_until_woken(Thread& self, Lock& lock);
   void monitor_stalls(Thread& self, Lock& lock);
+  bool leaves_polling_to_free_worker(const Thread& thread) const;
   // The time from which every awake thread but `self` counts as being inside a long task.
   TimePoint get_stall_time(const Thread& self) const;
   void prepare_submission();

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <asio/steady_timer.hpp>
+#include <future>
 #include <latch>
 
 #include "base/system_event_loop.h"
@@ -57,6 +58,24 @@ TEST(ReactorPoolTest, LongTasksUseExactlyTheWorkersAndDoNotStopTheIo) {
   EXPECT_EQ(started_count, kWorkerCount);
   release.count_down();
   EXPECT_TRUE(wait_until([&] { return started_count > kWorkerCount; }));
+}
+
+// Beside any other task, the first poll follows the stall timeout of 16 ms. One fast trial suffices.
+TEST(ReactorPoolTest, AFreeWorkerPollsBesideABackgroundTask) {
+  EXPECT_TRUE(wait_until([] {
+    std::promise<Duration> delay;
+    std::latch release(1);
+    ReactorPool pool(2, 0);
+    std::this_thread::sleep_for(50ms);
+    const auto start_time = std::chrono::steady_clock::now();
+    pool.submit(Executor::kBackgroundPriority, [&] {
+      pool.submit_io_task_after(1ms, [&] { delay.set_value(std::chrono::steady_clock::now() - start_time); });
+      release.wait();
+    });
+    const bool is_fast = delay.get_future().get() < 15ms;
+    release.count_down();
+    return is_fast;
+  }));
 }
 
 TEST(ReactorPoolTest, AnEndlessIoBacklogDoesNotStarveComputeTasks) {
