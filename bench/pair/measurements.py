@@ -77,7 +77,7 @@ def summarize_samples(row: Row, samples: list[Sample]) -> Figures:
         "dealer_mb": get_increase(start, end, "dealer", "written_bytes") / scan_count / 1e6,
         "cpu_idle": 1 - server_cpu_s / server_core_s if server_core_s else None,
         "other_cpu_idle": (sum_other_idle_time_s(last) - sum_other_idle_time_s(first))
-        / (elapsed_s * row.other_core_count),
+        / (elapsed_s * (row.other_core_count or row.get_core_count())),
         "link_idle": 1 - link_bits / (elapsed_s * row.pair_count * row.bandwidth_mbit_s * 1e6),
         "running_scans": get_mean("running_scan_count"),
         "queued_scans": get_mean("queued_scan_count"),

@@ -99,6 +99,8 @@ ROWS = {
     "headline/dealers/packets": replace(HEADLINE, has_packet_link=True, rate_scans_per_s=3),
     "headline/dealers/shaper": replace(HEADLINE, rate_scans_per_s=4.3),
     "two_party/one_pair": replace(IDLE, dealer_count=0, rate_scans_per_s=1.2),
+    # The shapers and the load generator share the servers' cores.
+    "two_party/four_pairs": Row(pair_count=4, dealer_count=0, other_core_count=0, rate_scans_per_s=7),
     "two_party/fast_link": replace(FAST_LINK, dealer_count=0, server_core_count=12, rate_scans_per_s=6),
     "target/one_pair": replace(IDLE, rate_scans_per_s=4.3),
     "target/slow_dealers": Row(rate_scans_per_s=2.5, dealer_bandwidth_mbit_s=1000),

@@ -255,23 +255,20 @@ class Engine::State {
 
   // Returns false if no frame is ready and due.
   bool send_background_frame() {
-    ScheduledFlow* selected = nullptr;
-    bool follows_partner = false;  // F is sent at least as fast as it is received.
+    const auto selection = scheduler_.select_background_send();
+    if (!selection) {
+      return false;
+    }
     std::vector<DeadlinePacer::Transfer> transfers;
-    for (ScheduledFlow* flow : scheduler_.get_background_flows()) {
+    for (const ScheduledFlow* flow : scheduler_.get_background_flows()) {
       if (const size_t unsent_bytes = flow->progress.get_unsent_bytes(); unsent_bytes > 0) {
         transfers.push_back({unsent_bytes, flow->due_time});
       }
-      const bool is_behind = flow->is_weight_mask() && flow->progress.is_partner_ahead();
-      if (flow->progress.peek_send() != nullptr && (selected == nullptr || (is_behind && !follows_partner))) {
-        selected = flow;
-        follows_partner = is_behind;
-      }
     }
-    if (selected == nullptr || !(follows_partner || pacing_timer_.check_or_schedule(pacer_.get_next_time(transfers)))) {
+    if (!selection->is_urgent && !pacing_timer_.check_or_schedule(pacer_.get_next_time(transfers))) {
       return false;
     }
-    pacer_.record_transmission(loop_.get_time(), send_next_fragment(TrafficClass::kBackground, *selected));
+    pacer_.record_transmission(loop_.get_time(), send_next_fragment(TrafficClass::kBackground, *selection->flow));
     return true;
   }
 
@@ -288,21 +285,28 @@ class Engine::State {
     ScheduledFlow& flow = *selection->flow;
     // A queued task cannot be promoted, so one that is not urgent yet also gets its flow's priority, and a weight mask
     // without a batch goes first. Otherwise a busy executor would still hold the task when a scan needs it.
-    runner_.submit_task(
-        flow.priority == kIdlePriority ? 0 : flow.priority, &flow,
-        {flow.graph, selection->node, flow.evaluation, flow.weights, nullptr, flow.progress.take_task()});
+    runner_.submit_task(flow.priority == kIdlePriority ? 0 : flow.priority, &flow,
+                        {flow.graph, selection->node, flow.evaluation, flow.weights, nullptr,
+                         flow.progress.take_task(*selection->node)});
     return true;
   }
 
   // Jobs have their own limit and the executor's last priority, so a scan waits at most for their running tasks.
   bool submit_next_job_task() {
-    const bool is_below_limit =
-        runner_.get_pending_job_task_count() < kPendingIdleTasksPerThread * executor_.get_thread_count();
-    const auto selection = is_below_limit ? scheduler_.select_job_task() : std::nullopt;
+    const size_t pending_count = runner_.get_pending_job_task_count();
+    if (pending_count >= kPendingIdleTasksPerThread * executor_.get_thread_count()) {
+      return false;
+    }
+    // Beside a scan, only overdue jobs take the last core, which its tiles and the network stack would have to wait
+    // for.
+    const bool is_last_core =
+        scheduler_.has_scan() && pending_count > 0 && pending_count + 1 >= executor_.get_thread_count();
+    const auto selection = scheduler_.select_job_task(is_last_core ? loop_.get_time() : TimePoint::max());
     if (selection) {
       ScheduledFlow& flow = *selection->flow;
-      runner_.submit_task(kIdlePriority, &flow,
-                          {flow.graph, selection->node, nullptr, nullptr, flow.job, flow.progress.take_task()});
+      runner_.submit_task(
+          Executor::kBackgroundPriority, &flow,
+          {flow.graph, selection->node, nullptr, nullptr, flow.job, flow.progress.take_task(*selection->node)});
     }
     return selection.has_value();
   }

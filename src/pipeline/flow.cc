@@ -66,10 +66,16 @@ const TileNode* Flow::peek_node(const ReadyQueue& queue) const {
   return queue.empty() ? nullptr : &graph_.nodes[static_cast<NodeIndex>(queue.top())];
 }
 
+const TileNode* Flow::peek_writing_task() const {
+  const TileNode* task = peek_node(writing_tasks_);
+  return task != nullptr && is_within_credit(graph_.outgoing, task->outgoing_message, received_grant_count_) ? task
+                                                                                                             : nullptr;
+}
+
 const TileNode* Flow::peek_task() const {
   const TileNode* local = peek_node(local_tasks_);
-  const TileNode* writing = peek_node(writing_tasks_);
-  if (writing == nullptr || !is_within_credit(graph_.outgoing, writing->outgoing_message, received_grant_count_)) {
+  const TileNode* writing = peek_writing_task();
+  if (writing == nullptr) {
     return local;
   }
   return local != nullptr && local->due_depth < writing->due_depth ? local : writing;
@@ -77,9 +83,10 @@ const TileNode* Flow::peek_task() const {
 
 const TileNode* Flow::peek_send() const { return peek_node(sends_); }
 
-Buffer Flow::take_task() {
-  const TileNode& task = *peek_task();
-  (task.outgoing_message == kNoMessage ? local_tasks_ : writing_tasks_).pop();
+Buffer Flow::take_task(const TileNode& task) {
+  ReadyQueue& queue = task.outgoing_message == kNoMessage ? local_tasks_ : writing_tasks_;
+  TWINFER_CHECK(peek_node(queue) == &task);
+  queue.pop();
   return task.incoming_message == kNoMessage ? Buffer() : std::move(incoming_[task.incoming_message]);
 }
 

@@ -41,9 +41,10 @@ class Flow {
 
   // The most urgent ready task for whose message, if any, there is credit; the most urgent ready send node. Or null.
   const TileNode* peek_task() const;
+  const TileNode* peek_writing_task() const;  // Among the tasks with a message.
   const TileNode* peek_send() const;
   // Removes the task that peek_task() returns. Returns the message that it consumes, or an empty buffer.
-  Buffer take_task();
+  Buffer take_task(const TileNode& task);
   void complete_task(const TileNode& task, OutgoingMessage message);
   // The next fragment of the message of peek_send(), of at most `max_byte_count`. The last one completes that node.
   OutgoingMessage take_send(size_t max_byte_count = kMaxFramePayloadBytes);

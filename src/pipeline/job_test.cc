@@ -7,6 +7,7 @@
 
 #include "model/testing/test_models.h"
 #include "pipeline/flow.h"
+#include "pipeline/scheduler.h"
 #include "pipeline/testing/engine_pair.h"
 #include "pipeline/testing/job_runner.h"
 
@@ -126,7 +127,7 @@ bool run_flows(const ByRole<TileGraph>& graphs) {
     for (const Role role : kRoles) {
       Flow& partner = flows[protocol::get_other_role(role)];
       while (const TileNode* task = flows[role].peek_task()) {
-        flows[role].take_task();
+        flows[role].take_task(*task);
         flows[role].complete_task(*task, {});
       }
       while (const TileNode* send = flows[role].peek_send()) {
@@ -287,6 +288,30 @@ TEST(JobTest, AScanWaitsOnlyForRunningJobTasks) {
     return pair.engines.get_completion_time(batch) - start_time;
   };
   EXPECT_LT(measure_scan(20000), measure_scan(0) * 11 / 10);
+}
+
+TEST(JobTest, WorkersPreferLargeMessagesAndTheLinkPrefersSmallOnes) {
+  for (const bool is_large_due_first : {false, true}) {
+    Scheduler scheduler(true);
+    std::deque<ScheduledFlow> flows;
+    for (const size_t byte_count : {kLargeMessageBytes, kLargeMessageBytes - 1}) {
+      const JobDescription description{{"transfer"},
+                                       {{}, {.message_bytes = {byte_count, byte_count}}, {.received_task = 1}}};
+      ScheduledFlow& flow =
+          flows.emplace_back(kJobId, std::make_shared<TileGraph>(create_job_graph(description, {}, protocol::kRole0)));
+      flow.job = std::make_shared<CheckingJob>(description, protocol::kRole0);
+      flow.due_time = TimePoint((flows.size() == 1) == is_large_due_first ? 1s : 2s);
+      flow.progress.signal_event(flow.graph->start_node);
+      scheduler.add_job(flow);
+    }
+    EXPECT_FALSE(scheduler.select_job_task(TimePoint(0s)).has_value());
+    EXPECT_EQ(scheduler.select_job_task(TimePoint::max())->node, flows[0].progress.peek_writing_task());
+    while (const auto selection = scheduler.select_job_task(TimePoint::max())) {
+      selection->flow->progress.take_task(*selection->node);
+      selection->flow->progress.complete_task(*selection->node, {});
+    }
+    EXPECT_EQ(scheduler.select_background_send()->flow, &flows[1]);
+  }
 }
 
 TEST(JobTest, TheTestRunnerRespectsTheDependenciesInEveryOrder) {

@@ -132,13 +132,37 @@ std::optional<Scheduler::Selection> Scheduler::select_foreground_send(size_t max
   return select_node(peek_send, get_byte_count, false, weight_byte_deficit_);
 }
 
-std::optional<Scheduler::Selection> Scheduler::select_job_task() const {
+std::optional<Scheduler::Selection> Scheduler::select_job_task(TimePoint max_due_time) const {
+  std::optional<Selection> first;
   for (ScheduledFlow* flow : background_flows_) {
-    if (const TileNode* node = flow->job ? flow->progress.peek_task() : nullptr) {
+    if (!flow->job || flow->due_time > max_due_time) {
+      continue;
+    }
+    if (const TileNode* node = flow->progress.peek_writing_task(); node != nullptr && flow->has_large_message(*node)) {
       return Selection{flow, node};
     }
+    if (const TileNode* node = flow->progress.peek_task(); node != nullptr && !first) {
+      first = Selection{flow, node};
+    }
   }
-  return std::nullopt;
+  return first;
+}
+
+std::optional<Scheduler::Selection> Scheduler::select_background_send() const {
+  std::optional<Selection> best;
+  for (ScheduledFlow* flow : background_flows_) {
+    const TileNode* node = flow->progress.peek_send();
+    if (node == nullptr) {
+      continue;
+    }
+    if (flow->is_weight_mask() && flow->progress.is_partner_ahead()) {
+      return Selection{flow, node, true};
+    }
+    if (!best || (flow->job && !flow->has_large_message(*node) && best->flow->has_large_message(*best->node))) {
+      best = Selection{flow, node};
+    }
+  }
+  return best;
 }
 
 }  // namespace twinfer::pipeline

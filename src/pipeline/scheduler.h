@@ -14,12 +14,18 @@ namespace twinfer::pipeline {
 // The priority of work that no batch is about to wait for.
 inline constexpr uint64_t kIdlePriority = UINT64_MAX;
 
+// From this size on, a message takes a link of 1 Gbit/s a noticeable fraction of the 1 ms that its task takes a core.
+inline constexpr size_t kLargeMessageBytes = 16 << 10;
+
 struct ScheduledFlow {
   ScheduledFlow(FlowId flow_id, std::shared_ptr<const TileGraph> tile_graph)
       : id(flow_id), graph(std::move(tile_graph)), progress(*graph) {}
 
   bool is_weight_mask() const { return std::holds_alternative<WeightMaskId>(id); }
   bool is_background() const { return is_weight_mask() && priority == kIdlePriority; }
+  bool has_large_message(const TileNode& node) const {
+    return graph->outgoing.messages[node.outgoing_message].byte_count >= kLargeMessageBytes;
+  }
 
   FlowId id;
   std::shared_ptr<const TileGraph> graph;
@@ -57,7 +63,13 @@ class Scheduler {
   // The caller must take the selected node from its flow.
   std::optional<Selection> select_task(bool requires_urgent);
   std::optional<Selection> select_foreground_send(size_t max_payload_bytes, TimePoint now);
-  std::optional<Selection> select_job_task() const;
+  // Jobs need the cores and the link in different ratios. So that neither waits for the other, the workers prefer a
+  // task that writes a large message, and the link prefers a job's small message. Otherwise the earliest due time goes
+  // first.
+  std::optional<Selection> select_job_task(TimePoint max_due_time) const;
+  // The selection is urgent if it is F of a mask of which the partner has sent more.
+  std::optional<Selection> select_background_send() const;
+  bool has_scan() const { return !std::ranges::all_of(flows_, &ScheduledFlow::is_weight_mask); }
   // By due time, then in the order of addition.
   std::span<ScheduledFlow* const> get_background_flows() const { return background_flows_; }
 
