@@ -181,14 +181,17 @@ def test_running_study_outlasts_a_restart_and_resumes_a_cancelled_scan(run_twinf
     assert len(read_rows(tmp_path / "study.csv")) == 3
 
 
-def test_study_uses_a_version_that_is_not_active_and_mixes_in_no_other(run_twinfer, gateway, tmp_path):
+def test_study_of_a_replaced_version_has_its_scores_and_findings(run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 8), tmp_path / "study.csv"
-    models = [compile_linear_model(run_twinfer, tmp_path, "chest", seed=seed) for seed in (1, 2)]
+    flags = ["--thresholds", "none,0.001,0.999" + ",none" * 5]
+    models = [compile_linear_model(run_twinfer, tmp_path, "chest", seed=seed, flags=flags) for seed in (1, 2)]
     replaced_version, active_version = map(gateway.cluster.publish_model, models)
     run_twinfer(*list_arguments(gateway, scans, output, "--version", replaced_version))
     references = compute_references(run_twinfer, models[0], [scans])
     rows = sorted(read_rows(output), key=lambda row: row["scan"])
     assert list(map(select_scores, rows)) == [reference["scores"] for reference in references.values()]
+    findings = [{name: value for name, value in row.items() if name.startswith("finding_")} for row in rows]
+    assert findings == [{"finding_finding_1": "1", "finding_finding_2": "0"}] * len(rows)
     result = run_twinfer(*list_arguments(gateway, scans, output, "--version", active_version), check=False)
     assert f"belongs to version {replaced_version}" in result.stderr
     wait_until(lambda: gateway.send_request("/v2/models/chest").json["versions"] == [active_version])

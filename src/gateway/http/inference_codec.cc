@@ -279,12 +279,19 @@ Json describe_model(const model::ModelVersion& version) {
                       {"shape", model::get_onnx_input_shape(manifest)},
                       {"parameters", std::move(parameters)}};
   const Json outputs = describe_outputs(manifest);
+  Json thresholds = Json::object();
+  for (size_t index = 0; index < manifest.thresholds.size(); ++index) {
+    if (const std::optional<double>& threshold = manifest.thresholds[index]) {
+      thresholds[manifest.labels[index]] = *threshold;
+    }
+  }
   return {{"name", manifest.name},
           {"versions", Json::array({version.id.to_hex()})},
           {"platform", "twinfer"},
           {"inputs", Json::array({input})},
           {"outputs", std::vector<Json>(outputs.begin(), outputs.end())},
-          {"labels", manifest.labels}};
+          {"labels", manifest.labels},
+          {"thresholds", std::move(thresholds)}};
 }
 
 }  // namespace twinfer::gateway
