@@ -38,8 +38,10 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
                 for entry in entries
             ]
 
-        upload_id = send_request("ris", "/v1/models/chest/infer", encode_dataset(create_scan())).json["request_id"]
+        upload = encode_dataset(create_scan())
+        upload_id = send_request("ris", "/v1/models/chest/infer", upload).json["request_id"]
         send_request("token-3", f"/v1/requests/{upload_id}")
+        assert send_request("ris", f"/v1/requests/{upload_id}/overlay", upload).status == 200
         for _ in range(3):
             send_request("privacy.officer", "/v1/status")
         assert gateway.send_request(f"/v1/requests/{upload_id}").status == 401
@@ -49,6 +51,7 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
             ("ris", "http", "submit", "accepted", upload_id),
             ("ris", "http", "read", "ok", upload_id),
             ("token-3", "http", "read", "ok", upload_id),
+            ("ris", "http", "read", "ok", upload_id),
             ("privacy.officer", "http", "read", "ok", upload_id),
             ("anonymous", "http", "connect", "denied"),
             ("UNKNOWN", "dicom", "connect", "denied"),

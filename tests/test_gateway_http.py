@@ -377,8 +377,11 @@ def test_every_openapi_operation_answers_in_its_schema(gateway, version, scan):
             declared = operation["responses"][str(response.status)]
             if "$ref" in declared:
                 declared = document["components"]["responses"][declared["$ref"].split("/")[-1]]
-            schema = declared["content"][response.headers["Content-Type"]]["schema"]
-            OAS30Validator(schema | {"components": document["components"]}).validate(response.json)
+            media_type = declared["content"][response.headers["Content-Type"]]
+            if response.headers["Content-Type"] == "image/png":
+                assert response.body.startswith(b"\x89PNG")
+                continue
+            OAS30Validator(media_type["schema"] | {"components": document["components"]}).validate(response.json)
 
 
 def test_file_name_and_key_reach_no_log_metric_or_spool(cluster, gateway, scan):

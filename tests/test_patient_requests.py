@@ -75,6 +75,7 @@ def test_no_interface_returns_an_erased_patients_results(gateway, tmp_path):
     pages = b"".join(gateway.send_request(path).body for path in ["/v1/status", "/v1/reports", "/v1/reports/held"])
     for request_id in request_ids:
         assert gateway.send_request(f"/v1/requests/{request_id}").status == 404
+        assert gateway.send_request(f"/v1/requests/{request_id}/overlay", upload.read_bytes()).status == 404
         assert request_id.encode() not in pages
     assert "nothing matches" in gateway.run_requests_command("find", *selector, check=False).stderr
     gateway.pacs.select_status = lambda _: SUCCESS
