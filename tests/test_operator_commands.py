@@ -235,6 +235,16 @@ def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(ru
         wait_until(lambda: abs(count_generation_bytes() - initial_bytes - cost["offline_bytes_per_scan"]) <= 2)
 
 
+def test_a_pair_with_the_small_lpn_table_is_exact(run_twinfer, start_cluster, write_model, tmp_path):
+    model = write_model("residual", 1)
+    scan = tmp_path / "scan.png"
+    Image.linear_gradient("L").save(scan)
+    with start_cluster(round_trip_ms=0, server_set="small_lpn_table=true") as cluster:
+        cluster.publish_model(model)
+        served = run_twinfer("infer", scan, "--cluster", cluster.file, "--model", "residual", "--json").stdout
+    assert parse_logits(served) == parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
+
+
 def test_a_model_that_exceeds_the_memory_limit_is_refused_with_a_limit_that_serves_it(
     run_twinfer, start_cluster, write_model, tmp_path
 ):

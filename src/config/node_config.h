@@ -60,6 +60,9 @@ struct ServerConfig {
 
   Overlaps overlaps;
   size_t tile_element_count = 32768;
+  // ferret_b11 instead of ferret_b12, which saves a quarter of the OTs' CPU time on Zen 3. Off because a ResNet-18 scan
+  // then sends 2.5 MB more. Turn it on where the cores limit a pair. See journal/ot-kernels.md.
+  bool small_lpn_table = false;
   size_t max_batch_scan_count = 4;
   size_t scans_per_weight_mask = 4096;
   size_t peer_connection_count = 4;  // load_server_config() raises it to what link_rate_mbit_s needs.

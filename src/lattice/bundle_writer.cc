@@ -29,7 +29,8 @@ void BundleWriter::run_task(size_t task_index, const MaskSink& sink, MutableByte
 void BundleWriter::write_keys(size_t batch_index, MutableBytes message) {
   const SecretArray<int8_t> secrets =
       DigestSum(layout_.get_batch_size())
-          .write_digests(mask_.get_polynomials().get_polynomial(0, 0), sampler_, batch_index, message);
+          .write_digests(mask_.get_polynomials().get_polynomial(0, 0), sampler_, batch_index, message,
+                         layout_.get_dropped_key_bits(batch_index));
   FloatArray batch(secrets.size());
   std::ranges::copy(secrets, batch.begin());
   transform_batch(0, Scaling::kNone, batch);

@@ -8,13 +8,17 @@ namespace {
 
 constexpr size_t kMaxUnreducedProductCount = 8;
 
-// Calls `visit` with the batch index of each field of a message, in order.
+// Calls `visit` with the batch index and the dropped bits of each field of a message, in order.
 template <typename Visitor>
-void visit_fields(size_t batch_size, size_t message_byte_count, const Visitor& visit) {
-  const size_t lane_count = message_byte_count * 8 / kPrimeBits / (batch_size / kLaneCount);
+void visit_fields(size_t batch_size, size_t message_byte_count, const LaneBitCounts& dropped_bits,
+                  const Visitor& visit) {
+  size_t lane_count = 0;
+  for (size_t bit_count = 0; bit_count < message_byte_count * 8; ++lane_count) {
+    bit_count += (kPrimeBits - dropped_bits.at(lane_count)) * (batch_size / kLaneCount);
+  }
   for (size_t first = 0; first < batch_size; first += kLaneCount) {
     for (size_t lane = 0; lane < lane_count; ++lane) {
-      visit(first + lane);
+      visit(first + lane, dropped_bits[lane]);
     }
   }
 }
@@ -45,7 +49,8 @@ void DigestSum::add_product(const PolynomialView& polynomial,
 }
 
 SecretArray<int8_t> DigestSum::write_digests(const PolynomialView& key_polynomial, const Sampler& sampler,
-                                             size_t sampler_index, MutableBytes message) && {
+                                             size_t sampler_index, MutableBytes message,
+                                             const LaneBitCounts& dropped_bits) && {
   SecretArray<int8_t> secrets(operand_.size());
   sampler.sample_secrets(sampler_index, secrets);
   unreduced_product_count_ = kMaxUnreducedProductCount - 1;
@@ -54,16 +59,19 @@ SecretArray<int8_t> DigestSum::write_digests(const PolynomialView& key_polynomia
   sampler.sample_digest_errors(sampler_index, words);
   round_sums(sums_, words);
   BitWriter writer(message);
-  visit_fields(words.size(), message.size(),
-               [&, values = words.data()](size_t index) { writer.write_field(values[index], kPrimeBits); });
+  visit_fields(words.size(), message.size(), dropped_bits, [&, values = words.data()](size_t index, unsigned shift) {
+    writer.write_field(values[index] >> shift, kPrimeBits - shift);
+  });
   return secrets;
 }
 
-FloatArray read_digests(size_t batch_size, Bytes message) {
+FloatArray read_digests(size_t batch_size, Bytes message, const LaneBitCounts& dropped_bits) {
   FloatArray batch = FloatArray::create_zeroed(batch_size);
   BitReader reader(message);
-  visit_fields(batch_size, message.size(), [&](size_t index) {
-    batch[index] = static_cast<double>(static_cast<int64_t>(reader.read_field(kPrimeBits)));
+  visit_fields(batch_size, message.size(), dropped_bits, [&](size_t index, unsigned shift) {
+    // The middle of the values that have the received bits.
+    const uint64_t value = (2 * reader.read_field(kPrimeBits - shift) + 1) << shift >> 1;
+    batch[index] = static_cast<double>(static_cast<int64_t>(value));
   });
   transform_batch(0, Scaling::kDivideByDegree, batch);
   return batch;

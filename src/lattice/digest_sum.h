@@ -21,9 +21,9 @@ class DigestSum {
   void add_product(const PolynomialView& polynomial, const std::function<void(std::span<double>)>& fill_batch);
 
   // Draws u and e' from the streams `sampler_index`, writes as many digests as `message` holds, and returns u.
-  // `key_polynomial` is a_0.
+  // `key_polynomial` is a_0. Each lane's coefficients lack their `dropped_bits` low bits.
   SecretArray<int8_t> write_digests(const PolynomialView& key_polynomial, const Sampler& sampler, size_t sampler_index,
-                                    MutableBytes message) &&;
+                                    MutableBytes message, const LaneBitCounts& dropped_bits = {}) &&;
 
  private:
   std::span<double> get_sums(size_t prime_index);
@@ -34,7 +34,7 @@ class DigestSum {
 };
 
 // Returns the scaled evaluations of the digests in `message`, whose bytes may be arbitrary. Other lanes are zero.
-FloatArray read_digests(size_t batch_size, Bytes message);
+FloatArray read_digests(size_t batch_size, Bytes message, const LaneBitCounts& dropped_bits = {});
 
 // Copies the first lanes of `batch` to new arrays, at `indices` of `polynomials`.
 void distribute_lanes(std::span<const double> batch, ring::Range indices, std::vector<FloatArray>& polynomials);

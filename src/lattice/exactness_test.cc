@@ -103,6 +103,15 @@ TEST(NoiseTest, FiveFewerFractionBitsGiveWrongOutputs) {
             0U);
 }
 
+TEST(NoiseTest, SixFewerKeyBitsGiveWrongOutputs) {
+  const Network network = create_single_layer({7, 7, 64}, 16, create_window(3, 1, 1), 26);
+  EXPECT_GE(network.create_scheme(kStandardParameters)->layout.openings[0].precision.dropped_key_bits, 10U);
+  EXPECT_EQ(count_wrong_outputs(network, kStandardParameters), 0U);
+  EXPECT_GT(count_wrong_outputs_with_precision(network, kStandardParameters,
+                                               [](Precision& precision) { precision.dropped_key_bits += 6; }),
+            0U);
+}
+
 TEST(NoiseTest, ConcatenatedPartsShareOneBudget) {
   const auto get_fraction_bits = [](const Network& network) {
     return network.create_scheme(kSmallParameters)->layout.openings[0].precision.fraction_bits;

@@ -91,6 +91,16 @@ std::array<TileAxis, 2> select_tiles(const std::array<Coverage, 2>& coverage, si
   return best_axes;
 }
 
+void share_padding(Opening& opening, const Coverage& columns) {
+  if (TileAxis& axis = opening.axes[1]; axis.tile_count == 1) {
+    // A row stays as wide as a window, so that no two taps have the same offset.
+    opening.shared_padding_count =
+        std::min({static_cast<size_t>(-columns.begin), static_cast<size_t>(columns.end) - columns.input_size,
+                  axis.extent - columns.span});
+    axis.extent -= opening.shared_padding_count;
+  }
+}
+
 Status append_products(Layout& layout, const OpeningShape& opening, std::array<size_t, 2> max_spans) {
   for (const LayerInput& use : opening.uses) {
     const ring::ConvolutionShape& shape = layout.layers[use.layer_index].shape;
@@ -126,6 +136,7 @@ Status append_opening(Layout& layout, const OpeningShape& shape) {
     TWINFER_RETURN_IF_ERROR(append_products(layout, shape, max_spans));
   }
   Opening opening{shape.shape, shape.ring_bits, select_tiles(get_coverage(), degree)};
+  share_padding(opening, get_coverage()[1]);
   opening.pixel_stride = std::bit_floor(degree / opening.get_tile_pixel_count());
   opening.polynomial_count = divide_rounding_up(shape.shape.channel_count, opening.pixel_stride);
   opening.first_key_index = layout.key_count;
@@ -183,6 +194,7 @@ std::vector<TilePixel> Opening::list_tile_pixels(size_t tile_index) const {
                         .input_pixel_index = input_row * shape.width + input_column});
     }
   }
+  pixels.resize(get_tile_pixel_count());
   return pixels;
 }
 
@@ -219,6 +231,16 @@ Range ProductAxis::find_outputs(const TileAxis& axis, size_t tile_index) const {
                : std::clamp(find_first_output(*this, axis.get_input_index(index, 0)), outputs.begin, outputs.end);
   };
   return {find_boundary(tile_index), find_boundary(tile_index + 1)};
+}
+
+LaneBitCounts Layout::get_dropped_key_bits(size_t batch_index) const {
+  LaneBitCounts bit_counts{};
+  const Range keys = select_batch({0, key_count}, batch_index);
+  for (size_t lane = 0; lane < keys.get_size(); ++lane) {
+    const auto next_opening = std::ranges::upper_bound(openings, keys.begin + lane, {}, &Opening::first_key_index);
+    bit_counts[lane] = std::prev(next_opening)->precision.dropped_key_bits;
+  }
+  return bit_counts;
 }
 
 Range Layout::find_input_channels(const Product& product, Range output_channels) const {

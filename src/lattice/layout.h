@@ -4,7 +4,7 @@
 // c of pixel i of a tile is coefficient i * pixel_stride + c / polynomial_count of polynomial c % polynomial_count. A
 // weight is the coefficient of X^-n, where n is its input's distance from the window's first coefficient, so that the
 // product's coefficient there is the output. This extends the coefficient packing of Cheetah (Huang, Lu, Hong and Ding,
-// USENIX Security 2022). New here: the interleaving of channels, and the splitting of windows.
+// USENIX Security 2022). New here: the interleaving of channels, the splitting of windows, and the shared padding.
 #pragma once
 
 #include <array>
@@ -55,11 +55,12 @@ struct TileAxis {
   ring::Range get_owned_offsets(size_t tile_index) const;
 };
 
-// The accuracy of an opening's fractions, and of the float64 sums over them.
+// The accuracy of an opening's fractions and keys, and of the float64 sums.
 struct Precision {
   unsigned fraction_bits = 0;
-  size_t block_term_count = 0;  // A float64 sum is converted to fixed point after this many products.
-  bool is_split = false;        // The first kExactFractionBits bits are multiplied separately, and so exactly.
+  size_t block_term_count = 0;    // A float64 sum is converted to fixed point after this many products.
+  bool is_split = false;          // The first kExactFractionBits bits are multiplied separately, and so exactly.
+  unsigned dropped_key_bits = 0;  // The low bits of each coefficient of a key that are not sent.
 };
 
 inline constexpr unsigned kExactFractionBits = 14;
@@ -80,9 +81,12 @@ struct Opening {
   size_t polynomial_count = 0;
   size_t first_key_index = 0;  // Each tile of a bundle has a secret and a key of its own.
   Precision precision;
+  // Where a tile holds whole rows, a window reads this much of its row's right padding from the next row's left
+  // padding. As many pixels of padding follow the tile's last row.
+  size_t shared_padding_count = 0;
 
   size_t get_tile_count() const { return axes[0].tile_count * axes[1].tile_count; }
-  size_t get_tile_pixel_count() const { return axes[0].extent * axes[1].extent; }
+  size_t get_tile_pixel_count() const { return axes[0].extent * axes[1].extent + shared_padding_count; }
   size_t get_batch_count() const { return ring::divide_rounding_up(polynomial_count, kLaneCount); }
   std::array<size_t, 2> split_tile_index(size_t tile_index) const {
     return {tile_index / axes[1].tile_count, tile_index % axes[1].tile_count};
@@ -145,6 +149,7 @@ struct Layout {
   // The layer whose output includes this layer's product.
   size_t get_sum_index(size_t layer_index) const { return layers[layer_index].sum_layer_index.value_or(layer_index); }
   size_t get_batch_size() const { return parameters.degree * kLaneCount; }
+  LaneBitCounts get_dropped_key_bits(size_t batch_index) const;
   // The channels of the product's opening that `output_channels` read.
   ring::Range find_input_channels(const Product& product, ring::Range output_channels) const;
   // The distance in pixels of each tap from the window's origin.

@@ -68,11 +68,13 @@ Noise compute_noise(const Layout& layout, size_t layer_index, const Contribution
                                    std::ldexp(kMaxError, ring_bits - static_cast<int>(kModulusBits));
     noise.variance += 2 * static_cast<double>(contribution.uses.size()) * contribution.term_count *
                       std::pow(max_weight * input_deviation, 2);
-    // The digest's rounding times s, and the key's rounding times u. A coefficient of either is at most 1/2 in
-    // magnitude, and a ternary secret has variance 2/3.
+    // The digest's rounding times s, and the key's rounding times u. A coefficient of either is at most half of its
+    // unit in magnitude, and a ternary secret has variance 2/3. A key without its low bits is rounded twice.
     const double digest_unit = std::ldexp(1.001, ring_bits - static_cast<int>(kPrimeBits));
-    noise.variance += 2 * contribution.product_count * 2 * static_cast<double>(layout.parameters.degree) / 6 *
-                      std::pow(digest_unit, 2);
+    const auto dropped_bits = static_cast<int>(precision.dropped_key_bits);
+    const double key_unit = digest_unit + (dropped_bits > 0 ? std::ldexp(digest_unit, dropped_bits) : 0);
+    noise.variance += 2 * contribution.product_count * static_cast<double>(layout.parameters.degree) / 6 *
+                      (std::pow(digest_unit, 2) + std::pow(key_unit, 2));
     // Partial sum i is at most i * max_weight * max_input, and is rounded by 2^-53 of that. A block is then rounded to
     // 32 fractional bits.
     const double max_input = precision.is_split ? std::ldexp(1, -static_cast<int>(kExactFractionBits)) : 0.5;
@@ -81,6 +83,18 @@ Noise compute_noise(const Layout& layout, size_t layer_index, const Contribution
     noise.scaling_error += 2 * contribution.product_count * (std::ldexp(1, ring_bits - 52) + 0x1p-33);
   }
   return noise;
+}
+
+// Spends the noise that the fractions leave on the keys.
+Precision drop_key_bits(const Layout& layout, size_t layer_index, const Contributions& contributions,
+                        Precision precision) {
+  const auto get_precision = [&](const Opening&) { return precision; };
+  do {
+    ++precision.dropped_key_bits;
+  } while (precision.dropped_key_bits < kPrimeBits &&
+           compute_noise(layout, layer_index, contributions, get_precision).get_bound() < kMaxNoise);
+  --precision.dropped_key_bits;
+  return precision;
 }
 
 Result<Precision> select_layer_precision(const Layout& layout, size_t layer_index, const Contributions& contributions,
@@ -94,7 +108,7 @@ Result<Precision> select_layer_precision(const Layout& layout, size_t layer_inde
         break;
       }
       if (noise.get_bound() < kMaxNoise) {
-        return precision;
+        return drop_key_bits(layout, layer_index, contributions, precision);
       }
     }
   }
@@ -118,6 +132,7 @@ Status select_precisions(Layout& layout) {
   const std::vector<Contributions> layers = list_contributions(layout);
   std::vector<size_t> method_indices(layout.openings.size(), 0);
   std::vector<unsigned> fraction_bits(layout.openings.size(), 1);
+  std::vector<unsigned> dropped_key_bits(layout.openings.size(), kPrimeBits - 1);
   for (size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     size_t method_index = 0;
     TWINFER_ASSIGN_OR_RETURN(const Precision precision,
@@ -125,11 +140,13 @@ Status select_precisions(Layout& layout) {
     for (const auto& [opening_index, contribution] : layers[layer_index]) {
       method_indices[opening_index] = std::max(method_indices[opening_index], method_index);
       fraction_bits[opening_index] = std::max(fraction_bits[opening_index], precision.fraction_bits);
+      dropped_key_bits[opening_index] = std::min(dropped_key_bits[opening_index], precision.dropped_key_bits);
     }
   }
   for (size_t index = 0; index < layout.openings.size(); ++index) {
     layout.openings[index].precision = kSumMethods[method_indices[index]];
     layout.openings[index].precision.fraction_bits = fraction_bits[index];
+    layout.openings[index].precision.dropped_key_bits = dropped_key_bits[index];
   }
   return {};
 }

@@ -23,6 +23,7 @@ inline constexpr unsigned kMaxError = 21;
 
 // A batch holds this many polynomials, interleaved: index = coefficient * kLaneCount + lane.
 inline constexpr size_t kLaneCount = 8;
+using LaneBitCounts = std::array<unsigned, kLaneCount>;
 // The output channels that are computed together.
 inline constexpr size_t kPanelWidth = 2 * kLaneCount;
 

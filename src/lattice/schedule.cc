@@ -1,6 +1,7 @@
 #include "lattice/schedule.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "ring/bit_packing.h"
 
@@ -196,7 +197,9 @@ class BundleScheduler {
     TaskIndices key_tasks;
     for (size_t batch = 0; batch * kLaneCount < layout_.key_count; ++batch) {
       builder_.begin_chain(TaskKind::kWrite);
-      const size_t byte_count = count_rounded_bytes(layout_, select_batch({0, layout_.key_count}, batch));
+      const LaneBitCounts dropped_bits = layout_.get_dropped_key_bits(batch);
+      const size_t byte_count = count_rounded_bytes(layout_, select_batch({0, layout_.key_count}, batch)) -
+                                std::reduce(dropped_bits.begin(), dropped_bits.end()) * layout_.parameters.degree / 8;
       key_tasks.push_back(builder_.add_step({StepKind::kExchangeKeys, batch, 0, {}, byte_count},
                                             layout_.parameters.degree * kDigestNs));
     }

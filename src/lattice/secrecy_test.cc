@@ -18,10 +18,19 @@ namespace {
 
 using twinfer::testing::SeededRandom;
 
+// The keys then have the format of digests, in which zero bytes are the polynomial 0.
+std::shared_ptr<const TripleScheme> create_scheme_with_whole_keys(const Network& network,
+                                                                  const Parameters& parameters) {
+  return modify_precision(*network.create_scheme(parameters),
+                          [](Precision& precision) { precision.dropped_key_bits = 0; });
+}
+
 // A party that has written its digests.
 struct Writer {
   Writer(const Network& network, const Parameters& parameters, uint64_t seed)
-      : scheme(network.create_scheme(parameters)),
+      : Writer(network, network.create_scheme(parameters), seed) {}
+  Writer(const Network& network, std::shared_ptr<const TripleScheme> network_scheme, uint64_t seed)
+      : scheme(std::move(network_scheme)),
         random(seed),
         weights(generate_weights(network, WeightKind::kUniform, random)),
         party(scheme, {}, random),
@@ -86,7 +95,8 @@ TEST(SecrecyTest, NoWriteTaskWaitsForAReceivedValue) {
 
 // Why no guard bit may be sent unmasked. supply/two_party_source/triple_jobs_test.cc checks the bits that are sent.
 TEST(SecrecyTest, ACraftedDigestTurnsGuardBitsIntoMaskBits) {
-  Writer writer(create_single_layer({64, 64, 1}, 1, {}, 25), kStandardParameters, 1);
+  const Network network = create_single_layer({64, 64, 1}, 1, {}, 25);
+  Writer writer(network, create_scheme_with_whole_keys(network, kStandardParameters), 1);
   writer.party.read_digests(craft_digest(writer.party.get_mask(), 7));
   Transcript received(writer.party.write_bundle(writer.random).size());
   const LocalTriples triples = writer.party.read_bundle(received, false);
@@ -99,7 +109,7 @@ TEST(SecrecyTest, ACraftedDigestTurnsGuardBitsIntoMaskBits) {
 }
 
 TEST(SecrecyTest, EveryDigestAndKeyHasItsOwnSecret) {
-  const auto scheme = create_mixed_network().create_scheme(kSmallParameters);
+  const auto scheme = create_scheme_with_whole_keys(create_mixed_network(), kSmallParameters);
   SeededRandom random(1);
   // Without weights, two digests or keys are equal if their secrets are.
   std::set<std::vector<uint64_t>> polynomials;
@@ -195,7 +205,10 @@ TEST(SecrecyTest, KeysAndFractionsHaveTheirSecretAndErrors) {
   constexpr unsigned kDroppedBits = kModulusBits - kRingBits - kFractionBits;
   const Network network = create_single_layer({kDegree, 256, kChannelCount}, 1, {}, kRingBits);
   const auto scheme = modify_precision(*network.create_scheme({.degree = kDegree, .task_duration_ns = 1'000'000}),
-                                       [](Precision& precision) { precision.fraction_bits = kFractionBits; });
+                                       [](Precision& precision) {
+                                         precision.fraction_bits = kFractionBits;
+                                         precision.dropped_key_bits = 0;
+                                       });
   SeededRandom random(1);
   LocalParty party(scheme, {}, random);
   party.write_digests([](size_t, size_t, std::span<uint32_t> words) { std::ranges::fill(words, 0); });

@@ -41,8 +41,8 @@ void TripleReader::run_task(size_t task_index, Bytes received, const ProductSink
   visit_steps(schedule, task_index, received, [&](const Step& step, Bytes part) {
     switch (step.kind) {
       case StepKind::kExchangeKeys:
-        distribute_lanes(read_digests(layout_.get_batch_size(), part), select_batch({0, keys_.size()}, step.index),
-                         keys_);
+        distribute_lanes(read_digests(layout_.get_batch_size(), part, layout_.get_dropped_key_bits(step.index)),
+                         select_batch({0, keys_.size()}, step.index), keys_);
         break;
       case StepKind::kExchangeSamples:
         read_samples(step, part);

@@ -23,7 +23,7 @@ void expect_refusal(const Network& network, const std::string& text) {
 TEST(TripleSchemeTest, TheKnownAnswerIsEqualOnEveryTarget) {
   ring::testing::for_each_target([] {
     EXPECT_EQ(fmt::format("{:02x}", fmt::join(compute_known_answer(kStandardParameters), "")),
-              "43d9907c8b840bfc51be76ca64d15bdc73af28192bb533d213d12fd53faa206d");
+              "28551cd50af90bfa544367f509e2fabbda65532aabe4dfc834f0dc8227bf7155");
   });
   EXPECT_NE(compute_known_answer(kSmallParameters), compute_known_answer(kStandardParameters));
 }

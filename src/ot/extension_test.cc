@@ -43,12 +43,13 @@ Parameters create_minimal_parameters() {
   return parameters;
 }
 
-TEST(ExtensionTest, FerretB12HasThePublishedSizes) {
-  const Parameters& parameters = get_ferret_b12_parameters();
-  const size_t tree_count = parameters.max_segment_count * parameters.groups_per_segment;
-  EXPECT_EQ(tree_count, 4100U);
-  EXPECT_EQ(tree_count << parameters.tree_depth, 16793600U);
-  EXPECT_EQ(parameters.log_dimension, 19U);
+TEST(ExtensionTest, FerretB11AndB12HaveThePublishedSizes) {
+  const auto list_sizes = [](const Parameters& parameters) {
+    const size_t tree_count = parameters.max_segment_count * parameters.groups_per_segment;
+    return std::array{tree_count << parameters.tree_depth, parameters.log_dimension, tree_count};
+  };
+  EXPECT_THAT(list_sizes(get_ferret_b11_parameters()), ElementsAre(7782400, 18, 3800));
+  EXPECT_THAT(list_sizes(get_ferret_b12_parameters()), ElementsAre(16793600, 19, 4100));
 }
 
 TEST(ExtensionTest, OnlyTheLastIterationIsShortenedAndItRefillsTheBase) {

@@ -11,6 +11,15 @@ const Parameters& get_ferret_b12_parameters() {
   return kParameters;
 }
 
+const Parameters& get_ferret_b11_parameters() {
+  static const Parameters kParameters{.base_ot_group = &get_ristretto255(),
+                                      .log_dimension = 18,
+                                      .tree_depth = 11,
+                                      .groups_per_segment = 10,
+                                      .max_segment_count = 380};
+  return kParameters;
+}
+
 Digest compute_parameter_id(const Parameters& parameters) {
   const std::array<uint64_t, 7> sizes = {kTreesPerGroup,
                                          kTapCount,

@@ -43,6 +43,8 @@ struct Parameters {
 
 // emp-ot's ferret_b12: per instance, 16,793,600 samples of dimension 2^19 with 4,100 noise bits.
 const Parameters& get_ferret_b12_parameters();
+// emp-ot's ferret_b11: per instance, 7,782,400 samples of dimension 2^18 with 3,800 noise bits.
+const Parameters& get_ferret_b11_parameters();
 
 // Covers every field.
 Digest compute_parameter_id(const Parameters& parameters);

@@ -10,7 +10,7 @@
 
 namespace twinfer::supply {
 
-// No configuration selects other values than these defaults. The pointers' targets are static.
+// The only other value that a configuration selects is ferret_b11. The pointers' targets are static.
 struct GenerationParameters {
   const ot::Parameters* ot = &ot::get_ferret_b12_parameters();
   const lattice::Parameters* lattice = &lattice::kStandardParameters;

@@ -17,7 +17,7 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 3);
 constexpr const char* kDealerAnswer = "f5c5e04914aa02b0fc823d0efebf2d47";
-constexpr const char* kPairAnswer = "d6d3e42dc5ff92a0e0af53613f0c0387";
+constexpr const char* kPairAnswer = "17bd742dceef87084b5af72b0d9e614e";
 constexpr const char* kRandomPlansDigest = "16e772b08772a13435007ddf75467328";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {

@@ -146,5 +146,14 @@ TEST_F(GenerationTest, ServersInDifferentModesStartNoSession) {
   }
 }
 
+TEST_F(GenerationTest, ServersWithDifferentLpnTablesStartNoSession) {
+  start_simulation();
+  get_node(1).config.small_lpn_table = true;
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
+  simulation_->run_for(5s);
+  EXPECT_THAT(get_load(0).unready_reason(), HasSubstr("small_lpn_table=true"));
+  EXPECT_EQ(count_failed_checks(0) + count_failed_checks(1), 0);
+}
+
 }  // namespace
 }  // namespace twinfer::simulation

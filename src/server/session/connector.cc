@@ -90,8 +90,9 @@ wire::PeerHello Connector::create_hello() {
   std::array<uint8_t, kNonceBytes> nonce{};
   server_.random.fill_bytes(nonce);
   hello.set_nonce(nonce.data(), nonce.size());
-  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} {} {}", server_.has_dealers(),
-                                       server_.config.scans_per_weight_mask,
+  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} small_lpn_table={} {} {}",
+                                       server_.has_dealers(), server_.config.scans_per_weight_mask,
+                                       server_.config.small_lpn_table,
                                        pipeline::format_options(server_.pipeline_options),
                                        config::format_link_profile(server_.config.node.cluster.link)));
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
