@@ -27,7 +27,7 @@ def main() -> int:
             cause = result.get("error", "no result").removeprefix(f"{scan}: ")
             print(f"{Path(scan).name}  {result['status']}: {cause}")
             continue
-        is_equal = result["logits_fixed_point"] == expected.get("logits_fixed_point")
+        is_equal = all(result.get(key) == expected.get(key) for key in ("logits_fixed_point", "heat_maps_fixed_point"))
         equal_count += is_equal
         scores = "  ".join(f"{label} {score:.3f}" for label, score in result["scores"].items())
         print(f"{Path(scan).name}  {scores}  {result['latency_s']:.2f} s  {'exact' if is_equal else 'DIFFERENT'}")

@@ -95,7 +95,7 @@ def run_benchmark(options: argparse.Namespace, directory: Path, stack: contextli
     scan_count = round(options.rate * options.duration_s)
 
     def time_stores() -> list[float]:
-        scores = list(reference["scores"].values())
+        scores = reference["scores"]
         return list(measure_scan(gateway["dicom_port"], scan, pacs, scores, options.rate, scan_count)[1])
 
     def time_uploads() -> list[float]:

@@ -18,6 +18,7 @@ from pathlib import Path
 import numpy as np
 import pydicom
 from dicom_sockets import PLACEHOLDER_UID, Pacs, Scan, load_scan, start_pacs, store_scans
+from harness.dicom_peers import parse_content
 from harness.json_lines import Json
 from harness.processes import list_child_pids, read_cpu_time_s
 from harness.programs import DEFAULT_BINARY, Program
@@ -69,7 +70,7 @@ def describe_pacs(pacs: Pacs) -> list[str]:
 
 
 def collect_reports(
-    pacs: Pacs, count: int, expected_scores: list[float], has_overlays: bool = False
+    pacs: Pacs, count: int, expected_scores: Json, has_overlays: bool = False
 ) -> dict[str, float]:
     """Returns the arrival time by source instance UID, and removes the reports."""
     count *= 2 if has_overlays else 1
@@ -81,18 +82,16 @@ def collect_reports(
     pacs.reports.clear()
     arrival_times = {}
     for arrival_time, report in reports:
-        elements = list(pydicom.dcmread(io.BytesIO(report), force=True).iterall())
-        scores = [element.value for element in elements if element.keyword == "FloatingPointValue"]
-        is_overlay = any(element.keyword == "PixelData" for element in elements)
-        if not is_overlay and sorted(scores) != sorted(expected_scores):
+        dataset = pydicom.dcmread(io.BytesIO(report), force=True)
+        if dataset.Modality == "SR" and (scores := parse_content(dataset)["scores"]) != expected_scores:
             raise SystemExit(f"the scores {scores} differ from the reference {expected_scores}")
-        source = next(element.value for element in elements if element.keyword == "ReferencedSOPInstanceUID")
+        source = next(element.value for element in dataset.iterall() if element.keyword == "ReferencedSOPInstanceUID")
         arrival_times[source] = arrival_time
     return arrival_times
 
 
 def measure_scan(
-    port: int, scan: Scan, pacs: Pacs, scores: list[float], rate: float, count: int, has_overlays: bool = False
+    port: int, scan: Scan, pacs: Pacs, scores: Json, rate: float, count: int, has_overlays: bool = False
 ) -> np.ndarray:
     """Returns the seconds from each Poisson arrival to its C-STORE response and to its report."""
     scheduled_times = time.monotonic() + np.sort(np.random.default_rng(3).uniform(0, count / rate, count))
@@ -120,7 +119,7 @@ def run_cases(options: argparse.Namespace, directory: Path, pacs: Pacs, gateway:
     for syntax in options.syntaxes:
         path = write_scan(directory, syntax)
         reference = Program(options.binary).run_json_command("reference", directory / "linear.twm", path)
-        case = (port, load_scan(path), pacs, list(reference["scores"].values()))
+        case = (port, load_scan(path), pacs, reference["scores"])
         rate = options.rate if syntax == "uncompressed" else options.compressed_rate
         count = round(rate * options.duration_s)
         measure_scan(
