@@ -69,9 +69,7 @@ def describe_pacs(pacs: Pacs) -> list[str]:
     return ["dicom.model=linear", f"dicom.reports.address={address}", "dicom.reports.ae_title=PACS"]
 
 
-def collect_reports(
-    pacs: Pacs, count: int, expected_scores: Json, has_overlays: bool = False
-) -> dict[str, float]:
+def collect_reports(pacs: Pacs, count: int, expected_scores: Json, has_overlays: bool = False) -> dict[str, float]:
     """Returns the arrival time by source instance UID, and removes the reports."""
     count *= 2 if has_overlays else 1
     deadline = time.monotonic() + 120

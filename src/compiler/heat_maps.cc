@@ -90,7 +90,8 @@ MapValues center_channels(const GraphNode& node, std::span<const double> values)
 }  // namespace
 
 Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) {
-  std::ranges::stable_partition(graph.outputs, [&](const GraphOutput& output) { return !graph.is_map(output); });
+  std::stable_partition(graph.outputs.begin(), graph.outputs.end(),
+                        [&](const GraphOutput& output) { return !graph.is_map(output); });
   const size_t score_output_count = graph.get_score_outputs().size();
   if (score_output_count < graph.outputs.size() && (score_output_count == 0 || !is_enabled)) {
     const GraphOutput& map = graph.outputs[score_output_count];
