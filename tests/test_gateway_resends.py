@@ -10,6 +10,7 @@ import time
 import pytest
 from conftest import wait_until
 from harness.dicom_files import write_dataset
+from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
@@ -26,10 +27,6 @@ def change_scan(scan, **attributes):
     changed_scan = copy.deepcopy(scan)
     changed_scan.update(attributes)
     return changed_scan
-
-
-def get_scores(report):
-    return [element.value for element in report.iterall() if element.keyword == "FloatingPointValue"]
 
 
 def collect_reports(gateway, min_count):
@@ -66,7 +63,7 @@ def test_each_correction_gets_a_new_report_and_an_equal_resend_gets_none(run_twi
             assert all(report[keyword].value == scan[keyword].value for keyword in correction.keys() - {"PixelData"})
             path = write_dataset(scan, tmp_path / "scan.dcm")
             reference = json.loads(run_twinfer("reference", tmp_path / "chest-0.twm", path, "--json").stdout)
-            assert get_scores(report) == list(reference["scores"].values())
+            assert parse_content(report)["scores"] == reference["scores"]
             report_uids.add(report.SOPInstanceUID)
     assert len(report_uids) == len(corrections)
 
