@@ -100,6 +100,9 @@ std::vector<Layer> describe_layers(const Graph& graph, const Ranges& ranges, con
     Layer& layer = layers[roots[index]];
     if (node.is_activation()) {
       layer.accumulator_cost += costs.accumulator_bit * node.shape.get_element_count();
+      // A stem with a narrow input only truncates, so its gate costs nothing for the bits above its shift.
+      layer.activation_cost +=
+          (node.has_narrow_input ? -costs.accumulator_bit : costs.activation_bit) * node.shape.get_element_count();
       layer.activation_gain = 1;
     } else if (node.kind == NodeKind::kConvolution) {
       layer.accumulator_cost += costs.opened_bit * opened_element_counts[node.inputs[0]];

@@ -9,13 +9,12 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr int kMaxHeadroomBits = 32;
-// Of a layer's rounding variance. Without a limit, the iteration diverges.
-constexpr double kMaxVarianceGrowth = 1.5;
 
 class HeadroomFitter {
  public:
-  HeadroomFitter(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges)
+  HeadroomFitter(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges, double max_variance_growth)
       : graph_(graph),
+        max_variance_growth_(max_variance_growth),
         ranges_(ranges),
         initial_ranges_(ranges),
         groups_(find_scale_groups(graph)),
@@ -70,7 +69,7 @@ class HeadroomFitter {
         return false;
       }
       const ChannelVector widened = (required > ranges_[index]).select(kBoundMargin * required, ranges_[index]);
-      if ((widened < node.upper_limit).all() && compute_variance_growth(index, widened) <= kMaxVarianceGrowth) {
+      if ((widened < node.upper_limit).all() && compute_variance_growth(index, widened) <= max_variance_growth_) {
         for (const NodeIndex member : groups_[index]) {
           ranges_[member] = widened;
         }
@@ -91,6 +90,7 @@ class HeadroomFitter {
   }
 
   const Graph& graph_;
+  const double max_variance_growth_;
   Ranges& ranges_;
   const Ranges initial_ranges_;
   std::vector<std::vector<NodeIndex>> groups_;
@@ -131,8 +131,9 @@ model::Input create_input(const Graph& graph, int bit_count) {
   return {0, (1 << bit_count) - 1, std::ranges::any_of(graph.nodes, &GraphNode::has_narrow_input)};
 }
 
-std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges) {
-  return HeadroomFitter(graph, sensitivity, ranges).fit_bits();
+std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges,
+                                   double max_variance_growth) {
+  return HeadroomFitter(graph, sensitivity, ranges, max_variance_growth).fit_bits();
 }
 
 }  // namespace twinfer::compiler

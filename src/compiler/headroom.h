@@ -14,8 +14,14 @@ std::vector<NodeIndex> find_pooled_stems(const Graph& graph);
 // The input is reduced exactly if a stem has a narrow input, because each comparison of its pool then saves 1.6 bits.
 model::Input create_input(const Graph& graph, int bit_count);
 
+// Limits on the factor by which wider ranges raise a layer's rounding variance. Twice the variance costs about as many
+// bytes as the bit of headroom that it saves. Where the rings are full, that limit needs more weight residuals.
+inline constexpr double kCheapestVarianceGrowth = 2;
+inline constexpr double kMostPreciseVarianceGrowth = 1.5;
+
 // Returns the headroom bits of each activation and output, indexed by node. Widens the ranges of the few channels whose
 // proved bounds would otherwise cost their whole layer another bit.
-std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges);
+std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges,
+                                   double max_variance_growth = kMostPreciseVarianceGrowth);
 
 }  // namespace twinfer::compiler

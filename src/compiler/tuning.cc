@@ -140,18 +140,19 @@ class Tuner {
       }
     };
     mark_stems(true);
-    std::optional<TunedModel> tuned = stems.empty() ? std::nullopt : tune_narrow_pools(ranges, sensitivity);
+    std::optional<TunedModel> tuned = tune_for_fewest_bytes(ranges, sensitivity);
     mark_stems(false);
     if (tuned) {
       return std::move(*tuned);
     }
-    AllocationLimits limits = fit_limits(ranges, sensitivity);
+    AllocationLimits limits = fit_limits(ranges, sensitivity, kMostPreciseVarianceGrowth);
     return search_allocations(ranges, sensitivity, std::move(limits));
   }
 
-  // Without its clamp, a stem widens the rings of the next layers. Returns nothing if that could cost precision.
-  std::optional<TunedModel> tune_narrow_pools(Ranges ranges, const Sensitivity& sensitivity) const {
-    AllocationLimits limits = fit_limits(ranges, sensitivity);
+  // Without its clamp, a stem widens the rings of the next layers. Returns nothing if that, or the wider
+  // ranges, could cost precision.
+  std::optional<TunedModel> tune_for_fewest_bytes(Ranges ranges, const Sensitivity& sensitivity) const {
+    AllocationLimits limits = fit_limits(ranges, sensitivity, kCheapestVarianceGrowth);
     if (is_limited_by_rings(allocate_bits(graph_, ranges, sensitivity, limits))) {
       return std::nullopt;
     }
@@ -159,9 +160,9 @@ class Tuner {
     return tuned.is_ok() && !tuned->is_limited_by_rings ? std::optional(*std::move(tuned)) : std::nullopt;
   }
 
-  AllocationLimits fit_limits(Ranges& ranges, const Sensitivity& sensitivity) const {
+  AllocationLimits fit_limits(Ranges& ranges, const Sensitivity& sensitivity, double max_variance_growth) const {
     return {tolerance_, error_factor_, manifest_.input.normalization == model::ImageNormalization::kNone,
-            limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges))};
+            limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges, max_variance_growth))};
   }
 
   // Allocates again until the assumed error factor covers the measured one.

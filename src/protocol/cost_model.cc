@@ -16,12 +16,12 @@ constexpr uint64_t kOtTrafficCost = 2 * kOnlineBitCost / 5;
 // The cores and the dealers' links do not grow with the pair's link, so their costs in its bits do. Outside these
 // bandwidths, the digits would change a bundle's size far more than the online bytes.
 constexpr uint64_t kMinWeighedMbitS = 250;
-constexpr uint64_t kMaxWeighedMbitS = 3000;
+constexpr uint64_t kMaxWeighedMbitS = 10'000;
 constexpr uint64_t kMinDealerBitCost = kOnlineBitCost / 12;
 // Throughput keeps a quarter of its weight in a model that misses the latency target.
 constexpr uint64_t kMaxLatencyPerMille = 750;
-// E is 2 bits. The rest is the slope of the lattice messages and of their CPU time.
-constexpr double kOpenedBitCost = 8.8;
+// Both shares of E, and both lattice messages with their padding.
+constexpr double kOpenedBitCost = 2 + 2.4;
 
 // With gates of three flights.
 uint64_t count_nominal_flights(const model::Operation& operation) {
@@ -132,12 +132,16 @@ CostWeights CostModel::get_weights(model::TensorIndex node_index, size_t element
 }
 
 const WidthCosts& get_width_costs() {
-  static const WidthCosts kCosts{
-      .accumulator_bit = (weigh_gate(create_ot_requantize_gate({32, 16, 10, 32})) -
-                          weigh_gate(create_ot_requantize_gate({24, 8, 10, 24}))) /
-                         8,
-      .compared_bit = (weigh_gate(create_ot_rectify_gate(18)) - weigh_gate(create_ot_rectify_gate(10))) / 8,
-      .opened_bit = kOpenedBitCost};
+  static const WidthCosts kCosts = [] {
+    const auto compute_slope = [](const RequantizeWidths& narrow, const RequantizeWidths& wide) {
+      return (weigh_gate(create_ot_requantize_gate(wide)) - weigh_gate(create_ot_requantize_gate(narrow))) / 6;
+    };
+    return WidthCosts{
+        .accumulator_bit = compute_slope({24, 8, 11, 26}, {30, 14, 11, 26}),
+        .activation_bit = compute_slope({28, 14, 9, 26}, {28, 8, 15, 26}),
+        .compared_bit = (weigh_gate(create_ot_rectify_gate(18)) - weigh_gate(create_ot_rectify_gate(12))) / 6,
+        .opened_bit = compute_slope({28, 12, 11, 24}, {28, 12, 11, 30}) + kOpenedBitCost};
+  }();
   return kCosts;
 }
 

@@ -26,9 +26,10 @@ class CostModel {
 // The cost of one more bit of width per element, in online bits, for a pair without dealers on the default link. A
 // compiled model serves every link and both modes, whose ratios are similar.
 struct WidthCosts {
-  double accumulator_bit = 0;  // Of a Requantize, with the wider output of the gate before it.
+  double accumulator_bit = 0;  // Of a Requantize's input and shift.
+  double activation_bit = 0;   // Of a Requantize's result, in place of a bit of its shift.
   double compared_bit = 0;     // Of one comparison in a MaxPool.
-  double opened_bit = 0;       // Of a convolution's input: the opening and the triple.
+  double opened_bit = 0;       // Of a convolution's input: the output of its gate, the opening and the triple.
 };
 
 const WidthCosts& get_width_costs();

@@ -24,7 +24,7 @@ struct GateUsage {
 
 // The defaults are those of the default link, for a scan whose latency does not matter.
 struct CostWeights {
-  uint64_t ot = 2 * kOnlineBitCost;
+  uint64_t ot = kOnlineBitCost;
   uint64_t dealer_bit = kOnlineBitCost / 3;
   uint64_t flight = 0;  // One element's part.
 

@@ -17,8 +17,8 @@ using protocol::Mode;
 // step in the changelog.
 static_assert(wire::kEvaluationVersion == 3);
 constexpr const char* kDealerAnswer = "f5c5e04914aa02b0fc823d0efebf2d47";
-constexpr const char* kPairAnswer = "17bd742dceef87084b5af72b0d9e614e";
-constexpr const char* kRandomPlansDigest = "16e772b08772a13435007ddf75467328";
+constexpr const char* kPairAnswer = "3c4a177c32045842fb7a60b8cacf8786";
+constexpr const char* kRandomPlansDigest = "6aadd018ff400b9c8ea19ea9cdc1cc34";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {
   ring::testing::for_each_target([] {

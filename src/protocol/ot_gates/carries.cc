@@ -7,6 +7,8 @@ namespace {
 
 // In a wider digit, halving saves fewer bits than its additional OTs cost.
 constexpr size_t kMaxHalvedDigitBits = 3;
+// From this width on, a lowest digit takes fewer bits as two digits that its own formula joins.
+constexpr size_t kMinSplitDigitBits = 4;
 
 // The carry out of the sum of the sides' halves of `bits`. Side `rounding_side` rounds its half up, and the other down.
 OffsetForm add_half_digit(Formula& formula, std::span<const Bit> bits, Side rounding_side) {
@@ -27,21 +29,22 @@ struct Link {
   Form upper_propagate;
 };
 
-// The outgoing carry of the highest digit, XOR that digit's `carry`.
+// The outgoing carry of the highest digit, XOR that digit's `carry`. The upper links share the products of their
+// propagate bits, and the lower ones are one factor.
 Form join_links(Formula& formula, std::span<const Link> links) {
   if (links.empty()) {
     return {};
   }
-  const size_t middle = links.size() / 2;
-  const Form lower = middle == 0 ? links[0].carry_difference
-                                 : join_links(formula, links.first(middle)) ^ links[middle].carry_difference;
-  std::vector<Form> propagates;
-  for (const Link& link : links.subspan(middle)) {
-    propagates.push_back(link.upper_propagate);
+  const size_t lower_count = (links.size() - 1) / 2;
+  const Form lower = join_links(formula, links.first(lower_count));
+  Form sum;
+  Form is_propagated;
+  for (size_t index = links.size(); index-- > lower_count;) {
+    const auto& [difference, propagate] = links[index];
+    is_propagated = index + 1 == links.size() ? propagate : formula.multiply_forms(propagate, is_propagated);
+    sum = sum ^ formula.multiply_forms(index == lower_count ? lower ^ difference : difference, is_propagated);
   }
-  const Form is_propagated = formula.multiply_forms(propagates);
-  const Form upper = join_links(formula, links.subspan(middle + 1));
-  return upper ^ formula.multiply_forms(is_propagated, lower);
+  return sum;
 }
 
 }  // namespace
@@ -53,6 +56,13 @@ Bit share_form(Formula& formula, const OffsetForm& bit) { return formula.share_f
 // The carry is the late side's bit at the highest position at which both sides' bits are equal.
 DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs,
                              bool is_lowest) {
+  const Bit zero = formula.get_builder().get_constant_bit(false);
+  if (is_lowest && inputs.size() >= kMinSplitDigitBits) {
+    const auto lower_bits = static_cast<unsigned>(inputs.size() / 2);
+    return {join_digit_forms(formula, build_digits(formula, bits, inputs,
+                                                   {lower_bits, static_cast<unsigned>(inputs.size() - lower_bits)})),
+            {Form(), zero}};
+  }
   Form carry;
   Form propagate = Form::create_one();
   for (size_t index = inputs.size(); index-- > 0;) {
@@ -61,7 +71,6 @@ DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::s
     const Form is_highest = index > 0 || is_lowest ? previous ^ propagate : previous;
     carry = carry ^ (is_highest & bits[index]);
   }
-  const Bit zero = formula.get_builder().get_constant_bit(false);
   return {{carry, zero}, {is_lowest ? Form() : propagate, zero}, false, bits[0]};
 }
 

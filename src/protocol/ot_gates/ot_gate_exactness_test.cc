@@ -216,17 +216,17 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
     EXPECT_EQ(gate->get_cost().count_ots(), ot_count);
     EXPECT_EQ(gate->get_cost().stored_bits, stored_bits);
   };
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}), {31, 107, 64, 19}, 53, {314, 396});
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent), {33, 111, 64, 19}, 55, {320, 404});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}), {27, 111, 64, 19}, 49, {314, 404});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent), {29, 115, 64, 19}, 51, {320, 412});
   expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kFewestFlights), {40, 261, 19}, 36,
               {445, 596});
-  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 148, 57, 19}, 46,
-              {342, 475});
+  expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 145, 52, 19}, 44,
+              {331, 466});
   expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
-  expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 21, 9, 29}, 14, {70, 103});
-  expect_cost(create_ot_truncate_gate({10, 15}), {10, 25, 13, 14}, 17, {68, 84});
-  expect_cost(create_ot_rectify_gate(15), {16, 52, 28, 1}, 24, {117, 126});
-  expect_cost(create_ot_widening_rectify_gate(12, 28), {10, 37, 27, 17}, 20, {124, 157});
+  expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 19, 9, 29}, 14, {68, 99});
+  expect_cost(create_ot_truncate_gate({10, 15}), {10, 23, 13, 14}, 17, {66, 80});
+  expect_cost(create_ot_rectify_gate(15), {14, 54, 28, 1}, 22, {117, 130});
+  expect_cost(create_ot_widening_rectify_gate(12, 28), {10, 35, 27, 17}, 20, {122, 153});
   expect_cost(create_ot_extend_gate(9, 28), {1, 19}, 1, {20, 38});
   expect_cost(create_ot_bit_product_gate(28), {1, 28}, 1, {29, 56});
 }
