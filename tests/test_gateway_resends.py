@@ -95,14 +95,14 @@ def test_resend_retries_a_failed_scan_whose_outcome_stays(start_gateway):
         assert gateway.send_request("/v2/models/chest").status == 200
         gateway.cluster.kill_node("pair0-party1")
         gateway.store_scans([scan])
-        assert get_scores(gateway.pacs.wait_for_report(scan)) == []
+        assert parse_content(gateway.pacs.wait_for_report(scan))["scores"] == {}
         gateway.cluster.restart_node("pair0-party1")
         wait_until(lambda: gateway.send_request("/v2/health/ready").status == 200)
         gateway.store_scans([scan])
         wait_until(lambda: len(gateway.pacs.stored_reports) == 2)
         requests = gateway.send_request("/v1/status").json["recent_requests"]
     assert [request["status"] for request in requests] == ["succeeded", "failed"]
-    assert get_scores(gateway.pacs.stored_reports[1]) != []
+    assert parse_content(gateway.pacs.stored_reports[1])["scores"] != {}
 
 
 def list_held_images(gateway):
