@@ -141,7 +141,13 @@ std::optional<Scheduler::Selection> Scheduler::select_job_task(TimePoint max_due
     if (const TileNode* node = flow->progress.peek_writing_task(); node != nullptr && flow->has_large_message(*node)) {
       return Selection{flow, node};
     }
-    if (const TileNode* node = flow->progress.peek_task(); node != nullptr && !first) {
+    const TileNode* node = flow->progress.peek_task();
+    // Its credit lets the partner write.
+    if (node != nullptr && node->incoming_message != kNoMessage &&
+        flow->graph->incoming.messages[node->incoming_message].byte_count >= kLargeMessageBytes) {
+      return Selection{flow, node};
+    }
+    if (node != nullptr && !first) {
       first = Selection{flow, node};
     }
   }

@@ -64,8 +64,8 @@ class Scheduler {
   std::optional<Selection> select_task(bool requires_urgent);
   std::optional<Selection> select_foreground_send(size_t max_payload_bytes, TimePoint now);
   // Jobs need the cores and the link in different ratios. So that neither waits for the other, the workers prefer a
-  // task that writes a large message, and the link prefers a job's small message. Otherwise the earliest due time goes
-  // first.
+  // task that writes or consumes a large message, and the link prefers a job's small message. Otherwise the earliest
+  // due time goes first.
   std::optional<Selection> select_job_task(TimePoint max_due_time) const;
   // The selection is urgent if it is F of a mask of which the partner has sent more.
   std::optional<Selection> select_background_send() const;
