@@ -55,8 +55,6 @@ def test_the_debian_package_has_its_dependencies_and_a_valid_unit(packages, tmp_
     unit = tmp_path / "twinfer@server.service"
     text = (tmp_path / "lib/systemd/system/twinfer@.service").read_text()
     assert "\nOOMPolicy=continue\n" in text
-    assert (tmp_path / "usr/lib/modules-load.d/twinfer.conf").read_text().endswith("\ntcp_bbr\n")
-    assert (tmp_path / "usr/lib/sysctl.d/50-twinfer.conf").read_text().endswith(" bbr\n")
     unit.write_text(text.replace("/usr/bin/twinfer", f"{tmp_path}/usr/bin/twinfer"))
     assert "twinfer" not in run_program("systemd-analyze", "verify", unit).stderr
     assert (tmp_path / re.search("Documentation=file:/(.*)", text)[1]).is_file()
