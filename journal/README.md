@@ -103,6 +103,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [What the audit can see](ledger-audit.md)
 - [Slow recovery, and second copies](recovery.md)
 - [The unit and the dashboard, on real services](systemd-unit.md)
+- [The package and the link on Debian 12's own kernel](debian-kernel.md)
 - [The layout of the server, and one Python harness](source-layout.md)
 - [A clean Debian 12, and the guides as written](clean-install.md)
 
