@@ -66,8 +66,6 @@ class SimulatedLoadTest : public ::testing::TestWithParam<LoadParameters> {
     scenario_.model_kind = ModelKind::kScaledResNet;
     scenario_.server.scans_per_weight_mask = GetParam().scans_per_weight_mask;
     scenario_.server.tile_element_count = 1024;
-    // Send queues are not scaled down, so one connection has the real queueing delay.
-    scenario_.server.peer_connection_count = has_mask_per_scan() ? 4 : 1;
     scenario_.peer_link = {.delay = 15ms, .bandwidth_mbit_s = 16};
     scenario_.worker_thread_count = 4;
     scenario_.max_task_duration = 1ms;

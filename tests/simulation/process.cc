@@ -55,6 +55,7 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
     }
   }
   size_t get_queued_byte_count() const override { return connection_->get_queued_byte_count(); }
+  void configure_path() override { connection_->configure_path(); }
 
  private:
   ObservedNetwork& network_;

@@ -264,7 +264,9 @@ class SimulatedConnection final : public Connection {
   void send_serialized(std::string header, Payload payload) override {
     socket_->queue_message({std::move(header), Buffer::copy_from(payload.get_bytes())});
   }
-  size_t get_queued_byte_count() const override { return socket_->get_queued_byte_count() - (is_paced_ ? socket_->get_transmitted_byte_count() : 0); }
+  size_t get_queued_byte_count() const override {
+    return socket_->get_queued_byte_count() - (is_paced_ ? socket_->get_transmitted_byte_count() : 0);
+  }
   void configure_path() override { is_paced_ = true; }
 
  private:
