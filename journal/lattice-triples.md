@@ -106,3 +106,33 @@ Not built:
 - Caching the NTT of `u` would save 27 ms per bundle (prototype) and add 157 MB per mask.
 - A weight polynomial has few terms, so a pruned NTT could skip 2 to 12 of the 12 levels. On 4 cores, each mask above
   already takes less time than its digests need at 1 Gbit/s.
+
+## Shorter messages
+
+MB per ResNet-18 bundle in rings of 27 bits. The two changes together took it from 10.32 to 9.74 (counted); the split is by
+formula.
+
+| Change | MB | Outcome |
+|---|---|---|
+| A row's right padding is the next row's left padding | -0.38 | Built. A pixel of padding costs a fraction and a correction |
+| A key omits as many low bits as the noise budget has left after the fractions: 10 or more of 50 | -0.20 | Built. It sends a function of the former key, so privacy is unchanged, and the bound is still 10 deviations. `SixFewerKeyBitsGiveWrongOutputs` |
+| Channels stacked by rows, which would also share the upper and lower padding | -0.4 | Another order of coefficients, which loses the shortened inverse NTT |
+| A noise bound for uniform weights instead of the worst | -0.1 to -0.2 | It weakens a bound |
+
+## Hashed masks
+
+Not built. We ran the design's prototype: its nine checks pass. A 3x3 layer of 56x56x64 sends 0.12 MB per bundle there, where
+ours sends about 0.95, and 20.6 MB per mask instead of 1.6. For 14x14x256 to only 16 channels it has 3.9 MB per mask against
+0.4.
+
+| Per ResNet-18 (formula) | Digests | Hashed masks |
+|---|---|---|
+| Lattice MB per scan | 9.7 | 2.9 |
+| Scans/s at 112 MB/s | 2.3 | 2.7 |
+| MB between a restart and the first bundle: mask, `F` and bootstrap | 200 | 640 |
+| Their time at 112 MB/s | 1.8 s | 5.7 s |
+| MB held per mask | 259 | About 700 |
+
+The design asks for this step only if a measured pair is limited by its link. With four cores, [ours are limited by their
+cores](two-party-profile.md). The step would also add 3.9 s to a restart that may take 10 s, and two masks would take 0.9 GB
+more of the default 3 GiB, which is eight bundles of the pool.

@@ -81,3 +81,70 @@ Both servers share the L3 cache here. The time per bundle includes allocating an
 | 4, on cores that others used too | 37 | 1.03 to 1.13 | 22.9 to 26.4 | 1.50 to 1.73 |
 
 The first two rows precede the interleaved check. An idle machine was not available.
+
+## `ferret_b12` after all
+
+The first [profile of a server](two-party-profile.md) gave the LPN code and its check 1.38 of about 2.4 core-s per scan:
+11 ns per OT, against 4 in the benchmark above. Even the 8 MiB table does not stay in a shared L3 cache. So the cost is the
+number of cache lines, and two instances use only half of each.
+
+A loop of loads alone then showed that "huge pages gain nothing" holds only up to 8 MiB, which the TLB covers. At 32 MiB it
+took 12.0 ns per OT with small pages and 7.9 with huge ones. Rows of 128 and 256 bytes (9.9 and 13.6), prefetching into L2
+only (9.6) and non-temporal prefetching (7.7) did not beat whole lines with plain prefetches by more than the noise.
+
+Trees, LPN code, check and hash together, on one core of the shared Zen 5. Medians of 21 alternating runs:
+
+| Each row includes those above it | AVX-512 | AVX2 |
+|---|---|---|
+| `ferret_b11` x 2 | 9.1 | 13.5 |
+| Huge pages | 9.0 | 13.6 |
+| Four instances | 7.9 | 11.0 |
+| `ferret_b12` | 8.9 | 11.5 |
+| The pad hash between the rows, so that no COT is stored | 7.9 | 10.1 |
+| **160 taps ahead, and a lag of 8 vectors between a row and its hash** | 6.9 | 9.9 |
+| The last row with `ferret_b11` | 6.2 | 9.6 |
+| The last row with small pages | 14.5 | 19.1 |
+
+The last line explains the earlier failure of `ferret_b12`. In further runs:
+
+- Units of 8 vectors instead of 4 gained 0.1 ns with AVX-512 and 0.7 to 1.0 with AVX2, since AES has a latency of 4 cycles
+  and two pipes. Kept.
+- 80, 240 and 320 taps ahead cost 1.7, 0.8 and 1.7 ns more than 160.
+- Trees with 4 vectors per step, or reloading the parents to save registers, changed their 0.88 ns (1.86 with AVX2) by -0.07
+  to +0.11. The sender now clears bit 0 in the last level instead of in a further pass; that was not timed alone.
+- With a table that fits L1, the whole takes 3.5 ns (6.5 with AVX2). That is the floor of this arithmetic.
+- A bundle's draft counted its OT blocks in an atomic variable. Each decrement waited for the block's stores, which miss the
+  cache. Checking the blocks' flags once instead took those functions from 55 to 17 ms per scan.
+
+Not built, by counting cache lines:
+
+| Option | Why not |
+|---|---|
+| Sorting the taps of 8,192 rows, whose sums fit L2, and streaming the table | 82,000 taps in 524,288 lines share only 7% of them |
+| One instance and 32,768 rows in the same way | An 8 MiB table, but 256 bytes and ten scattered updates per OT, and a sort |
+| A code with local taps | No published parameters |
+
+## Zen 3
+
+The same kernels on a 32-core Zen 3 VM without other work of ours. Four threads share a table, as a server's do. Ranges of
+six runs' medians:
+
+| Busy threads | 4 | 8 | 32 |
+|---|---|---|---|
+| Before: `ferret_b11` x 2, small pages | 16.5 to 17.0 | 16.6 to 23.7 | 39 to 43 |
+| `ferret_b11` x 2, huge pages, new kernel | 13.1 to 14.4 | 14.3 to 20.8 | 38 to 45 |
+| `ferret_b11` x 4, the same | 11.8 to 13.9 | 13.1 to 21.0 | 50 to 58 |
+| `ferret_b12` x 4, the same | 16.5 to 19.2 | 21.2 to 28.1 | 73 to 80 |
+| `ferret_b12` x 4, small pages | 21.5 to 23.9 | 23.0 to 31.5 | 73 to 83 |
+
+We had expected fewer lines to win wherever the cache is short. Here the table's size decides instead. With 32 threads,
+`ferret_b12` reads 66 GB/s, and the fused hash gains nothing: the memory is the limit. In that case, eight servers on one
+VM, both present sets are slower than the former one.
+
+For 119M OTs, `ferret_b12` saves 2.5 MB each way and costs 0.08 core-s more on Zen 5, and 0.5 to 1.1 on Zen 3. At $0.02 per GB
+and $0.04 per core-hour, the bytes are worth $0.00005 and 1.1 core-s $0.000012. So it is the default, and `small_lpn_table`
+selects `ferret_b11` x 4 where the cores limit a pair. A choice by CPU model would need a negotiation, since the two
+operators' machines differ, and the model does not tell who shares its cache.
+
+The price on every machine is a bootstrap of 38 MB instead of 10, and 154 MB per session instead of 20 plus 21 per order.
+Both bases of a direction stay allocated, so that no bundle faults huge pages in.

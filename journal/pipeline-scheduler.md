@@ -41,3 +41,28 @@ several results, and up to 4 tasks per thread are queued. That figure, the tile 
 
 **Wrong guess.** The lookahead was meant to run `F * A` several flights early. The plan generates A in the stage that
 sends E, so `F * A` can overlap only that one flight.
+
+## Tiles sized by bytes
+
+A gate without dealers sends in alternating directions, up to 110 bits per element in one round. A tile passes its rounds one
+after another, so only different tiles can use both directions at once. With 32,768 elements, a layer of 7x7x512 had one tile.
+
+One scan in a simulation of the two tile graphs: 15.4 ms and 115 MB/s each way, 0.1 ms per task and 0.6 ms per convolution
+region.
+
+| Widest message of a tile | ResNet-18, ms | Its tasks | Fine-tuned, ms | With dealers, ms; tasks |
+|---|---|---|---|---|
+| 1 MiB, as before | 1,514 | 832 | 1,562 | 1,313; 692 |
+| 256 KiB, as the design proposed | 1,500 | 967 | 1,524 | The same |
+| **128 KiB** | 1,470 | 1,477 | 1,495 | The same |
+| 64 KiB | 1,448 | 2,756 | 1,470 | 1,309; 876 |
+| 32 KiB | 1,429 | 5,538 | 1,452 | 1,298; 1,490 |
+| 128 KiB, and convolution regions of half the size | 1,457 | 1,534 | 1,480 | 1,309; 749 |
+| 128 KiB, and a skew of 12 or 24 flights instead of 6 | 1,470 | 1,477 | 1,495 | 1,313; 692 |
+
+Real servers with 3 cores each, through the shaper, four scans each: 1.66 to 1.69 s at 256 KiB, 1.60 to 1.66 at 128 KiB, and
+1.62 to 1.70 at 64 KiB. The former tiles took 1.65 to 1.70 s in three. So the further tasks of 64 KiB gain nothing that we could
+measure. Smaller regions repeat Winograd's transform of the weights and were not built. The skew was a wrong guess: the last
+tile sets the latency, and it never waits for that limit.
+
+The test is `EachGateHasTheLargestTilesThatFitTileMessageBytes`.
