@@ -31,14 +31,15 @@ Status check_hello(const wire::PeerHello& own_hello, const wire::PeerHello& part
     return make_error(ErrorCode::kProtocolViolation, "the partner's hello has {} nonce bytes and {} data connections",
                       partner_hello.nonce().size(), partner_hello.data_connection_count());
   }
-  // Another release may list other options, so its build is named first.
+  // Another evaluation version may list other options, and the known answer depends on the option `dealers`.
+  if (own_hello.evaluation().version() == partner_hello.evaluation().version() &&
+      own_hello.shared_options() != partner_hello.shared_options()) {
+    return make_error(ErrorCode::kFailedPrecondition, "the pair's options differ: '{}' here, '{}' at the partner",
+                      own_hello.shared_options(), partner_hello.shared_options());
+  }
   if (const Status status = wire::compare_evaluations(own_hello.evaluation(), partner_hello.evaluation());
       !status.is_ok()) {
     return add_context(status.get_error(), "the partner is incompatible");
-  }
-  if (own_hello.shared_options() != partner_hello.shared_options()) {
-    return make_error(ErrorCode::kFailedPrecondition, "the pair's options differ: '{}' here, '{}' at the partner",
-                      own_hello.shared_options(), partner_hello.shared_options());
   }
   return {};
 }
