@@ -12,6 +12,9 @@ namespace {
 
 constexpr int kExactInputBits = 8;
 constexpr int kMaxActivationBits = 20;
+// Five bits leave a thousandth of the weights' variance, and a dealer's gate shifts them out in one flight.
+constexpr int kPreferredResidualBits = 5;
+constexpr int kMaxResidualBits = 8;
 // Layers with at least this share of the largest weight variance get residuals in one step.
 constexpr double kResidualBatchShare = 0.9;
 // Half of it is for rounding the bias, and half for the ties of the shift, which all round upward.
@@ -39,7 +42,7 @@ struct Layer {
   double mean_gain = 0;
   double activation_gain = 0;  // 1 if the result is rounded.
   double bias_gain = 0;
-  bool has_weight_residuals = false;
+  int residual_bits = 0;
   std::vector<WeightNoise> incoming;
   std::vector<WeightNoise> outgoing;
   // A shortcut's multiplier is an integer, so its source has at most its root's accumulator bits.
@@ -138,8 +141,7 @@ double compute_weight_variance(const Layer& layer, const std::vector<Precision>&
   double variance = 0;
   for (const auto& [source, root, gain, residual_bit_budget] : layer.incoming) {
     const int input_bits = precisions[source].activation_bits;
-    const int residual_bits =
-        layer.has_weight_residuals ? std::clamp(residual_bit_budget - input_bits, 0, kMaxResidualBits) : 0;
+    const int residual_bits = std::clamp(residual_bit_budget - input_bits, 0, layer.residual_bits);
     variance += std::ldexp(gain, 2 * (input_bits - precisions[root].accumulator_bits - residual_bits));
   }
   return variance;
@@ -171,7 +173,7 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
   std::vector<Precision> precisions(layers.size());
   precisions[0].activation_bits = kExactInputBits;
   for (NodeIndex index = 1; index < layers.size(); ++index) {
-    precisions[index] = {max_accumulator_bits[index], kMinBits, layers[index].has_weight_residuals};
+    precisions[index] = {max_accumulator_bits[index], kMinBits, layers[index].residual_bits};
   }
   const auto update_accumulator = [&](NodeIndex index, int minimum) {
     int& bits = precisions[index].accumulator_bits;
@@ -241,31 +243,30 @@ BitAllocation predict_errors(const std::vector<Layer>& layers, std::span<const S
 }
 
 // Returns false if no layer is left that they would improve.
-bool add_weight_residuals(std::vector<Layer>& layers, const std::vector<Precision>& precisions) {
+bool add_weight_residuals(std::vector<Layer>& layers, const std::vector<Precision>& precisions, int residual_bits) {
   std::vector<double> variances(layers.size());
   std::ranges::transform(layers, variances.begin(), [&](const Layer& layer) {
-    return layer.has_weight_residuals ? 0 : layer.mean_gain * compute_weight_variance(layer, precisions);
+    return layer.residual_bits > 0 ? 0 : layer.mean_gain * compute_weight_variance(layer, precisions);
   });
   const double largest = std::ranges::max(variances);
   for (size_t index = 0; largest > 0 && index < layers.size(); ++index) {
-    layers[index].has_weight_residuals |= variances[index] >= kResidualBatchShare * largest;
+    if (variances[index] >= kResidualBatchShare * largest) {
+      layers[index].residual_bits = residual_bits;
+    }
   }
   return largest > 0;
 }
 
-}  // namespace
-
-BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
-                            const AllocationLimits& limits) {
-  std::vector<Layer> layers = describe_layers(graph, ranges, sensitivity);
-  layers[0].activation_gain = limits.is_input_exact ? 0 : 1;
+// Gives as few layers as necessary weight residuals of `residual_bits`.
+BitAllocation allocate_layers(std::vector<Layer> layers, const Sensitivity& sensitivity, const AllocationLimits& limits,
+                              int residual_bits) {
   const auto allocate = [&](double log_price) {
     const double price = std::exp2(log_price) / (limits.tolerance * limits.tolerance);
     return predict_errors(layers, sensitivity.scores, limits, allocate_at_price(layers, limits, price));
   };
   BitAllocation most_precise = allocate(kMaxLogPrice);
   while (most_precise.miss_rate > kMaxMissRate) {
-    if (!add_weight_residuals(layers, most_precise.precisions)) {
+    if (!add_weight_residuals(layers, most_precise.precisions, residual_bits)) {
       return most_precise;
     }
     most_precise = allocate(kMaxLogPrice);
@@ -278,6 +279,18 @@ BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sens
     (allocate(middle).miss_rate <= target ? high : low) = middle;
   }
   return allocate(high);
+}
+
+}  // namespace
+
+BitAllocation allocate_bits(const Graph& graph, const Ranges& ranges, const Sensitivity& sensitivity,
+                            const AllocationLimits& limits) {
+  std::vector<Layer> layers = describe_layers(graph, ranges, sensitivity);
+  layers[0].activation_gain = limits.is_input_exact ? 0 : 1;
+  const BitAllocation allocation = allocate_layers(layers, sensitivity, limits, kPreferredResidualBits);
+  return allocation.miss_rate <= kMaxMissRate
+             ? allocation
+             : allocate_layers(std::move(layers), sensitivity, limits, kMaxResidualBits);
 }
 
 }  // namespace twinfer::compiler

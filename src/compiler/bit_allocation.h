@@ -14,7 +14,8 @@ struct Precision {
   int activation_bits = 0;
   // Each convolution of the tree has a second one, for the rounding errors of its weights, whose result is shifted
   // and added. That gives precision beyond one 32-bit ring, for one to three flights and twice the work.
-  bool has_weight_residuals = false;
+  // This is the most bits that they add to a weight, or 0 without them.
+  int residual_bits = 0;
 };
 
 struct BitAllocation {
@@ -42,9 +43,6 @@ inline constexpr int kMaxAccumulatorBits = 29;
 inline constexpr double kTargetMissRate = 1e-5;
 // Where the rings limit the precision, a rate up to this one is preferred to weight residuals.
 inline constexpr double kMaxMissRate = 3e-4;
-
-// The most bits that weight residuals add to a weight.
-inline constexpr int kMaxResidualBits = 8;
 
 // A convolution's products with its weight residuals must provably sum to less than 2 to this power.
 inline constexpr int kMaxResidualSumBits = 30;

@@ -163,7 +163,7 @@ class Quantizer {
   SplitWeights split_weights(NodeIndex index, TensorIndex input) const {
     const GraphNode& node = graph_.nodes[index];
     const NodeIndex root = roots_[index];
-    for (int bits = precisions_[root].has_weight_residuals ? kMaxResidualBits : 0;;) {
+    for (int bits = precisions_[root].residual_bits;;) {
       const double factor = std::exp2(bits);
       auto [fine_weights, bias_correction] = sensitivity_.hessians.at(index).round_weights(
           get_activation_scales(node.inputs[0]), get_accumulator_scales(root) / factor);

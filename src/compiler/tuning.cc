@@ -46,7 +46,8 @@ struct TunedModel {
 
 bool is_limited_by_rings(const BitAllocation& allocation) {
   return allocation.miss_rate > kTargetMissRate ||
-         std::ranges::any_of(allocation.precisions, &Precision::has_weight_residuals);
+         std::ranges::any_of(allocation.precisions,
+                             [](const Precision& precision) { return precision.residual_bits > 0; });
 }
 
 class Tuner {

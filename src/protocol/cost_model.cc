@@ -72,7 +72,7 @@ uint64_t compute_latency_per_mille(uint64_t delay_ms, uint64_t target_ms) {
   }
   const uint64_t slack_ms = target_ms - delay_ms;
   return std::min(kMaxLatencyPerMille,
-                  kPerMille * delay_ms * delay_ms / (delay_ms * delay_ms + 3 * slack_ms * slack_ms));
+                  kPerMille * delay_ms * delay_ms / (delay_ms * delay_ms + 2 * slack_ms * slack_ms));
 }
 
 double weigh_gate(const std::shared_ptr<const OtGate>& gate) {

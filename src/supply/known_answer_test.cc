@@ -18,7 +18,7 @@ using protocol::Mode;
 static_assert(wire::kEvaluationVersion == 3);
 constexpr const char* kDealerAnswer = "f5c5e04914aa02b0fc823d0efebf2d47";
 constexpr const char* kPairAnswer = "3c4a177c32045842fb7a60b8cacf8786";
-constexpr const char* kRandomPlansDigest = "6aadd018ff400b9c8ea19ea9cdc1cc34";
+constexpr const char* kRandomPlansDigest = "e339289b6e94b6f36b25cc0377d610f9";
 
 TEST(KnownAnswerTest, EqualsTheCheckedInDigestsOnEveryInstructionSet) {
   ring::testing::for_each_target([] {
