@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from conftest import parse_logits
+from conftest import parse_logits, wait_until
 from harness.cluster import Cluster
 from harness.packet_link import WITHOUT_CAPABILITIES, LinkOptions, enter_private_network, link_pairs, start_packet_link
 from harness.programs import Program
@@ -108,3 +108,19 @@ def test_pairs_serve_exact_results_across_lossy_links(forwarder, twinfer_binary,
     assert parse_logits(output) == parse_logits(run_twinfer("reference", model, scans, "--json").stdout)
     for link, byte_count in zip(links, sent_bytes, strict=True):
         assert link.counters[0]["offered_count"] >= byte_count / SEGMENT_BYTES > 0
+
+
+def test_a_lossy_link_gets_parity_and_results_stay_exact(forwarder, twinfer_binary, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 20)
+    expected_logits = parse_logits(run_twinfer("reference", model, scans, "--json").stdout)
+    cluster = Cluster(Program(twinfer_binary, wrapper=WITHOUT_CAPABILITIES), tmp_path / "cluster")
+
+    def infer_and_read_parity_bytes():
+        output = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--json").stdout
+        assert parse_logits(output) == expected_logits
+        return min(cluster.read_metrics(f"pair0-party{party}")["link_parity_bytes_total"] for party in (0, 1))
+
+    with cluster.run_nodes(), link_pairs(cluster, forwarder, LinkOptions(round_trip_ms=10, loss_percent=1)):
+        cluster.publish_model(model)
+        wait_until(lambda: infer_and_read_parity_bytes() > 0, 300)
+        assert infer_and_read_parity_bytes() < infer_and_read_parity_bytes()

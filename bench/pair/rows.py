@@ -117,7 +117,6 @@ ROWS = {
     "load": Row(rate_scans_per_s=4, duration_s=60),
     **{f"tile/{size}": NEAR_CAPACITY.add_settings(f"tile_element_count={size}") for size in (16384, 32768, 65536)},
     **{f"batch/{size}": NEAR_CAPACITY.add_settings(f"max_batch_scan_count={size}") for size in (1, 16)},
-    **{f"connections/{count}": NEAR_CAPACITY.add_settings(f"peer_connection_count={count}") for count in (1, 8)},
     "latency/default": IDLE,
     "latency/200_mbit_s": replace(IDLE, bandwidth_mbit_s=200),
     "latency/80_ms": replace(IDLE, round_trip_ms=80),

@@ -25,6 +25,10 @@ constexpr double kLargestFlightByteShare = 0.5;
 constexpr double kPacketPayloadBytes = 1448;
 // The delay of a flight that loses any packet.
 constexpr double kRecoveryRoundTripCount = 1.25;
+// From this loss on, the link adds parity to a scan's bytes, which repairs one loss per group of packets.
+constexpr double kParityLossPercent = 0.05;
+constexpr double kParityByteFraction = 0.12;
+constexpr double kParityGroupPacketCount = 150;
 // The share of a saturated link's time in which it carries payload.
 constexpr double kLinkEfficiency = 0.9;
 // One scan's work spreads over no more cores.
@@ -81,7 +85,8 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
 }
 
 double get_peer_bytes_per_scan(const ScanCost& cost, const Hardware& hardware) {
-  return cost.peer_bytes + cost.generation_bytes +
+  const double parity_fraction = hardware.loss_percent >= kParityLossPercent ? kParityByteFraction : 0;
+  return cost.peer_bytes * (1 + parity_fraction) + cost.generation_bytes +
          static_cast<double>(cost.weight_mask_bytes) / hardware.scans_per_weight_mask;
 }
 
@@ -110,8 +115,12 @@ double predict_dealer_cpu_s(const ScanCost& cost, const Hardware& hardware) {
 double predict_evaluation_s(const ScanCost& cost, const Hardware& hardware) {
   const double delay_s = cost.flight_count * hardware.round_trip_ms / 2e3;
   const double transfer_s = get_transfer_s(cost.peer_bytes, hardware.bandwidth_mbit_s);
+  double loss_fraction = hardware.loss_percent / 100;
+  if (hardware.loss_percent >= kParityLossPercent) {
+    loss_fraction *= -std::expm1(-kParityGroupPacketCount * loss_fraction);
+  }
   const double losses_per_flight =
-      hardware.loss_percent / 100 * cost.peer_bytes / kPacketPayloadBytes / std::max(cost.flight_count, 1U);
+      loss_fraction * cost.peer_bytes / kPacketPayloadBytes / std::max(cost.flight_count, 1U);
   const double recovery_s =
       -std::expm1(-losses_per_flight) * cost.flight_count * kRecoveryRoundTripCount * hardware.round_trip_ms / 1e3;
   return recovery_s +

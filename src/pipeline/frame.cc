@@ -6,7 +6,7 @@ namespace twinfer::pipeline {
 namespace {
 
 constexpr uint8_t kMagic = 0xf7;
-constexpr uint8_t kVersion = 2;
+constexpr uint8_t kVersion = 3;
 constexpr std::array kJobKindNames{"OT bootstrap of session", "digests of weight mask", "pads of bundle",
                                    "triples of bundle", "guard bits of bundle"};
 
