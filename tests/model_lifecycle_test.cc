@@ -70,9 +70,11 @@ class ModelLifecycleTest : public ::testing::Test {
     process.network = internet_.create_network(endpoint.address.host, endpoint.identity);
     process.store = std::make_unique<model_store::ModelStore>(
         loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
-        model_store::ModelStoreLimits(), [this] { return get_wall_time(); });
-    process.service =
-        std::make_unique<model_store::ModelService>(loop_, *process.store, endpoint.identity.organisation);
+        model_store::ModelStoreLimits{.get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }},
+        [this] { return get_wall_time(); });
+    process.service = std::make_unique<model_store::ModelService>(
+        loop_, *process.store, endpoint.identity.organisation,
+        [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; });
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
   }
@@ -178,6 +180,8 @@ class ModelLifecycleTest : public ::testing::Test {
   std::optional<identity::testing::FakeSigner> signer_;
   identity::testing::FakeSignatureVerifier verifier_;  // The servers' cluster file.
   identity::testing::FakeSignatureVerifier vendor_verifier_;
+  double transfer_bytes_per_s_ = HUGE_VAL;
+  std::array<TimePoint, kServerCount> preparation_times_{};
   testing::SeededRandom random_{1};
   testing::SimulatedEventLoop loop_;
   transport::testing::SimulatedInternet internet_{loop_};
@@ -187,6 +191,26 @@ class ModelLifecycleTest : public ::testing::Test {
   std::unique_ptr<transport::Network> network_;
   std::unique_ptr<client::Publisher> publisher_;
 };
+
+TEST_F(ModelLifecycleTest, ActivationThatReplacesAVersionWaitsForTheLeadersUpToThirtySeconds) {
+  preparation_times_[2] = loop_.get_time() + 10s;
+  publish_versions();
+  EXPECT_LT(loop_.get_time(), preparation_times_[2] - 9s);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  EXPECT_NEAR(to_seconds(loop_.get_time() - preparation_times_[2]), 0.1, 0.1);
+
+  const TimePoint start_time = std::exchange(preparation_times_[2], TimePoint::max());
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_NEAR(to_seconds(loop_.get_time() - start_time), 30, 0.5);
+  EXPECT_TRUE(is_serving(2, first_));
+}
+
+TEST_F(ModelLifecycleTest, UploadKeepsToTheServersTransferRate) {
+  transfer_bytes_per_s_ = static_cast<double>(model::serialize_share(first_[0]).size()) / 0.4;
+  const TimePoint start_time = loop_.get_time();
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  EXPECT_NEAR(to_seconds(loop_.get_time() - start_time), 0.45, 0.06);
+}
 
 TEST_F(ModelLifecycleTest, ConfirmedChangesSurvivePowerLossAndEachPartyHoldsOnlyItsShare) {
   ASSERT_TRUE(publish_version(first_).is_ok());

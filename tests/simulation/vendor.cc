@@ -1,5 +1,7 @@
 #include "simulation/vendor.h"
 
+#include <spdlog/spdlog.h>
+
 #include "model/testing/test_models.h"
 
 namespace twinfer::simulation {
@@ -90,6 +92,7 @@ void Vendor::handle_report(const Result<client::ServerReport>& report, Task on_c
   if (report.is_ok()) {
     on_confirmed();
   } else {
+    spdlog::debug("the vendor repeats its rollout: {}", report.get_error().message);
     finish_rollout();
   }
 }
