@@ -82,8 +82,8 @@ TimePoint LoadTracker::get_idle_finish_time(ModelVersionId version_id, TimePoint
 }
 
 Duration LoadTracker::get_penalty(TimePoint now) const {
-  return from_seconds(to_seconds(penalty_) *
-                      std::exp(-to_seconds(now - penalty_time_) / to_seconds(kPenaltyDecayTime)));
+  return from_seconds(to_seconds(penalty_.lag) *
+                      std::exp(-to_seconds(now - penalty_.time) / to_seconds(kPenaltyDecayTime)));
 }
 
 void LoadTracker::record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
@@ -139,8 +139,10 @@ Duration LoadTracker::advance_scan(Scan& scan, const ScanProgress& progress, Tim
   }
   const Profile& idle_times = profile->second.times;
   if (const Duration lag = update_lag(scan, idle_times, now); lag > kLagLimit) {
-    penalty_ = std::max(get_penalty(now), lag);
-    penalty_time_ = now;
+    penalty_ = {std::max(get_penalty(now), lag), now};
+  }
+  if (progress.frame_fraction > previous.frame_fraction) {
+    confirmed_penalty_ = penalty_;
   }
   return now - std::max(update_time_, scan.start_time) - interpolate_time(idle_times, progress.frame_fraction) +
          interpolate_time(idle_times, previous.frame_fraction);
@@ -215,6 +217,7 @@ void LoadTracker::record_interruption() {
     scan.is_interrupted = true;
   }
   sample_ = {};
+  penalty_ = confirmed_penalty_;
 }
 
 }  // namespace twinfer::admission

@@ -51,7 +51,8 @@ class LoadTracker {
   // Call it several times per kReportInterval.
   void update_scans(const std::function<ScanProgress(ScanKey)>& get_progress, TimePoint now);
   void finish_scan(ScanKey key, TimePoint now);
-  // The pair has stopped, which clients see by themselves. Its running scans no longer show its speed.
+  // The pair has stopped, which clients see by themselves. Its running scans no longer show its speed, and
+  // the stop adds no penalty.
   void record_interruption();
   // Requires that none of its scans is running.
   void remove_version(ModelVersionId version_id) { profiles_.erase(version_id); }
@@ -82,6 +83,10 @@ class LoadTracker {
     double token_bytes = 0;
     TimePoint competition_end_time;
   };
+  struct Penalty {
+    Duration lag{};
+    TimePoint time;
+  };
   struct RateSample {
     Duration duration{};
     double byte_count = 0;
@@ -109,8 +114,8 @@ class LoadTracker {
   double bytes_per_s_ = 0;  // Zero before the first scan.
   RateSample sample_;
   TimePoint update_time_;
-  Duration penalty_{};  // At `penalty_time_`.
-  TimePoint penalty_time_;
+  Penalty penalty_;
+  Penalty confirmed_penalty_;  // At the last progress of any scan.
 };
 
 }  // namespace twinfer::admission

@@ -164,6 +164,16 @@ TEST_F(LoadTrackerTest, PauseOfTheLeaderIsNoLag) {
   EXPECT_EQ(get_load().penalty, 0s);
 }
 
+TEST_F(LoadTrackerTest, InterruptionRemovesThePenaltyOfItsOwnStop) {
+  measure_profile();
+  bytes_per_s_ = 0;
+  start_scans(1);
+  run_for(500ms);
+  EXPECT_GT(get_load().penalty, kLagLimit);
+  tracker_.record_interruption();
+  EXPECT_EQ(get_load().penalty, 0s);
+}
+
 TEST_F(LoadTrackerTest, SlowModelAddsNoBacklogForAFastOne) {
   measure_profile();
   const ScanCost fast_cost = cost_;

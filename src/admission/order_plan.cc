@@ -51,6 +51,10 @@ std::vector<OrderPlan> plan_orders(std::span<const VersionSupply> versions, cons
   for (const VersionSupply& version : versions) {
     total_weight += get_weight(version);
   }
+  // Half of the pool's memory may go to a version that is being activated.
+  if (std::ranges::count(versions, VersionState::kActivating, &VersionSupply::state) > 0) {
+    total_weight *= 2;
+  }
   std::vector<OrderPlan> plans;
   for (const VersionSupply& version : versions) {
     OrderPlan& plan = plans.emplace_back();

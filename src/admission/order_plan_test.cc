@@ -32,7 +32,7 @@ TEST(OrderPlanTest, PoolGrowsWithTheConsumptionWithinItsMemory) {
 }
 
 TEST(OrderPlanTest, ActivatingVersionGetsAStudyAndOneSecondOfConsumption) {
-  EXPECT_THAT(get_targets({{.demand_scans_per_s = 4}, {VersionState::kActivating}}, {16, 1000, 4}), ElementsAre(16, 7));
+  EXPECT_THAT(get_targets({{.demand_scans_per_s = 4}, {VersionState::kActivating}}, {16, 1000, 4}), ElementsAre(8, 7));
 }
 
 TEST(OrderPlanTest, RunningScansDeferAtMostHalfOfTheOrders) {

@@ -12,6 +12,8 @@ using admission::VersionState;
 
 constexpr size_t kMaxPrefilledVersionCount = 4;
 constexpr Duration kIdleTimeout = 10min;
+// After the vendor's last request. Its command waits for other pairs for half of this time.
+constexpr Duration kActivationTimeout = 1min;
 constexpr Duration kLoadRetryDelay = 200ms;
 constexpr Duration kPrefillDelayAfterEviction = 1min;
 
@@ -46,14 +48,15 @@ bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   Version& version = entry->second;
   version.demand_time = session_.server.loop.get_time();
   if (std::exchange(version.state, VersionState::kActivating) != VersionState::kActivating) {
+    version.next_prefill_time = {};
     return false;  // The next refill raises the target.
   }
   if (version.pool == nullptr) {
     return *version.demand_time < version.next_prefill_time;
   }
   const VersionPool& pool = *version.pool;
-  if (memory_.get_free_bytes() < pool.get_model().get_minimum_memory_bytes()) {
-    return pool.get_opened_count() == pool.get_slot_count();
+  if (is_activation_blocked_) {
+    return pool.is_idle() && pool.get_opened_count() == pool.get_slot_count();
   }
   // Scans that wait for bundles take most of the supply, so only the weight mask is worth the wait.
   const bool is_overloaded =
@@ -93,7 +96,8 @@ void BundleInventory::update_demand() {
     const bool is_requested = version.demand_time && now - *version.demand_time < kIdleTimeout;
     if (served == nullptr || catalog.is_active(*served)) {
       version.state = served == nullptr ? VersionState::kRetired : VersionState::kActive;
-    } else if (version.state != VersionState::kActivating || !is_requested) {
+    } else if (version.state != VersionState::kActivating ||
+               now - version.demand_time.value_or(now) > kActivationTimeout) {
       version.state = VersionState::kStandby;
     }
     version.is_in_use = served != nullptr && (version.state == VersionState::kActive || is_requested);
@@ -206,33 +210,67 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
   }
 }
 
-// While the limit is exceeded, or clients wait and memory is short, surplus bundles go. If nothing runs that would
-// free memory, so does the version that was requested least recently.
-void BundleInventory::reclaim_memory() {
-  const bool is_memory_needed = std::ranges::any_of(versions_, [&](const auto& entry) {
+size_t BundleInventory::get_reserve_bytes() const {
+  size_t scan_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && version.state == VersionState::kActive) {
+      scan_bytes = std::max(scan_bytes, version.pool->get_model().tiled->scan_memory_bytes);
+    }
+  }
+  return admission::kStudyScanCount * scan_bytes;
+}
+
+bool BundleInventory::lacks_prefill_memory(const Version& version) const {
+  if (version.pool == nullptr || version.state == VersionState::kActive || version.has_unmet_demand) {
+    return false;
+  }
+  const size_t reserve_bytes = get_reserve_bytes();
+  return (reserve_bytes > 0 || version.state == VersionState::kActivating) &&
+         memory_.get_free_bytes() < version.pool->get_next_scan_bytes() + reserve_bytes;
+}
+
+std::pair<const ModelVersionId, BundleInventory::Version>* BundleInventory::find_evictable_version(
+    bool must_be_standby) {
+  std::pair<const ModelVersionId, Version>* oldest = nullptr;
+  for (auto& entry : versions_) {
     const Version& version = entry.second;
-    return version.pool != nullptr && version.has_unmet_demand &&
-           memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
-  });
-  if (!is_memory_needed && !memory_.is_exceeded()) {
+    if (version.pool != nullptr && !version.has_unmet_demand && version.pool->is_idle() &&
+        (!must_be_standby || version.state == VersionState::kStandby) &&
+        (oldest == nullptr || version.demand_time < oldest->second.demand_time)) {
+      oldest = &entry;
+    }
+  }
+  return oldest;
+}
+
+// Surplus bundles go first. A whole version goes for waiting clients if nothing runs that would free memory, and a
+// standby version also for one that is being activated.
+void BundleInventory::reclaim_memory() {
+  is_activation_blocked_ = false;
+  bool is_needed_for_scans = memory_.is_exceeded();
+  bool is_needed_for_activation = false;
+  for (const auto& [version_id, version] : versions_) {
+    is_needed_for_scans |= version.pool != nullptr && version.has_unmet_demand &&
+                           memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
+    is_needed_for_activation |= version.state == VersionState::kActivating && lacks_prefill_memory(version) &&
+                                version.pool->get_slot_count() < version.plan.target_slot_count;
+  }
+  if (!is_needed_for_scans && !is_needed_for_activation && memory_.get_free_bytes() >= get_reserve_bytes()) {
     return;
   }
-  std::pair<const ModelVersionId, Version>* victim = nullptr;
-  for (auto& entry : versions_) {
-    Version& version = entry.second;
-    if (version.pool == nullptr || version.has_unmet_demand) {
-      continue;
-    }
-    if (version.pool->get_slot_count() > version.plan.target_slot_count && version.pool->drop_newest_slot()) {
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr && !version.has_unmet_demand &&
+        (is_needed_for_scans || is_needed_for_activation || version.state != VersionState::kActive) &&
+        version.pool->get_slot_count() > version.plan.target_slot_count && version.pool->drop_newest_slot()) {
       return;
     }
-    if (version.pool->is_idle() && (victim == nullptr || version.demand_time < victim->second.demand_time)) {
-      victim = &entry;
-    }
   }
-  if (victim != nullptr && session_.batch_runner.get_scan_count() == 0) {
-    unload_version(victim->first, victim->second);
-    victim->second.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
+  const bool may_evict_any = is_needed_for_scans && session_.batch_runner.get_scan_count() == 0;
+  auto* const evicted = may_evict_any || is_needed_for_activation ? find_evictable_version(!may_evict_any) : nullptr;
+  is_activation_blocked_ = is_needed_for_activation && evicted == nullptr;
+  if (evicted != nullptr) {
+    unload_version(evicted->first, evicted->second);
+    evicted->second.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
   }
 }
 
@@ -241,7 +279,7 @@ Status BundleInventory::order_bundles() {
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->drop_timed_out_slots();
-      if (version.pool->get_slot_count() < version.plan.target_slot_count) {
+      if (version.pool->get_slot_count() < version.plan.target_slot_count && !lacks_prefill_memory(version)) {
         TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.plan.target_slot_count));
         candidates.push_back(&version);
       }

@@ -64,6 +64,11 @@ class BundleInventory {
   void record_load_failure(Version& version, Error error);
   void unload_version(ModelVersionId version_id, Version& version);
   void update_plans(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
+  // What one study of an active version needs to run. Prefill and surplus bundles leave it free.
+  size_t get_reserve_bytes() const;
+  bool lacks_prefill_memory(const Version& version) const;
+  // The idle version without waiting clients that was requested least recently, or null.
+  std::pair<const ModelVersionId, Version>* find_evictable_version(bool must_be_standby);
   void reclaim_memory();
   Status order_bundles();
 
@@ -75,7 +80,8 @@ class BundleInventory {
   std::map<ModelVersionId, Version> versions_;
   std::optional<TimePoint> update_time_;
   double consumed_bundles_per_s_ = 0;
-  size_t fixed_bytes_ = 0;  // The stored models and the source's own state.
+  bool is_activation_blocked_ = false;  // Its prefill lacks memory, and none can be reclaimed.
+  size_t fixed_bytes_ = 0;              // The stored models and the source's own state.
   Lifetime lifetime_;
 };
 

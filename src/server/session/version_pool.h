@@ -29,6 +29,11 @@ class VersionPool {
   const supply::SuppliedModel& get_model() const { return *model_; }
   // Of both halves.
   size_t get_bundle_bytes() const { return get_half_bytes()[0] + get_half_bytes()[1]; }
+  // What one more bundle and its scan need.
+  size_t get_next_scan_bytes() const {
+    return model_->get_minimum_memory_bytes() -
+           (masks_.count_covered_orders() > 0 ? model_->get_mask_memory_bytes() : 0);
+  }
   // Ordered and ready bundles.
   size_t get_slot_count() const { return slots_.size(); }
   size_t get_ready_count() const;

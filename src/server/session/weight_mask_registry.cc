@@ -8,12 +8,17 @@ constexpr size_t kMaskLookaheadCount = 64;
 
 }  // namespace
 
+size_t WeightMaskRegistry::count_covered_orders() const {
+  size_t count = 0;
+  for (const MaskState& mask : masks_) {
+    count += session_.server.config.scans_per_weight_mask - mask.assigned_count;
+  }
+  return count;
+}
+
 Status WeightMaskRegistry::cover_orders(size_t order_count) {
   const size_t scans_per_mask = session_.server.config.scans_per_weight_mask;
-  size_t covered_count = 0;
-  for (const MaskState& mask : masks_) {
-    covered_count += scans_per_mask - mask.assigned_count;
-  }
+  size_t covered_count = count_covered_orders();
   const size_t needed_count = order_count + std::min(kMaskLookaheadCount, scans_per_mask / 8);
   while (covered_count < needed_count && memory_.get_free_bytes() >= model_->get_minimum_memory_bytes()) {
     TWINFER_RETURN_IF_ERROR(propose_weight_mask());

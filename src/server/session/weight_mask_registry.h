@@ -30,6 +30,8 @@ class WeightMaskRegistry {
   void advance_due_times(TimePoint due_time, Duration delay_per_order);
   // Closes the mask once `scans_per_weight_mask` scans have finished under it.
   void finish_scans(WeightMaskId mask_id, size_t scan_count);
+  // The further orders that the proposed masks cover.
+  size_t count_covered_orders() const;
   bool are_all_prepared() const { return std::ranges::all_of(masks_, &MaskState::is_prepared); }
   // Requires that no slot or running scan has a mask.
   void close_all_masks();
