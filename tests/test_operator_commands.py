@@ -323,6 +323,18 @@ def test_plan_charges_the_idle_cpu_time_of_every_pair_to_the_scans(run_twinfer, 
     assert "needs at least" in run_twinfer(*command, "--pairs", 1, "--peak-rate", 1e5, check=False).stderr
 
 
+def test_plan_compares_the_machines_and_the_cost_of_both_modes(run_twinfer, write_model):
+    command = ["plan", write_model("residual", 1), "--peak-rate", 100, "--server-cores", 4, "--dealer-cores", 2]
+    command += ["--price-per-core-hour", 0.5]
+    with_dealers = json.loads(run_twinfer(*command, "--json").stdout)
+    plans = (with_dealers["two_party"], with_dealers)
+    for plan in plans:
+        assert plan["core_count"] == 8 * plan["pair_count"] + 2 * plan.get("dealer_count", 0)
+        assert plan["total_cost_per_day"] == pytest.approx(12 * plan["core_count"] + plan["transfer_cost_per_day"])
+    rows = [line.split() for line in run_twinfer(*command).stdout.splitlines()]
+    assert ["machine_count", *(str(plan["machine_count"]) for plan in plans)] in rows
+
+
 def test_plan_overlaps_a_scans_transfers_with_its_delays(run_twinfer, write_model):
     command = ["plan", write_model("residual", 1), "--json", "--peak-rate", 1, "--latency-target-s", 1e4]
 

@@ -12,7 +12,6 @@ namespace {
 constexpr double kServerSecondsPerMultiplication = 22e-12;
 constexpr double kServerSecondsPerByte = 1.65e-9;
 constexpr double kServerSecondsPerFlight = 0.3e-3;
-constexpr double kGenerationSecondsPerOt = 11e-9;
 constexpr double kGenerationSecondsPerMultiplication = 150e-12;
 constexpr double kDealerSecondsPerMultiplication = 25e-12;
 constexpr double kDealerSecondsPerByte = 1.2e-9;
@@ -81,6 +80,7 @@ void add_hardware_options(CLI::App& command, Hardware& hardware) {
   add_number("--server-cores", hardware.server_core_count, 1, 1024, "Cores of each server");
   add_number("--dealer-cores", hardware.dealer_core_count, 1, 1024, "Cores of each dealer");
   add_number("--core-speed", hardware.core_speed, 0.01, 100, "Relative to one virtual CPU of an AMD Zen 3");
+  add_number("--ot-ns", hardware.ot_ns, 0, 1e4, "CPU time of one OT without dealers; about 18 on an AMD Zen 3");
   add_number("--scans-per-weight-mask", hardware.scans_per_weight_mask, 1, 1 << 30, "The servers' setting");
 }
 
@@ -93,13 +93,12 @@ double get_peer_bytes_per_scan(const ScanCost& cost, const Hardware& hardware) {
 // A server sends and receives the peer bytes, and receives the corrections of every other bundle.
 double predict_server_cpu_s(const ScanCost& cost, const Hardware& hardware) {
   const double byte_count = 2 * get_peer_bytes_per_scan(cost, hardware) + cost.dealer_bytes / 2.0;
-  const double generation_s = cost.generation_bytes == 0
-                                  ? 0
-                                  : kGenerationSecondsPerOt * (cost.ot_counts[0] + cost.ot_counts[1]) +
-                                        kGenerationSecondsPerMultiplication * cost.multiplication_count;
-  return (generation_s + kServerSecondsPerMultiplication * cost.multiplication_count +
-          kServerSecondsPerByte * byte_count + kServerSecondsPerFlight * cost.flight_count) /
-         hardware.core_speed;
+  const double triple_s =
+      cost.generation_bytes == 0 ? 0 : kGenerationSecondsPerMultiplication * cost.multiplication_count;
+  const double ot_s = hardware.ot_ns / 1e9 * (cost.ot_counts[0] + cost.ot_counts[1]);
+  return ot_s + (triple_s + kServerSecondsPerMultiplication * cost.multiplication_count +
+                 kServerSecondsPerByte * byte_count + kServerSecondsPerFlight * cost.flight_count) /
+                    hardware.core_speed;
 }
 
 double predict_server_idle_core_share(const Hardware& hardware) { return kServerIdleCoreShare / hardware.core_speed; }

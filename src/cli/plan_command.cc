@@ -1,4 +1,4 @@
-// twinfer plan: the machines, memory and traffic that a model and a peak rate need.
+// twinfer plan: the machines, memory, traffic and cost that a model and a peak rate need.
 #include <cmath>
 #include <optional>
 
@@ -28,6 +28,7 @@ struct PlanOptions {
   double scans_per_day = 200'000;
   double transfer_price_per_gb = 0.02;
   double dealer_transfer_price_per_gb = 0;
+  double core_price_per_hour = 0.04;
   bool prints_json = false;
 };
 
@@ -88,6 +89,7 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
               {"pair_capacity_scans_per_s", predict_pair_capacity(cost, hardware)},
               {"server_cpu_s_per_scan", predict_server_cpu_s(cost, hardware) + idle_cpu_s_per_scan},
               {"server_memory_limit_mib", round_up_to_mib(predict_server_memory_bytes(*model, options))},
+              {"peer_mb_per_scan", get_peer_bytes_per_scan(cost, hardware) / 1e6},
               {"peer_gb_per_day", peer_gb_per_day},
               {"transfer_cost_per_day", peer_gb_per_day * options.transfer_price_per_gb +
                                             dealer_gb_per_day * options.dealer_transfer_price_per_gb}};
@@ -104,7 +106,31 @@ Result<Json> plan_fleet(const model::CompiledModel& compiled, protocol::Mode mod
                    {"dealer_memory_limit_mib", round_up_to_mib(dealer_memory_bytes)},
                    {"dealer_gb_per_day", dealer_gb_per_day}});
   }
+  const size_t dealer_count = fields.value("dealer_count", size_t{0});
+  const size_t core_count = 2 * pair_count * hardware.server_core_count + dealer_count * hardware.dealer_core_count;
+  const double machine_cost_per_day = 24 * options.core_price_per_hour * core_count;
+  fields.update({{"machine_count", 2 * pair_count + dealer_count},
+                 {"core_count", core_count},
+                 {"machine_cost_per_day", machine_cost_per_day},
+                 {"total_cost_per_day", machine_cost_per_day + fields["transfer_cost_per_day"].get<double>()}});
   return fields;
+}
+
+// A plan with dealers has every key of one without.
+void print_comparison(const Json& without_dealers, const Json& with_dealers) {
+  const auto print_row = [](std::string_view key, std::string_view left, std::string_view right) {
+    fmt::print("{:<28} {:>16} {:>16}\n", key, left, right);
+  };
+  const auto format_value = [](const Json& value) {
+    return value.is_number_float() ? fmt::format("{:.3f}", value.get<double>()) : value.is_null() ? "-" : value.dump();
+  };
+  print_row("", "Without dealers", "With dealers");
+  for (const auto& field : with_dealers.items()) {
+    print_row(field.key(), format_value(without_dealers.value(field.key(), Json())), format_value(field.value()));
+  }
+  if (without_dealers.contains("error")) {
+    fmt::print("\nWithout dealers, {}\n", without_dealers["error"].get<std::string>());
+  }
 }
 
 // A fleet without dealers needs more, so it may be impossible where one with dealers is not.
@@ -115,12 +141,10 @@ Status run_plan(const PlanOptions& options) {
   const Json without_dealers = result.is_ok() ? *result : Json{{"error", result.get_error().message}};
   if (options.prints_json) {
     with_dealers["two_party"] = without_dealers;
+    print_fields(with_dealers, true);
   } else {
-    fmt::print("Without dealers\n");
-    print_fields(without_dealers, false);
-    fmt::print("\nWith dealers\n");
+    print_comparison(without_dealers, with_dealers);
   }
-  print_fields(with_dealers, options.prints_json);
   return {};
 }
 
@@ -142,6 +166,8 @@ void add_plan_command(CLI::App& parent) {
       ->capture_default_str();
   add_number("--dealer-price-per-gb", options->dealer_transfer_price_per_gb, 0,
              "From dealers to the servers of their region")
+      ->capture_default_str();
+  add_number("--price-per-core-hour", options->core_price_per_hour, 0, "Of servers and dealers, with their memory")
       ->capture_default_str();
   add_hardware_options(command, options->hardware);
   command.add_flag("--json", options->prints_json, "Print one JSON object");
