@@ -7,6 +7,7 @@ from onnx.helper import make_node
 from PIL import Image
 
 INPUT_SIZE, CELL_SIZE, BACKGROUND_LEVEL = 64, 2, 110
+PANEL_WIDTH = 400
 LABELS = ["normal", "bright", "dark"]
 FINDING_FLAGS = ("--thresholds", "none,0.5,0.5", "--heat-maps")
 LINEAR_HEAD = (
@@ -76,7 +77,7 @@ def compile_spot_model(run_twinfer, directory, *flags, name="chest", labels=LABE
 def locate_tints(picture, width, height):
     """Returns the centres of the first and the second heat map's tint, each in fractions of the scan or None, and the
     scan's part of the RGB `picture`. The scan's file has this size."""
-    scale = np.clip(max(width, height), 512, 1024) / max(width, height)
+    scale = (np.shape(picture)[1] - PANEL_WIDTH) / width
     scan = np.asarray(picture)[: round(height * scale), : round(width * scale)].astype(int)
     y, x = np.mgrid[: scan.shape[0], : scan.shape[1]] + 0.5
     centers = []

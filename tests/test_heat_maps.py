@@ -204,7 +204,8 @@ def assert_tints_cover_spots(picture, shown_pixels, spot_levels=(250, 5)):
     for tint, is_spot in zip(tints, [shown_pixels == level for level in spot_levels], strict=True):
         y, x = (np.argwhere(is_spot).mean(axis=0) + 0.5) / shown_pixels.shape
         assert tint == pytest.approx((x, y), abs=POSITION_TOLERANCE)
-    expected = np.asarray(Image.fromarray(shown_pixels).resize(scan.shape[1::-1], Image.Resampling.BILINEAR))
+    resampling = Image.Resampling.BOX if width >= 2 * scan.shape[1] else Image.Resampling.BILINEAR
+    expected = np.asarray(Image.fromarray(shown_pixels).resize(scan.shape[1::-1], resampling))
     is_gray = scan[..., 0] == scan[..., 2]
     errors = np.minimum(np.abs(scan[..., 1] - expected), np.abs(scan[..., 1] - expected // 2))
     assert np.percentile(errors[is_gray], 99.9) <= 2
@@ -225,8 +226,8 @@ def assert_tints_cover_spots(picture, shown_pixels, spot_levels=(250, 5)):
 def test_tint_follows_the_resize_mode(run_twinfer, cluster, tmp_path, name, flags, is_cropped):
     flags = [*flags, "--heat-maps", "--thresholds", "none,0,0"]
     cluster.publish_model(compile_spot_model(run_twinfer, tmp_path, *flags, name=name))
-    images = [draw_spots(*size, BRIGHT, DARK) for size in [(1501, 1000), (300, 421)]]
-    paths = [tmp_path / directory / "scan.png" for directory in ("wide", "tall")]
+    images = [draw_spots(*size, BRIGHT, DARK) for size in [(1301, 900), (300, 421), (2400, 2100)]]
+    paths = [tmp_path / directory / "scan.png" for directory in ("wide", "tall", "large")]
     for pixels, path in zip(images, paths, strict=True):
         path.parent.mkdir()
         Image.fromarray(pixels).save(path)

@@ -47,6 +47,7 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
       wide_rows[index] += taps.weights[tap] * layer.levels[index / image.width * layer.width + taps.indices[tap]];
     }
   }
+  const Colour colour = layer.colour;
   uint8_t* pixel = image.samples.data();
   for (const Taps& taps : compute_taps(image.height, region.rows, layer.region.rows, layer.height)) {
     std::vector<float> levels(image.width);
@@ -56,11 +57,13 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
       }
     }
     for (const float level : levels) {
-      const float opacity = kMaxOpacity * std::min(2 * level - 1, 1.0F);
-      for (size_t channel = 0; opacity > 0 && channel < layer.colour.size(); ++channel) {
-        pixel[channel] += static_cast<int>(opacity * static_cast<float>(layer.colour[channel] - pixel[channel]));
+      if (level > 0.5F) {
+        const int opacity = static_cast<int>(256 * kMaxOpacity * std::min(2 * level - 1, 1.0F));
+        for (size_t channel = 0; channel < colour.size(); ++channel) {
+          pixel[channel] += opacity * (colour[channel] - pixel[channel]) / 256;
+        }
       }
-      pixel += layer.colour.size();
+      pixel += colour.size();
     }
   }
 }
@@ -69,18 +72,25 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
 Image darken_cropped_pixels(const Image& scan, const ImageRegion& region, bool& is_cropped) {
   Image result = allocate_image(scan.height, scan.width, 3);
   const std::vector<Taps> columns = compute_taps(scan.width, region.columns);
-  const size_t channel_step = scan.channel_count / 3;
-  const uint8_t* source = scan.samples.data();
-  uint8_t* destination = result.samples.data();
-  for (const Taps& row : compute_taps(scan.height, region.rows)) {
-    for (const Taps& column : columns) {
-      const bool is_outside = !row.is_in_input || !column.is_in_input;
-      is_cropped |= is_outside;
-      for (size_t channel = 0; channel < 3; ++channel) {
-        *destination++ = source[channel * channel_step] >> (is_outside ? 1 : 0);
-      }
-      source += scan.channel_count;
+  const auto is_outside = [](const Taps& taps) { return !taps.is_in_input; };
+  const size_t begin = 3 * (std::ranges::find_if_not(columns, is_outside) - columns.begin());
+  const size_t end = begin + 3 * std::ranges::count(columns, true, &Taps::is_in_input);
+  if (scan.channel_count == 3) {
+    result.samples = scan.samples;
+  } else {
+    for (uint8_t* destination = result.samples.data(); const uint8_t sample : scan.samples) {
+      destination = std::fill_n(destination, 3, sample);
     }
+  }
+  const auto darken_samples = [&](std::span<uint8_t> samples) {
+    is_cropped |= !samples.empty();
+    std::ranges::for_each(samples, [](uint8_t& sample) { sample /= 2; });
+  };
+  for (size_t offset = 0; const Taps& taps : compute_taps(scan.height, region.rows)) {
+    const std::span row = std::span(result.samples).subspan(offset, result.get_row_size());
+    darken_samples(row.first(taps.is_in_input ? begin : end));
+    darken_samples(row.subspan(end));
+    offset += row.size();
   }
   return result;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <memory>
 
 #include "imaging/dicom/orientation.h"
 #include "imaging/resize.h"
@@ -31,9 +32,45 @@ std::string compress_samples(const Image& image) {
       .near_lossless(kMaxLevelError)
       .interleave_mode(image.channel_count == 1 ? charls::interleave_mode::none : charls::interleave_mode::sample);
   // The estimate is one byte per sample, and a code has at most four.
-  std::string stream(5 * encoder.estimated_destination_size(), '\0');
-  stream.resize(encoder.destination(stream.data(), stream.size()).encode(image.samples));
-  return stream;
+  const size_t capacity = 5 * encoder.estimated_destination_size();
+  const auto stream = std::make_unique_for_overwrite<char[]>(capacity);
+  return {stream.get(), encoder.destination(stream.get(), capacity).encode(image.samples)};
+}
+
+// The mean of each block of `factor` x `factor` pixels. Omits incomplete blocks.
+Image average_blocks(const Image& image, uint32_t factor) {
+  Image result = allocate_image(image.height / factor, image.width / factor, image.channel_count);
+  const size_t row_size = image.get_row_size();
+  const size_t channel_count = image.channel_count;
+  const size_t block_size = factor * channel_count;
+  const uint32_t reciprocal = (1U << 20) / (factor * factor);
+  uint8_t* destination = result.samples.data();
+  for (size_t first_row = 0; first_row + factor <= image.height; first_row += factor) {
+    std::vector<uint16_t> column_sums(row_size);
+    for (size_t row = first_row; row < first_row + factor; ++row) {
+      std::transform(column_sums.begin(), column_sums.end(), &image.samples[row * row_size], column_sums.begin(),
+                     std::plus());
+    }
+    for (size_t block = 0; block + block_size <= row_size; block += block_size) {
+      for (size_t channel = 0; channel < channel_count; ++channel) {
+        uint32_t sum = 0;
+        for (size_t index = block + channel; index < block + block_size; index += channel_count) {
+          sum += column_sums[index];
+        }
+        *destination++ = (sum * reciprocal + (1U << 19)) >> 20;
+      }
+    }
+  }
+  return result;
+}
+
+// Averaging blocks is several times faster than resizing, so it is used if it keeps two thirds of the largest size.
+Image reduce_image(const Image& image) {
+  const auto [short_side, long_side] = std::minmax(image.height, image.width);
+  const uint32_t factor = (long_side + kMaxPreviewSideLength - 1) / kMaxPreviewSideLength;
+  return factor > 1 && factor <= short_side && long_side / factor >= kMaxPreviewSideLength * 2 / 3
+             ? average_blocks(image, factor)
+             : resize_long_side(image, std::min(long_side, kMaxPreviewSideLength));
 }
 
 }  // namespace
@@ -50,8 +87,7 @@ Image resize_long_side(const Image& image, uint32_t length) {
 }
 
 Result<Preview> create_preview(const Image& image, std::string_view file_contents) {
-  Preview preview = {resize_long_side(image, std::min(std::max(image.height, image.width), kMaxPreviewSideLength)),
-                     image.height, image.width};
+  Preview preview = {reduce_image(image), image.height, image.width};
   if (is_dicom(file_contents)) {  // Viewers apply an EXIF orientation, but show DICOM pixels as they are stored.
     TWINFER_ASSIGN_OR_RETURN(const DicomAttributes attributes, read_dicom_attributes(file_contents));
     preview.reorientation = find_patient_reorientation(attributes).value_or(Reorientation());
