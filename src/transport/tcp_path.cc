@@ -46,6 +46,9 @@ PathState TcpPath::read_state() const {
   if (const std::lock_guard lock(mutex_); getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
     return {.free_segment_count = 0};
   }
+  if (size < offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd) || info.tcpi_snd_mss == 0) {
+    return {};  // Linux before 5.4 and user-space kernels do not report the windows.
+  }
   const uint32_t window = get_next_window(info);
   const bool is_blocked = info.tcpi_ca_state != TCP_CA_Open || info.tcpi_notsent_bytes > 0;
   // tcpi_bytes_acked may include the SYN.

@@ -58,8 +58,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
   }
   const auto result = std::make_shared<TlsContext>();
   result->trust_store_ = trust_store;
-  result->context_ =
-      identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  result->context_ = identity::adopt_pointer(SSL_CTX_new(TLS_method()), SSL_CTX_free);
   SSL_CTX* context = result->context_.get();
   TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1);
   TWINFER_CHECK(SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1);
