@@ -66,6 +66,10 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 ## Scheduling
 
 - [One scheduling mechanism](scheduling.md)
+- [Offers of spare capacity](spare-capacity-offers.md)
+- [When a second attempt can win](second-attempts.md)
+- [Model updates beside live scans](model-update-latency.md)
+- [The farther share as a seed](input-share-seed.md)
 - [The capacity model of `twinfer plan`](capacity-model.md)
 
 ## Scheduling in 0.1.0, since replaced

@@ -158,6 +158,8 @@ The checks of `tests/faults` with dealers keep their rates and limits.
 
 ### Misses
 
+[Offers of spare capacity](spare-capacity-offers.md) have since replaced promotion and the backoff, and resolve these three.
+
 - **A short deadline after a cut.** A backlog above the spare capacity must expire or delay new scans. With 30 s, promotion does both: 5 to 6%
   expire, and new scans get 2.3 to 2.7 timely results per second, against 3.8 to 4.3 with 150 s. The old policy lost none. A gateway is
   not affected before its own timeout, since it submits an expired request again.

@@ -12,7 +12,9 @@ Decision decide_spare_admission(const PairLoad& load) {
     constexpr std::array kByResource{Decision::kNoBundle, Decision::kNoMemory, Decision::kScanLimit};
     return kByResource.at(static_cast<size_t>(load.scarcest_resource));
   }
-  if (load.backlog <= load.get_spare_backlog() && load.offer_count > 0) {
+  // The scan itself must fit too. On a slow link it counts as half of the limit, so that scans still overlap.
+  const Duration limit = load.get_spare_backlog();
+  if (load.backlog + std::min(load.scan_time, limit / 2) <= limit && load.offer_count > 0) {
     return Decision::kAdmitSpare;
   }
   return Decision::kBacklog;

@@ -25,14 +25,14 @@ class OfferAllocatorTest : public ::testing::Test {
   }
 
   OfferAllocator allocator_;
-  PairLoad load_{.idle_latency = 1s, .scan_time = 300ms, .spare_slot_count = 1};
+  PairLoad load_{.idle_latency = 1s, .scan_time = 250ms, .spare_slot_count = 1};
   TimePoint now_;
 };
 
 TEST_F(OfferAllocatorTest, OffersEqualTheSpareCapacity) {
   load_.spare_slot_count = 10;
   EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(2, 2));
-  load_.backlog = 1100ms;
+  load_.backlog = 800ms;
   EXPECT_THAT(count_offers({{}, {}}, 1), ElementsAre(0, 0));
 }
 

@@ -34,6 +34,7 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario)
       scenario_(scenario),
       servers_(2 * scenario.pair_count),
       dealers_(scenario.dealer_count) {
+  config_.link = scenario.planned_link;
   environment.internet.set_default_conditions(scenario.other_links);
   environment.checker.set_scans_per_weight_mask(scenario.server.scans_per_weight_mask);
   for (uint32_t pair_id = 0; pair_id < scenario.pair_count; ++pair_id) {

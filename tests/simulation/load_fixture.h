@@ -67,6 +67,7 @@ class SimulatedLoadTest : public ::testing::TestWithParam<LoadParameters> {
     scenario_.server.scans_per_weight_mask = GetParam().scans_per_weight_mask;
     scenario_.server.tile_element_count = 1024;
     scenario_.peer_link = {.delay = 15ms, .bandwidth_mbit_s = 16};
+    scenario_.planned_link.bandwidth_mbit_s = 16;
     scenario_.worker_thread_count = 4;
     scenario_.max_task_duration = 1ms;
   }

@@ -71,6 +71,7 @@ struct Scenario {
 
   transport::testing::LinkConditions peer_link = {.delay = std::chrono::milliseconds(15)};
   transport::testing::LinkConditions other_links;
+  LinkProfile planned_link;  // The cluster file's, for which the gates are chosen.
   size_t worker_thread_count = 2;
   Duration max_task_duration = std::chrono::microseconds(200);
   Duration max_sync_duration = std::chrono::milliseconds(4);

@@ -62,13 +62,16 @@ TEST_P(SimulatedLoadTest, StartOfAFloodLeavesOpenWeightMasksToOtherHospitals) {
 TEST_P(SimulatedLoadTest, BurstIsDelayedAndNotRefused) {
   start_simulation();
   schedule_load(0.4 * get_capacity_scans_per_s(), 0s, 20s, kOtherHospitals);
-  schedule_load(6 * get_capacity_scans_per_s(), 5s, 6s, kFirstHospital);
+  run_until_time(5s);
+  const size_t burst_count = has_mask_per_scan() ? 18 : 30;  // More than the pool.
+  for (size_t index = 0; index < burst_count; ++index) {
+    submit_scan(0);
+    simulation_->run_for(1000ms / burst_count);
+  }
   run_until_time(30s);
   const Summary summary = summarize_requests(0s, 20s);
   EXPECT_EQ(summary.get_miss_count(), 0);
-  // The burst was large enough to queue. With a mask per scan it is smaller, and other seeds may find all masks open.
-  EXPECT_GT(get_quantile(summary.succeeded_s, 1),
-            has_mask_per_scan() && scenario_.seed != 0 ? 1.25 * get_quantile(summary.succeeded_s, 0) : 3);
+  EXPECT_GT(get_quantile(summary.succeeded_s, 1), 3);  // The burst was large enough to queue.
 }
 
 TEST_P(SimulatedLoadTest, PublicationAndActivationMakeNoScanLate) {
@@ -158,7 +161,8 @@ TEST_P(SimulatedLoadTest, FastLinkIsUsedFromAColdStart) {
   scenario_.peer_link.bandwidth_mbit_s *= 10;
   scenario_.worker_thread_count = 32;
   // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
-  scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : 64;
+  // The model's bundles are about 1/40 of ResNet-18's, so this limit holds fewer of them than the default does.
+  scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : 48;
   start_simulation();
   schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
   run_until_time(20s);
