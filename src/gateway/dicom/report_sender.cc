@@ -91,11 +91,11 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
   const std::scoped_lock opening_lock(opening_mutex_);
   const std::stop_token stop_token = stop_source_.get_token();
   const auto is_needed = [this] {
-    return open_association_count_ == 0 || (!has_idle_association_ && get_time() >= growth_time_);
+    return open_association_count_ == 0 || (idle_association_count_ == 0 && get_time() >= growth_time_);
   };
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested() && !is_needed()) {
-    const TimePoint check_time = has_idle_association_ ? get_time() + kGrowthDelay : growth_time_;
+    const TimePoint check_time = idle_association_count_ > 0 ? get_time() + kGrowthDelay : growth_time_;
     association_closed_.wait_until(lock, stop_token, check_time, is_needed);
   }
   const bool is_first = open_association_count_ == 0;
@@ -135,13 +135,15 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
     return report;
   }
   std::unique_lock lock(mutex_);
-  if (std::exchange(has_idle_association_, true)) {
+  // An overlay takes about kGrowthDelay, so with one idle association each burst would wait for further ones.
+  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1)) {
     return std::nullopt;
   }
+  ++idle_association_count_;
   lock.unlock();
   std::optional<LeasedReport> report = claim_report(worker, kIdleTimeout);
   lock.lock();
-  has_idle_association_ = false;
+  --idle_association_count_;
   growth_time_ = std::max(growth_time_, get_time() + kGrowthDelay);
   return report;
 }

@@ -66,7 +66,7 @@ class ReportSender {
   std::mutex mutex_;
   std::condition_variable_any association_closed_;
   size_t open_association_count_ = 0;
-  bool has_idle_association_ = false;
+  size_t idle_association_count_ = 0;
   TimePoint growth_time_;  // Before it, no further association is opened.
   std::list<Worker> workers_;
 };
