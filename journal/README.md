@@ -37,6 +37,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Deep and branching models](deep-models.md)
 - [Which ONNX graphs to accept](onnx-exports.md)
 - [Arithmetic after the final activation](output-arithmetic.md)
+- [Heat maps on shares](heat-maps.md)
 - [Checking a model against the vendor's own scores](expected-scores.md)
 - [The model's contract](model-contract.md)
 - [Image preprocessing](image-preprocessing.md)
@@ -94,6 +95,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The HTTP library](http-library.md)
 - [The gateway's DICOM interface](dicom-gateway.md)
 - [Delivering reports](report-delivery.md)
+- [Overlays in the PACS](overlays.md)
 - [Reports that may name the wrong patient](held-reports.md)
 - [Canaries](canaries.md)
 
