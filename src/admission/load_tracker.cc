@@ -14,9 +14,10 @@ Duration interpolate_time(std::span<const Duration> times, double fraction) {
          from_seconds((position - static_cast<double>(index)) * to_seconds(times[index + 1] - times[index]));
 }
 
-// The rate before any measurement: one study fills the spare capacity.
+// The rate before any measurement: one study and one more scan fill the spare capacity.
 double get_initial_rate(const ScanCost& cost) {
-  return std::max(cost.online_bytes, 1.0) * kStudyScanCount / (kSpareFraction * to_seconds(kDefaultLatencyTarget / 2));
+  return std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) /
+         (kSpareFraction * to_seconds(kDefaultLatencyTarget / 2));
 }
 
 }  // namespace

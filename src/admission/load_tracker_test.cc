@@ -86,10 +86,9 @@ class LoadTrackerTest : public ::testing::Test {
 };
 
 TEST_F(LoadTrackerTest, ColdPairHasSpareCapacityForAboutOneStudy) {
-  start_scans(kStudyScanCount - 1);
-  EXPECT_LE(get_load().backlog, get_load().get_spare_backlog());
-  start_scans(2);
-  EXPECT_GT(get_load().backlog, get_load().get_spare_backlog());
+  PairLoad load = get_load();
+  load.spare_slot_count = 100;
+  EXPECT_EQ(count_spare_scans(load), kStudyScanCount + 1);
 }
 
 TEST_F(LoadTrackerTest, ModelThatIsSlowerThanTheTargetGetsALongerOne) {
