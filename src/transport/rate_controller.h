@@ -1,5 +1,5 @@
-// The rate at which a link is paced: the configured one, or less while the path shows that it carries less. A loss that
-// does not depend on the rate and a longer round trip do not lower it. See journal/real-network.md.
+// The rate at which a link is paced: the configured one, or less while the path's queue overflows. A longer round trip
+// does not lower it, nor does a random loss below 3%. See journal/real-network.md.
 #pragma once
 
 #include <deque>
@@ -17,22 +17,13 @@ class RateController {
   double get_bytes_per_s() const { return bytes_per_s_; }
 
  private:
-  struct Sample {
-    TimePoint begin_time;
-    TimePoint end_time;
-    PathCounters increase;
-  };
-
-  double get_peak_send_rate(TimePoint end_time) const;
-  bool has_overflow_losses() const;
-
   double max_bytes_per_s_;
   double bytes_per_s_;
   double reduced_bytes_per_s_;
   TimePoint reduction_time_;
   TimePoint sample_time_;
-  std::deque<Sample> samples_;         // The recent ones since the last reduction.
-  std::deque<double> delivery_rates_;  // Of the last samples with traffic, however old.
+  std::deque<TimePoint> lossy_sample_times_;  // The recent ones since the last reduction.
+  std::deque<double> delivery_rates_;         // Of the last samples with traffic, however old.
 };
 
 }  // namespace twinfer::transport

@@ -36,7 +36,7 @@ struct PathModel {
   }
 
   double rate_fraction = 1;
-  double max_queued_bytes = 250e3;
+  double max_queued_bytes = 50e3;
   double loss_fraction = 0;
   double queued_bytes = 0;
   TimePoint time;
@@ -57,15 +57,13 @@ TEST(RateControllerTest, LosesLittleToAnOutage) {
 }
 
 TEST(RateControllerTest, FollowsASlowerPathAndRecoversAfterIt) {
-  for (const double max_queued_bytes : {50e3, 1e9}) {
-    for (const double rate_fraction : {0.05, 0.3, 0.5}) {
-      PathModel path{.rate_fraction = rate_fraction, .max_queued_bytes = max_queued_bytes};
-      path.run_for(2s);
-      EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, max_queued_bytes < 1e6 ? 0.1 : 0.3) << rate_fraction;
-      path.rate_fraction = 1;
-      path.run_for(20s);
-      EXPECT_EQ(path.controller.get_bytes_per_s(), kConfiguredBytesPerS);
-    }
+  for (const double rate_fraction : {0.05, 0.3, 0.5, 0.9}) {
+    PathModel path{.rate_fraction = rate_fraction};
+    path.run_for(2s);
+    EXPECT_NEAR(path.run_for(60s) / rate_fraction, 1, 0.1) << rate_fraction;
+    path.rate_fraction = 1;
+    path.run_for(20s);
+    EXPECT_EQ(path.controller.get_bytes_per_s(), kConfiguredBytesPerS);
   }
 }
 
