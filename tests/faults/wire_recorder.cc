@@ -1,10 +1,12 @@
 #include "wire_recorder.h"
 
+#include <cstring>
+
 #include "client.pb.h"
 #include "dealer.pb.h"
 #include "model/digest.h"
 #include "peer.pb.h"
-#include "pipeline/frame.h"
+#include "transport/parity.h"
 
 namespace twinfer::faults {
 namespace {
@@ -31,7 +33,21 @@ nlohmann::json describe_proposal(const wire::PeerProposal& proposal) {
           {"mask", format_hex(record.weight_mask_id())}, {"scans", scans}};
 }
 
+bool has_parity_tag(const transport::Message& message) {
+  return message.header.size() == pipeline::kFrameHeaderBytes + sizeof(transport::ParityTag);
+}
+
 }  // namespace
+
+Result<pipeline::FrameHeader> parse_frame(const transport::Message& message) {
+  Bytes header = model::view_as_bytes(message.header);
+  if (has_parity_tag(message)) {
+    transport::ParityTag tag;
+    std::memcpy(&tag, &header[pipeline::kFrameHeaderBytes], sizeof(tag));
+    header = tag.is_parity == 0 ? header.first(pipeline::kFrameHeaderBytes) : header;
+  }
+  return pipeline::parse_frame_header(header);
+}
 
 WireRecorder::WireRecorder(const std::string& path_prefix)
     : events_(path_prefix + ".jsonl"), fingerprints_(path_prefix + ".fingerprints", std::ios::binary) {}
@@ -66,7 +82,7 @@ void WireRecorder::flush_files() {
 }
 
 void WireRecorder::record_peer_message(const Direction& direction, const transport::Message& message) {
-  if (const auto frame = pipeline::parse_frame_header(model::view_as_bytes(message.header)); frame.is_ok()) {
+  if (const auto frame = parse_frame(message); frame.is_ok()) {
     if (frame->kind == pipeline::FrameKind::kMessage) {
       const std::string flow = pipeline::format_flow_id(frame->flow);
       const auto [entry, is_new] =
@@ -75,11 +91,15 @@ void WireRecorder::record_peer_message(const Direction& direction, const transpo
         entry->second = write_event(direction, std::holds_alternative<pipeline::JobId>(frame->flow) ? "job" : "flow",
                                     {{"session", frame->session.to_hex()}, {"flow", flow}});
       }
-      write_fingerprint(entry->second, direction.sender.name + message.header, message.payload);
+      write_fingerprint(entry->second, direction.sender.name + message.header.substr(0, pipeline::kFrameHeaderBytes),
+                        message.payload);
     }
     return;
   }
-  TWINFER_CHECK(message.payload.empty());
+  if (!message.payload.empty()) {
+    TWINFER_CHECK(has_parity_tag(message));  // A parity message is the XOR of recorded frames.
+    return;
+  }
   const auto control = message.parse_header<wire::PeerMessage>();
   if (control->has_proposal()) {
     write_event(direction, "proposal", describe_proposal(control->proposal()));

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <string>
 
+#include "pipeline/frame.h"
 #include "transport/network.h"
 
 namespace twinfer::faults {
@@ -48,5 +49,8 @@ class WireRecorder {
   uint64_t event_count_ = 0;
   std::map<std::string, uint64_t> first_event_indices_;  // Of each flow and each half of a bundle.
 };
+
+// Ignores the tag of a parity group's member. Fails for a parity message and for a control message.
+Result<pipeline::FrameHeader> parse_frame(const transport::Message& message);
 
 }  // namespace twinfer::faults

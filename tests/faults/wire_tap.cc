@@ -30,7 +30,7 @@ struct TapOptions {
 
 // Plants a memory error: the receiver's F differs from the sender's in the lowest bit of the first weight.
 void flip_masked_weight_bit(transport::Message& message) {
-  const auto frame = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+  const auto frame = parse_frame(message);
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage &&
       std::holds_alternative<WeightMaskId>(frame->flow) && frame->gate_index == 0 && frame->tile_index == 0 &&
       frame->fragment_index == 0) {
