@@ -17,10 +17,10 @@ using testing::get_violation;
 using ::testing::HasSubstr;
 using testing::run_bootstrap;
 
-const Parameters& kParameters = testing::get_test_parameters();
+const Parameters& kTestParameters = testing::get_test_parameters();
 
 TEST(BootstrapTest, GivesDistinctCorrelatedOtsWithUniformChoices) {
-  for (const Parameters* parameters : {&kParameters, &get_ferret_b12_parameters()}) {
+  for (const Parameters* parameters : {&kTestParameters, &get_ferret_b11_parameters(), &get_ferret_b12_parameters()}) {
     const BasePair bases = *run_bootstrap(1, testing::keep_message, *parameters);
     const Block delta = bases.sender.delta[0];
     EXPECT_EQ(delta.get_bit(0), 1U);
@@ -86,7 +86,7 @@ TEST(BootstrapTest, TheChallengeIsFreshAndTheResponseIsMasked) {
     });
     Block mask = first_blocks[MessageKind::kResponse];
     std::set<uint64_t> choice_words;
-    for (size_t block_index = 0; block_index < kParameters.get_base_size() / kBlockBits; ++block_index) {
+    for (size_t block_index = 0; block_index < kTestParameters.get_base_size() / kBlockBits; ++block_index) {
       Block choices{};
       for (size_t bit = kBlockBits; bit-- > 0;) {
         choices = choices.multiply_by_x() ^ Block { bases.receiver.cots[block_index * kBlockBits + bit].get_bit(0), 0 };
@@ -117,7 +117,7 @@ TEST(BootstrapTest, OneSeedGivesOtherValuesInEachContext) {
 
 TEST(BootstrapTest, TheSenderCannotChooseTheMatrix) {
   const auto get_matrix_key = [](const Seed& receiver_seed) {
-    return run_local_bootstrap(kParameters, {}, {}, receiver_seed, testing::keep_message)->receiver.matrix_key;
+    return run_local_bootstrap(kTestParameters, {}, {}, receiver_seed, testing::keep_message)->receiver.matrix_key;
   };
   EXPECT_NE(get_matrix_key({{1}}), get_matrix_key({{2}}));
 }
@@ -136,7 +136,7 @@ TEST(BootstrapTest, RefusesMessagesOfOtherSizes) {
 
 // A receiver that knew the challenge could send errors whose hash is zero.
 TEST(BootstrapDeathTest, TheChallengeWaitsForEveryChunkAndTheBaseForTheCheck) {
-  BootstrapSender sender(kParameters, {}, {});
+  BootstrapSender sender(kTestParameters, {}, {});
   PointPair request;
   for (size_t ot_index = 0; ot_index < kBaseOtCount; ++ot_index) {
     sender.write_request(ot_index, get_mutable_bytes(request));
@@ -145,13 +145,14 @@ TEST(BootstrapDeathTest, TheChallengeWaitsForEveryChunkAndTheBaseForTheCheck) {
     ASSERT_TRUE(sender.read_offer(ot_index, get_bytes(request[0])).is_ok());
   }
   Block challenge;
-  for (size_t chunk_index = 0; chunk_index < get_chunk_count(kParameters); ++chunk_index) {
+  for (size_t chunk_index = 0; chunk_index < get_chunk_count(kTestParameters); ++chunk_index) {
     TWINFER_EXPECT_FAILED_CHECK(sender.write_challenge(get_mutable_bytes(challenge)), "read_chunks_");
-    ASSERT_TRUE(sender.read_chunk(chunk_index, std::vector<uint8_t>(get_chunk_message_bytes(kParameters, chunk_index)))
-                    .is_ok());
+    ASSERT_TRUE(
+        sender.read_chunk(chunk_index, std::vector<uint8_t>(get_chunk_message_bytes(kTestParameters, chunk_index)))
+            .is_ok());
   }
   sender.write_challenge(get_mutable_bytes(challenge));
-  for (size_t chunk_index = 0; chunk_index < get_chunk_count(kParameters); ++chunk_index) {
+  for (size_t chunk_index = 0; chunk_index < get_chunk_count(kTestParameters); ++chunk_index) {
     sender.finish_chunk(chunk_index);
   }
   const BootstrapResponse response{};

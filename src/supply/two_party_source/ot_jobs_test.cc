@@ -87,11 +87,13 @@ TEST(OtJobsTest, BundlesHaveValidAndDistinctOtsInAnyTaskOrderAndWithSwappedRoles
   }
 }
 
-TEST(OtJobsTest, FerretB12GivesValidOts) {
-  SeededRandom random(1);
-  PadPair pair(create_bases(random, 1, ot::get_ferret_b12_parameters()), {200, 1}, random);
-  ASSERT_TRUE(have_succeeded(pair.run_jobs(1)));
-  EXPECT_EQ(pair.directions[0].count_invalid_ots() + pair.directions[1].count_invalid_ots(), 0U);
+TEST(OtJobsTest, FerretB11AndB12GiveValidOts) {
+  for (const ot::Parameters* parameters : {&ot::get_ferret_b11_parameters(), &ot::get_ferret_b12_parameters()}) {
+    SeededRandom random(1);
+    PadPair pair(create_bases(random, 1, *parameters), {200, 1}, random);
+    ASSERT_TRUE(have_succeeded(pair.run_jobs(1)));
+    EXPECT_EQ(pair.directions[0].count_invalid_ots() + pair.directions[1].count_invalid_ots(), 0U);
+  }
 }
 
 TEST(OtJobsTest, AResNet18BundleHasSmallFramesAndTheDocumentedCost) {
