@@ -19,12 +19,8 @@ add_subdirectory(packet_link)
 
 # The twinfer binary with a changed copy of one source, for test_mixed_builds.py.
 function(add_mutant_binary name source original replacement)
-  set(input ${PROJECT_SOURCE_DIR}/src/${source})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
-  set(script ${CMAKE_CURRENT_SOURCE_DIR}/simulation/mutate.cmake)
-  add_custom_command(OUTPUT ${output} DEPENDS ${input} ${script} VERBATIM
-                     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${output} "-DORIGINAL=${original}"
-                             "-DREPLACEMENT=${replacement}" -P ${script})
+  twinfer_add_mutated_source(${output} ${source} "${original}" "${replacement}")
   add_executable(twinfer_${name} ${output} ${PROJECT_SOURCE_DIR}/src/cli/main.cc)
   target_link_libraries(twinfer_${name} PRIVATE twinfer_cli)
 endfunction()

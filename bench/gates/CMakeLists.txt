@@ -1,3 +1,3 @@
-twinfer_add_module(gate_alternatives LIBRARIES twinfer_protocol_testing)
+twinfer_add_module(gate_alternatives NO_UNITY_BUILD LIBRARIES twinfer_protocol_testing)
 add_executable(compare_gates main.cc)
 target_link_libraries(compare_gates PRIVATE twinfer_gate_alternatives)

@@ -16,7 +16,7 @@ using identity::Credentials;
 
 constexpr mode_t kPublicFileMode = 0644;
 
-struct Arguments {
+struct CertificateArguments {
   identity::Subject subject;
   identity::CredentialFiles files;
   fs::path input_path;
@@ -41,7 +41,7 @@ Status write_output(const fs::path& path, const std::string& pem, bool is_replac
   return write_file_durably(path, pem, kPublicFileMode);
 }
 
-Status create_authority(const Arguments& arguments) {
+Status create_authority(const CertificateArguments& arguments) {
   const identity::CredentialFiles& files = arguments.files;
   for (const fs::path& path : {files.certificate, files.private_key}) {
     if (is_present(path)) {
@@ -54,7 +54,7 @@ Status create_authority(const Arguments& arguments) {
   return Credentials::create_authority(arguments.subject.name, arguments.authority_validity_days).save_files(files);
 }
 
-Status create_request(const Arguments& arguments) {
+Status create_request(const CertificateArguments& arguments) {
   const fs::path& key_path = arguments.files.private_key;
   if (!is_present(key_path)) {
     TWINFER_RETURN_IF_ERROR(
@@ -68,7 +68,7 @@ Status create_request(const Arguments& arguments) {
                           !identity::load_pem_file(path, identity::parse_private_key).is_ok());
 }
 
-Status issue_certificate(const Arguments& arguments) {
+Status issue_certificate(const CertificateArguments& arguments) {
   TWINFER_ASSIGN_OR_RETURN(const Credentials authority, Credentials::load_files(arguments.files));
   if (const Status status = authority.check_authority(); !status.is_ok()) {
     return add_context(status.get_error(), arguments.files.certificate.string());
@@ -91,7 +91,7 @@ Status issue_certificate(const Arguments& arguments) {
   return {};
 }
 
-Status show_certificates(const Arguments& arguments) {
+Status show_certificates(const CertificateArguments& arguments) {
   TWINFER_ASSIGN_OR_RETURN(const auto chain,
                            identity::load_pem_file(arguments.input_path, identity::parse_certificates));
   std::string state;
@@ -122,7 +122,7 @@ void add_name_option(CLI::App& command, const char* flag, std::string& name, con
   });
 }
 
-void add_subject_options(CLI::App& command, Arguments& arguments) {
+void add_subject_options(CLI::App& command, CertificateArguments& arguments) {
   command.add_option("--role", arguments.subject.unit, "A gateway has the role hospital")
       ->required()
       ->check(CLI::IsMember({"server", "dealer", "vendor", "hospital", "monitor"}));
@@ -139,9 +139,9 @@ void add_validity_option(CLI::App& command, int& validity_days) {
 void add_certificate_command(CLI::App& parent) {
   CLI::App& group = *parent.add_subcommand("certificate", "Create a CA, and request and issue certificates");
   group.require_subcommand(1)->footer("Example:\n  twinfer certificate show server.crt");
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<CertificateArguments>();
   const auto add_command = [&](const char* name, const char* help, const char* example,
-                               Status (*action)(const Arguments&)) -> CLI::App& {
+                               Status (*action)(const CertificateArguments&)) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, help);
     command.footer(fmt::format("Example:\n  twinfer certificate {} {}", name, example));
     set_action(command, [arguments, action] { return action(*arguments); });

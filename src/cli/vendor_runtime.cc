@@ -6,7 +6,7 @@
 namespace twinfer::cli {
 namespace {
 
-constexpr size_t kMaxIoThreadCount = 4;
+constexpr size_t kMaxVendorIoThreadCount = 4;
 
 void print_failures(const client::ServerReport& report) {
   for (const Error& failure : report.failures) {
@@ -25,7 +25,7 @@ void add_vendor_options(CLI::App& command, VendorOptions& options) {
 VendorRuntime::VendorRuntime(config::ClusterConfig cluster, identity::Credentials credentials)
     : cluster_(std::move(cluster)),
       credentials_(std::move(credentials)),
-      io_threads_(std::min(kMaxIoThreadCount, get_available_core_count())) {}
+      io_threads_(std::min(kMaxVendorIoThreadCount, get_available_core_count())) {}
 
 Result<std::unique_ptr<VendorRuntime>> VendorRuntime::create(const VendorOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(auto cluster, config::load_cluster_config(options.cluster_path));

@@ -23,7 +23,7 @@ constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
 constexpr size_t kExtraQueuedChunkCount = 2;
 
-void send_heartbeat(transport::Connection& connection) {
+void send_heartbeat_response(transport::Connection& connection) {
   wire::DealerResponse response;
   *response.mutable_heartbeat() = get_own_evaluation();
   connection.send_message(response);
@@ -103,7 +103,7 @@ void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection
                                              schedule_jobs();
                                            }
                                          }});
-  send_heartbeat(*link->connection);
+  send_heartbeat_response(*link->connection);
 }
 
 Dealer::Server* Dealer::find_server(LinkIterator link) {
@@ -375,7 +375,7 @@ Status Dealer::check_link(LinkIterator link) {
   TWINFER_RETURN_IF_ERROR(link->heartbeat.check_silence());
   Server* server = find_server(link);
   if (link->connection->get_queued_byte_count() == 0) {
-    send_heartbeat(*link->connection);
+    send_heartbeat_response(*link->connection);
     if (server != nullptr) {
       server->last_progress_time = loop_.get_time();
     }

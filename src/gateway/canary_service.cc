@@ -13,7 +13,7 @@ using Verdicts = std::map<PairId, PairVerdict>;
 
 // A document's key is a pair id. Its value is "<verdict> <version id>", or kReadmission. A readmission is explicit so
 // that a lost or damaged document readmits no pair.
-constexpr std::string_view kDocumentKind = "canary";
+constexpr std::string_view kCanaryDocumentKind = "canary";
 constexpr std::string_view kReadmission = "readmitted";
 constexpr Duration kSynchronizationInterval = std::chrono::milliseconds(500);
 
@@ -35,7 +35,7 @@ Verdicts parse_verdicts(const std::map<std::string, std::string>& documents) {
 const char* get_name(CanaryVerdict verdict) { return verdict == CanaryVerdict::kMismatch ? "mismatch" : "dropped"; }
 
 Result<Verdicts> list_verdicts(Spool& spool) {
-  TWINFER_ASSIGN_OR_RETURN(const auto documents, spool.get_documents().list_documents(kDocumentKind));
+  TWINFER_ASSIGN_OR_RETURN(const auto documents, spool.get_documents().list_documents(kCanaryDocumentKind));
   return parse_verdicts(documents);
 }
 
@@ -44,7 +44,7 @@ Status readmit_pair(Spool& spool, PairId pair_id) {
   if (!verdicts.contains(pair_id)) {
     return make_error(ErrorCode::kNotFound, "pair {} has no canary verdict", pair_id);
   }
-  return spool.get_documents().put_document(kDocumentKind, std::to_string(pair_id), kReadmission);
+  return spool.get_documents().put_document(kCanaryDocumentKind, std::to_string(pair_id), kReadmission);
 }
 
 CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::Client& client,
@@ -68,7 +68,7 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
                           .Register(metrics)) {}
 
 Status CanaryService::start_synchronization() {
-  TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kDocumentKind));
+  TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
   adopt_documents(documents);
   synchronize_verdicts();
   return {};
@@ -99,7 +99,7 @@ void CanaryService::synchronize_verdicts() {
   }
   run_in_background(
       disk_executor_, 0, loop_,
-      [spool = spool_, changes] { return spool->get_documents().update_documents(kDocumentKind, changes); },
+      [spool = spool_, changes] { return spool->get_documents().update_documents(kCanaryDocumentKind, changes); },
       lifetime_.bind_callback([this, pair_ids](const Result<Documents>& documents) {
         if (documents.is_ok()) {
           adopt_documents(*documents);

@@ -5,7 +5,7 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr std::string_view kDocumentKind = "lifecycle";
+constexpr std::string_view kLifecycleDocumentKind = "lifecycle";
 constexpr const char* kPairUpdateKey = "pairs.update";
 constexpr Duration kWriteInterval = std::chrono::milliseconds(100);
 constexpr Duration kReadInterval = std::chrono::seconds(1);
@@ -13,7 +13,7 @@ constexpr Duration kReadInterval = std::chrono::seconds(1);
 }  // namespace
 
 Status restore_pair_update(Spool& spool, config::ClusterOwner& cluster_owner) {
-  TWINFER_ASSIGN_OR_RETURN(const auto documents, spool.get_documents().list_documents(kDocumentKind));
+  TWINFER_ASSIGN_OR_RETURN(const auto documents, spool.get_documents().list_documents(kLifecycleDocumentKind));
   const auto stored = documents.find(kPairUpdateKey);
   const Status status = stored == documents.end() ? Status() : cluster_owner.apply_pair_update(stored->second);
   if (!status.is_ok() && status.get_error().code != ErrorCode::kFailedPrecondition) {
@@ -24,7 +24,7 @@ Status restore_pair_update(Spool& spool, config::ClusterOwner& cluster_owner) {
 }
 
 Status RecordStorage::start_synchronization() {
-  TWINFER_ASSIGN_OR_RETURN(Documents documents, spool_->get_documents().list_documents(kDocumentKind));
+  TWINFER_ASSIGN_OR_RETURN(Documents documents, spool_->get_documents().list_documents(kLifecycleDocumentKind));
   adopt_documents(std::move(documents));
   synchronize_records();
   return {};
@@ -69,7 +69,7 @@ void RecordStorage::synchronize_records() {
   next_read_time_ = loop_.get_time() + kReadInterval;
   run_in_background(
       disk_executor_, 0, loop_,
-      [spool = spool_, changes] { return spool->get_documents().update_documents(kDocumentKind, changes); },
+      [spool = spool_, changes] { return spool->get_documents().update_documents(kLifecycleDocumentKind, changes); },
       lifetime_.bind_callback([this, schedule_round](Result<Documents> documents) {
         schedule_round(documents.is_ok() ? kWriteInterval : kReadInterval);
         if (documents.is_ok()) {

@@ -1,5 +1,5 @@
 find_package(hwy REQUIRED)
-twinfer_add_module(ring LIBRARIES twinfer_base hwy::hwy OpenSSL::Crypto TEST_LIBRARIES twinfer_base_testing)
+twinfer_add_module(ring NO_UNITY_BUILD LIBRARIES twinfer_base hwy::hwy OpenSSL::Crypto TEST_LIBRARIES twinfer_base_testing)
 
 # Public, so that every module compiles the same Highway targets: AVX-512 with and without VAES, AVX2, NEON and scalar
 # code. Kernels keep vectors in arrays, which SVE's sizeless types do not allow.

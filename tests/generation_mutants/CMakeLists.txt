@@ -6,12 +6,8 @@ endif()
 # Each mutant links the tests of `module` with a copy of one product source that lacks a protection, and expects
 # `test_name` to fail. They belong to the target `mutants` of tests/simulation.
 function(add_test_mutant name module test_name source original replacement)
-  set(input ${PROJECT_SOURCE_DIR}/src/${source})
   set(directory ${CMAKE_CURRENT_BINARY_DIR}/${name})
-  set(script ${PROJECT_SOURCE_DIR}/tests/simulation/mutate.cmake)
-  add_custom_command(OUTPUT ${directory}/${source} DEPENDS ${input} ${script} VERBATIM
-                     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${directory}/${source} "-DORIGINAL=${original}"
-                             "-DREPLACEMENT=${replacement}" -P ${script})
+  twinfer_add_mutated_source(${directory}/${source} ${source} "${original}" "${replacement}")
   set(target mutant_${name})
   add_executable(${target} EXCLUDE_FROM_ALL ${directory}/${source} $<TARGET_OBJECTS:${module}_test>)
   set_target_properties(${target} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${directory})

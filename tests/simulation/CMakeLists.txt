@@ -1,7 +1,8 @@
 add_library(twinfer_simulation STATIC cluster.cc faults.cc generation_checker.cc hospital.cc malformed_client.cc memory_account.cc process.cc
             scenario.cc simulation.cc vendor.cc wire_checker.cc)
 target_include_directories(twinfer_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(twinfer_simulation PUBLIC twinfer_client twinfer_server_testing twinfer_model_testing)
+target_link_libraries(twinfer_simulation PUBLIC twinfer_client twinfer_server_testing twinfer_model_testing
+                      absl::flat_hash_set)
 # See memory_account.cc.
 target_link_options(twinfer_simulation PUBLIC LINKER:--wrap=_ZN7twinfer8internal15allocate_secretEm
                     LINKER:--wrap=_ZN7twinfer8internal13wipe_and_freeEPvm)
@@ -52,12 +53,8 @@ add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
 set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
 function(add_mutant name test_name promise source original replacement)
-  set(input ${PROJECT_SOURCE_DIR}/src/${source})
   set(output ${CMAKE_CURRENT_BINARY_DIR}/${name}.cc)
-  set(script ${CMAKE_CURRENT_SOURCE_DIR}/mutate.cmake)
-  add_custom_command(OUTPUT ${output} DEPENDS ${input} ${script} VERBATIM
-                     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${output} "-DORIGINAL=${original}"
-                             "-DREPLACEMENT=${replacement}" -P ${script})
+  twinfer_add_mutated_source(${output} ${source} "${original}" "${replacement}")
   add_executable(mutant_${name} EXCLUDE_FROM_ALL ${output})
   set_target_properties(mutant_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
   target_compile_options(mutant_${name} PRIVATE -w)

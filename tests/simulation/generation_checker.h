@@ -2,11 +2,11 @@
 // of a message: a nonce, a base OT's point, a tree's first correction, a digest, or a tile's key and fractions.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <unordered_set>
 
 #include "pipeline/frame.h"
 
@@ -33,7 +33,7 @@ class GenerationChecker {
   std::optional<std::string> check_order(const std::string& server, const pipeline::FrameHeader& frame) const;
 
   std::map<pipeline::JobId, JobState> jobs_;
-  std::unordered_set<size_t> piece_hashes_;
+  absl::flat_hash_set<size_t> piece_hashes_;
 };
 
 }  // namespace twinfer::simulation

@@ -1,11 +1,11 @@
 // Checks the promises that are visible in messages and in ledger syncs. It reads no state of a production object.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
 #include <list>
 #include <map>
 #include <optional>
 #include <set>
-#include <unordered_set>
 
 #include "base/event_loop.h"
 #include "client.pb.h"
@@ -119,12 +119,12 @@ class WireChecker {
   size_t scans_per_weight_mask_ = 1;
   std::set<std::string, std::less<>> descriptions_;
   std::set<std::string> faulty_clients_;
-  std::unordered_set<size_t> plaintext_hashes_;
+  absl::flat_hash_set<size_t> plaintext_hashes_;
   std::map<std::string, ServerState> servers_;
   std::list<ConnectionState> connections_;
 
-  std::unordered_set<size_t> random_hashes_;
-  std::unordered_set<size_t> frame_hashes_;
+  absl::flat_hash_set<size_t> random_hashes_;
+  absl::flat_hash_set<size_t> frame_hashes_;
   GenerationChecker generation_;
   std::map<std::string, Bundle> bundles_;
   std::map<std::string, WeightMask> weight_masks_;

@@ -20,8 +20,8 @@ using namespace std::chrono_literals;
 using imaging::DicomAttributes;
 using Json = nlohmann::ordered_json;
 
-constexpr Duration kResponseTimeout = 120s;
-constexpr Duration kRetryDelay = 500ms;
+constexpr Duration kStudyResponseTimeout = 120s;
+constexpr Duration kStudyRetryDelay = 500ms;
 constexpr int kPollSeconds = 10;
 constexpr size_t kDecoderProcessCount = 2;
 
@@ -218,8 +218,8 @@ class StudyRun {
   // Any error but `scan_error_code` concerns every scan, and ends the run.
   Result<Json> send_with_retries(const std::string& target, const transport::HttpUpload& upload,
                                  ErrorCode scan_error_code) {
-    for (;; std::this_thread::sleep_for(kRetryDelay)) {
-      Result<Json> response = gateway_.send_request(target, "request_id", kResponseTimeout, upload);
+    for (;; std::this_thread::sleep_for(kStudyRetryDelay)) {
+      Result<Json> response = gateway_.send_request(target, "request_id", kStudyResponseTimeout, upload);
       const std::lock_guard lock(mutex_);
       TWINFER_RETURN_IF_ERROR(fatal_status_);
       const TimePoint now = std::chrono::steady_clock::now();
@@ -266,7 +266,7 @@ Status run_study(const StudyOptions& options) {
     return std::filesystem::equivalent(scan, options.output_path, ignored);
   });
   TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
-  TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kResponseTimeout));
+  TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
   TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
   return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
 }

@@ -7,7 +7,7 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr size_t kMaxListedCount = 1000;
+constexpr size_t kMaxListedReportCount = 1000;
 
 Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request) {
   std::optional<RequestId> id;
@@ -34,7 +34,7 @@ void record_action(const RouteContext& context, const HttpRequest& request, std:
 }
 
 HttpResponse make_page_response(Json descriptions) {
-  const Json next_id = descriptions.size() == kMaxListedCount ? descriptions.back()["request_id"] : Json();
+  const Json next_id = descriptions.size() == kMaxListedReportCount ? descriptions.back()["request_id"] : Json();
   return make_json_response({{"reports", std::move(descriptions)}, {"next_after", next_id}});
 }
 
@@ -46,8 +46,9 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
     return make_error(ErrorCode::kInvalidArgument, "min_refusal_count is '{:.32}', expected an integer from 0", text);
   }
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
-  TWINFER_ASSIGN_OR_RETURN(const std::vector<ReportSummary> reports, context.service.get_report_queue().list_reports(
-                                                                         min_refusal_count, after_id, kMaxListedCount));
+  TWINFER_ASSIGN_OR_RETURN(
+      const std::vector<ReportSummary> reports,
+      context.service.get_report_queue().list_reports(min_refusal_count, after_id, kMaxListedReportCount));
   Json descriptions = Json::array();
   for (const ReportSummary& report : reports) {
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
@@ -64,7 +65,7 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"after"}));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
   TWINFER_ASSIGN_OR_RETURN(const std::vector<HeldReport> reports,
-                           context.service.get_report_queue().list_held_reports(after_id, kMaxListedCount));
+                           context.service.get_report_queue().list_held_reports(after_id, kMaxListedReportCount));
   Json descriptions = Json::array();
   AccessEvent event = {"list_held_reports"};
   for (const HeldReport& report : reports) {

@@ -3,20 +3,20 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr const char* kTable = "documents";
+constexpr const char* kDocumentTable = "documents";
 
 // The prefix lets `key` be empty, which a parameter cannot.
 std::string encode_key(std::string_view key) { return fmt::format("/{}", key); }
 
 std::optional<std::string> open_document(Transaction& transaction, const SqlRow& row) {
-  return transaction.get_key().open_value(kTable, row[0].bytes + row[1].bytes, row[2].bytes);
+  return transaction.get_key().open_value(kDocumentTable, row[0].bytes + row[1].bytes, row[2].bytes);
 }
 
 void insert_document(Transaction& transaction, std::string_view kind, const std::string& name, std::string_view value,
                      std::string_view conflict_action) {
   transaction.execute_statement(
       fmt::format("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO {}", conflict_action),
-      {kind, name, transaction.get_key().seal_value(kTable, std::string(kind) + name, value)});
+      {kind, name, transaction.get_key().seal_value(kDocumentTable, std::string(kind) + name, value)});
 }
 
 }  // namespace

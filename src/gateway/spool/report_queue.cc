@@ -7,7 +7,7 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr const char* kTable = "reports";
+constexpr const char* kReportTable = "reports";
 constexpr uint64_t kNeverUs = INT64_MAX;
 constexpr const char* kEraseStatement =
     "DELETE FROM reports WHERE request_id = ?1 {} RETURNING lane IS NOT NULL, refusal_count, hold_cause IS NOT NULL, "
@@ -17,7 +17,7 @@ constexpr const char* kEraseStatement =
 constexpr size_t kMaxDamagedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
 // Bounds the delay of a retry, and of a report whose lease has ended.
-constexpr Duration kPollInterval = std::chrono::milliseconds(500);
+constexpr Duration kReportPollInterval = std::chrono::milliseconds(500);
 
 // Reports leave in the order of their lanes. A report has no lane until its request has ended, or while it is held.
 uint64_t get_lane(Priority priority, bool is_retry) { return 2 * uint64_t(priority) + is_retry; }
@@ -132,7 +132,7 @@ void store_reference(Transaction& transaction, const std::string& id, wire::Spoo
 std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow& row,
                                          const ReportQueue::ReferenceFactory& create_reference) {
   const std::string& id = row[1].bytes;
-  const std::optional<std::string> context = transaction.get_key().open_value(kTable, id, row[3].bytes);
+  const std::optional<std::string> context = transaction.get_key().open_value(kReportTable, id, row[3].bytes);
   const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[4].bytes);
   Result<RequestRecord> record = convert_request(transaction, id, stored);
   if (!context || !record.is_ok() || record->state == RequestState::kPending) {
@@ -142,7 +142,7 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
     spdlog::error("an undelivered report in the spool is damaged");
     return std::nullopt;
   }
-  LeasedReport report = {transaction.acquire_lease(kTable, id),
+  LeasedReport report = {transaction.acquire_lease(kReportTable, id),
                          *std::move(record),
                          *context,
                          uint32_t(row[2].integer),
@@ -183,7 +183,7 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
       return report;
     }
     lock.lock();
-    changed_.wait_until(lock, stop_token, std::min(deadline, now + kPollInterval),
+    changed_.wait_until(lock, stop_token, std::min(deadline, now + kReportPollInterval),
                         [&] { return change_count_ != change_count; });
     if (stop_token.stop_requested()) {
       return report;
@@ -287,7 +287,7 @@ Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<Req
              {after_id.value_or(RequestId()).bytes, max_count})) {
       if (const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes); id.is_ok()) {
         reports.push_back({*id, HoldCause(row[1].integer),
-                           transaction.get_key().open_value(kTable, row[0].bytes, row[2].bytes).value_or("")});
+                           transaction.get_key().open_value(kReportTable, row[0].bytes, row[2].bytes).value_or("")});
       }
     }
     return reports;
@@ -324,7 +324,7 @@ void ReportQueue::notify_waiters() {
 
 void ReportQueue::insert_report(Transaction& transaction, const std::string& id, std::string_view delivery_context,
                                 std::string_view preview) {
-  const std::string context = transaction.get_key().seal_value(kTable, id, delivery_context);
+  const std::string context = transaction.get_key().seal_value(kReportTable, id, delivery_context);
   transaction.execute_statement("INSERT INTO reports VALUES (?1, NULL, 0, 0, 0, NULL, ?2, NULL)", {id, context});
   transaction.add_used_bytes(int64_t(context.size()));
   if (!preview.empty()) {

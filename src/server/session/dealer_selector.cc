@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxWindowSize = 16;
 constexpr Duration kTargetLatency = 1s;
-constexpr Duration kMinBackoff = 100ms;
-constexpr Duration kMaxBackoff = 2s;
+constexpr Duration kMinDealerBackoff = 100ms;
+constexpr Duration kMaxDealerBackoff = 2s;
 
 }  // namespace
 
@@ -61,7 +61,7 @@ void DealerSelector::record_failure(const std::string& name, Duration latency) {
   state.mean_latency += std::max(latency - state.mean_latency, Duration::zero()) / 4;
   state.window_size = 1;
   if (loop_.get_time() >= state.retry_time) {
-    state.backoff = std::clamp(2 * state.backoff, kMinBackoff, kMaxBackoff);
+    state.backoff = std::clamp(2 * state.backoff, kMinDealerBackoff, kMaxDealerBackoff);
     state.retry_time = loop_.get_time() + state.backoff;
   }
 }
