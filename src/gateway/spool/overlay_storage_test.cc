@@ -1,5 +1,6 @@
 // The previews of undelivered overlays, and the expiry of heat maps.
 #include "gateway/spool/heat_map_expiry.h"
+#include "gateway/spool/request_rows.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -26,14 +27,14 @@ class OverlayStorageTest : public testing::SpoolFixture {
   }
 
   // Of a model whose heat map is its input.
-  RequestId add_result(const std::string& delivery_context = "") {
+  RequestId add_result(const std::string& delivery_context = "", int64_t output = 1'000'000) {
     model::Manifest manifest = models_[0].version->manifest;
     manifest.program.outputs.push_back({.tensor = 0});
     manifest.outputs.push_back({.map_labels = {"input"}});
     NewRequest request = create_request({.delivery_context = delivery_context});
     request.record.version = *model::create_version(manifest, {});
     EXPECT_TRUE(spool_->add_request(request).is_ok());
-    EXPECT_TRUE(store_outcome(claim_requests().at(0), Logits(kOutputCount, 1'000'000)));
+    EXPECT_TRUE(store_outcome(claim_requests().at(0), Logits(kOutputCount, output)));
     advance_clock(std::chrono::seconds(1));
     return request.record.id;
   }
@@ -67,6 +68,20 @@ TEST_F(OverlayStorageTest, PreviewCountsAgainstTheLimit) {
   reopen_spool();
   ASSERT_TRUE(submit_image("first", 'a').is_ok());
   EXPECT_EQ(submit_image("second", 'b').get_error().code, ErrorCode::kResourceExhausted);
+}
+
+TEST_F(OverlayStorageTest, SizeOfARecordIsIndependentOfItsResult) {
+  std::set<uint64_t> record_sizes;
+  for (const int64_t output : {0, -1, 10'000, INT32_MIN, INT32_MAX}) {
+    const RequestId id = add_result("", output);
+    EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, Logits(kOutputCount, output));
+    run_in_transaction([&](Transaction& transaction) {
+      wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
+      stored.clear_origin();  // It holds a measured duration.
+      record_sizes.insert(stored.ByteSizeLong());
+    });
+  }
+  EXPECT_THAT(record_sizes, ::testing::SizeIs(1));
 }
 
 TEST_F(OverlayStorageTest, OldestDeliveredResultsLoseTheirMapsAboveTheCapacity) {

@@ -25,6 +25,11 @@ void append_history(const wire::EvaluationHistory& addition, wire::EvaluationHis
   }
 }
 
+Logits get_logits(const wire::SpooledRequest& stored) {
+  return stored.varint_logits().empty() ? Logits(stored.logits_fixed_point().begin(), stored.logits_fixed_point().end())
+                                        : Logits(stored.varint_logits().begin(), stored.varint_logits().end());
+}
+
 std::string format_id(const std::string& id) { return fmt::format("{:02x}", fmt::join(model::view_as_bytes(id), "")); }
 
 Error make_damage_error(const std::string& id) {
@@ -250,17 +255,16 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
                       "scan could not be evaluated again ({}); submit it again",
                       format_id(id), stored->error_message());
   }
-  RequestRecord record = {
-      .version = transaction.read_version(stored->version_id()),
-      .priority = Priority(stored->priority()),
-      .interface = Interface(stored->interface()),
-      .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
-      .timeout = std::chrono::microseconds(stored->timeout_us()),
-      .input_checksum = stored->input_checksum(),
-      .state = RequestState(stored->state()),
-      .end_time = WallTime(WallTime::duration(stored->end_time_us())),
-      .logits_fixed_point = {stored->logits_fixed_point().begin(), stored->logits_fixed_point().end()},
-      .error = {ErrorCode(stored->error_code()), stored->error_message()}};
+  RequestRecord record = {.version = transaction.read_version(stored->version_id()),
+                          .priority = Priority(stored->priority()),
+                          .interface = Interface(stored->interface()),
+                          .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
+                          .timeout = std::chrono::microseconds(stored->timeout_us()),
+                          .input_checksum = stored->input_checksum(),
+                          .state = RequestState(stored->state()),
+                          .end_time = WallTime(WallTime::duration(stored->end_time_us())),
+                          .logits_fixed_point = get_logits(*stored),
+                          .error = {ErrorCode(stored->error_code()), stored->error_message()}};
   if (record.version == nullptr) {
     return make_damage_error(id);
   }

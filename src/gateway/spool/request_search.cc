@@ -33,6 +33,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
       .id = id, .is_damaged = !stored.is_ok(), .is_leased = row[kDueTime].integer > transaction.get_clock_us()};
   if (stored.is_ok()) {
     stored->clear_logits_fixed_point();
+    stored->clear_varint_logits();
     request.stored = *stored;
     const auto version = transaction.read_version(stored->version_id());
     request.model_name = version != nullptr ? version->manifest.name : "";
