@@ -325,6 +325,8 @@ def test_configuration_errors_name_their_cause_and_not_the_password(run_twinfer,
         ("../../credentials/spool.key", str(tmp_path / "short.key"), "64 hexadecimal digits"),
         ("spool_key_file", "# spool_key_file", "spool_key_file"),
         ("twinfer@", "twinfer:secret%zz@", "expected a libpq URL"),
+        ("twinfer@", "localhost:secret/1@", "'/' as %2F"),
+        ("twinfer@", "twinfer:1@localhost:secret@", "'@' as %40"),
         ("twinfer@", "nobody:secret@", 'role "nobody" does not exist'),
     ]:
         config_file.write_text(text.replace(old, new))

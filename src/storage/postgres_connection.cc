@@ -50,12 +50,27 @@ std::string normalize_message(std::string message) {
   return message;
 }
 
+// libpq ends a password at its first '@' or '/'. It takes the rest for a host, a port or a database, which its errors
+// quote.
+bool has_unescaped_password(std::string_view url) {
+  if (!url.starts_with("postgresql://") && !url.starts_with("postgres://")) {
+    return false;
+  }
+  url.remove_prefix(url.find("//") + 2);
+  const size_t next_index = url.find_first_of("@?", std::min(url.find_first_of("@/"), url.size()) + 1);
+  return next_index != std::string_view::npos && url[next_index] == '@';
+}
+
 // The settings for each host of `url`.
 Result<std::vector<Settings>> parse_url(const std::string& url) {
   const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(PQconninfoParse(url.c_str(), nullptr),
                                                                              PQconninfoFree);
   if (options == nullptr || url.empty()) {  // libpq's message may quote the password.
     return Error{ErrorCode::kInvalidArgument, "expected a libpq URL, such as postgresql://USER@HOST1,HOST2/DATABASE"};
+  }
+  if (has_unescaped_password(url)) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "in the URL's user, password and database, write '@' as %40 and '/' as %2F"};
   }
   Settings settings = {{"connect_timeout", "2"}, {"fallback_application_name", "twinfer"}};
   for (const PQconninfoOption* option = options.get(); option->keyword != nullptr; ++option) {
