@@ -72,6 +72,14 @@ def test_bad_file_fails_alone(browser, cluster, compiled, tmp_path):
     assert read_texts(browser, ".upload .badge.failed") == ["failed"]
 
 
+def test_no_upload_waits_for_an_overlay(browser, cluster, compiled):
+    open_page(browser, cluster)
+    browser.execute_script("fetchOverlay = () => new Promise(() => {})")
+    browser.find_element(By.ID, "file-input").send_keys("\n".join(map(str, compiled[1])))
+    assert len(compiled[1]) > browser.execute_script("return UPLOAD_CONCURRENCY")
+    wait_until(lambda: len(read_texts(browser, ".upload .badge.succeeded")) == len(compiled[1]), 60)
+
+
 def test_page_of_another_origin_cannot_submit(browser, cluster, compiled):
     gateway = Gateway(cluster)
     previous_requests = [

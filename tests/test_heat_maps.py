@@ -2,11 +2,14 @@
 
 import io
 import json
+import os
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import onnxruntime
 import pytest
 import tritonclient.http as triton
+from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset, write_dataset
 from harness.json_lines import parse_json_lines
@@ -195,6 +198,30 @@ def draw_overlays(cluster, model_name, scans, directory):
     results = parse_json_lines(cluster.run_twinfer("infer", *scans, *arguments).stdout)
     assert len({result["overlay"] for result in results}) == len(scans)
     return [Image.open(result["overlay"]) for result in results]
+
+
+def test_no_scan_waits_for_an_overlay(cluster, scans, tmp_path, monkeypatch):
+    """Drawing blocks until Fontconfig can read its file, which is a pipe."""
+    pipe_path, config_path = tmp_path / "fonts.conf", tmp_path / "replacement.conf"
+    config_path.write_text("<fontconfig><include>/etc/fonts/fonts.conf</include></fontconfig>")
+    os.mkfifo(pipe_path)
+    monkeypatch.setenv("FONTCONFIG_FILE", str(pipe_path))
+
+    def count_attempts():
+        return cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total")
+
+    paths = sorted(scans.iterdir()) * 3
+    expected_count = count_attempts() + len(paths)
+    arguments = ["--cluster", cluster.file, "--model", "chest", "--concurrency", 1, "--overlay-directory", tmp_path]
+    with ThreadPoolExecutor() as executor, pipe_path.open("r+b", buffering=0) as pipe:
+        command = executor.submit(cluster.run_twinfer, "infer", *paths, *arguments)
+        try:
+            wait_until(lambda: count_attempts() >= expected_count)
+            assert not list(tmp_path.glob("*.png"))
+        finally:
+            pipe.write(config_path.replace(pipe_path).read_bytes())
+    command.result()
+    assert len(list(tmp_path.glob("*.png"))) == len(paths)
 
 
 def assert_tints_cover_spots(picture, shown_pixels, spot_levels=(250, 5)):

@@ -62,7 +62,9 @@ class InferRun {
         concurrency_(concurrency),
         progress_(scans_.size()),
         decoder_processes_({.process_count = kMaxDecoderThreadCount}),
-        decoders_(std::min(get_available_core_count(), kMaxDecoderThreadCount)) {}
+        decoders_(std::min(get_available_core_count(), kMaxDecoderThreadCount)),
+        overlay_decoder_processes_({.process_count = kMaxDecoderThreadCount}),
+        overlay_workers_(decoders_.get_thread_count()) {}
 
   Status classify_scans(std::optional<ModelVersionId> version_id) {
     Status status;
@@ -89,7 +91,8 @@ class InferRun {
     if (finished_count_ == scans_.size()) {
       loop_.request_stop();
     }
-    for (; started_count_ < std::min(scans_.size(), finished_count_ + concurrency_); ++started_count_) {
+    for (; started_count_ < std::min(scans_.size(), finished_count_ + pending_overlay_count_ + concurrency_);
+         ++started_count_) {
       decode_scan(started_count_, Duration::zero());
     }
   }
@@ -147,20 +150,24 @@ class InferRun {
         });
   }
 
-  // The result keeps its scores if the overlay fails.
+  // The result keeps its scores if the overlay fails. Drawing takes longer with each positive finding, and the servers
+  // see when a scan starts, so no scan waits for an overlay or shares its workers.
   void draw_overlay(size_t index, nlohmann::ordered_json result, gateway::RequestRecord record) {
+    ++pending_overlay_count_;
+    start_scans();
     run_in_background(
-        decoders_, index, loop_,
+        overlay_workers_, index, loop_,
         [this, index, record = std::move(record)]() -> Status {
           TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scans_[index], imaging::kMaxFileByteCount));
           TWINFER_ASSIGN_OR_RETURN(const std::string picture,
-                                   gateway::render_result_on_file(record, decoder_processes_, contents));
+                                   gateway::render_result_on_file(record, overlay_decoder_processes_, contents));
           return write_file_durably(overlay_paths_[index], picture);
         },
         [this, index, result = std::move(result)](const Status& status) mutable {
           result[status.is_ok() ? "overlay" : "error"] =
               status.is_ok() ? escape_text(overlay_paths_[index].string())
                              : "cannot write the overlay: " + status.get_error().message;
+          --pending_overlay_count_;
           finish_scan(index, std::move(result));
         });
   }
@@ -194,6 +201,7 @@ class InferRun {
   std::optional<Error> outage_;
   size_t started_count_ = 0;
   size_t finished_count_ = 0;
+  size_t pending_overlay_count_ = 0;
   size_t success_count_ = 0;
   size_t printed_count_ = 0;
   size_t error_count_ = 0;
@@ -202,6 +210,8 @@ class InferRun {
   ProgressBar progress_;
   imaging::DecoderPool decoder_processes_;
   WorkerPool decoders_;
+  imaging::DecoderPool overlay_decoder_processes_;
+  WorkerPool overlay_workers_;
 };
 
 Status run_infer(const InferOptions& options) {

@@ -254,7 +254,8 @@ function addUpload(file, modelName) {
       Object.assign(badge, { className: "badge succeeded", textContent: formatSeconds(request.latency_s) });
       details.append(...sortScores(request).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
       if (request.findings) details.append(describeFindings(request));
-      upload.append(await fetchOverlay(request, file));
+      // The next upload does not wait: drawing takes longer with each positive finding, which a server would see.
+      fetchOverlay(request, file).then((overlay) => upload.append(overlay));
     } catch (error) {
       Object.assign(badge, { className: "badge failed", textContent: "failed" });
       details.append(createElement("div", "error", error.message));
