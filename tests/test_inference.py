@@ -25,6 +25,7 @@ def run_load(run_twinfer, cluster, scans, history, *arguments):
     result = run_twinfer(
         "load", "--cluster", cluster.file, "--scans", scans, "--history", history, "--json", *arguments
     )
+    assert history.stat().st_mode & 0o077 == 0
     return json.loads(result.stdout), parse_json_lines(history.read_text())
 
 

@@ -1,4 +1,7 @@
 // twinfer load: an open-loop load generator that checks every result against the reference.
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <system_error>
 
@@ -70,8 +73,8 @@ Result<Measurement> measure_requests(const LoadOptions& options, config::Cluster
   return measurement;
 }
 
-Status check_history_file(const LoadOptions& options, const std::ofstream& history) {
-  if (!history) {
+Status check_history_file(const LoadOptions& options, bool is_written) {
+  if (!is_written) {
     return make_error(ErrorCode::kIoFailure, "cannot write {}: {}", options.history_path.string(),
                       std::generic_category().message(errno));
   }
@@ -85,7 +88,9 @@ Status run_load(const LoadOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(LoadModels models, LoadModels::load_files(options.model_paths, scans, requests));
   // A path that cannot be written is reported before the run, and an earlier history survives until after it.
   if (!options.history_path.empty()) {
-    TWINFER_RETURN_IF_ERROR(check_history_file(options, std::ofstream(options.history_path, std::ios::app)));
+    const int descriptor =
+        open(options.history_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);  // It holds scores.
+    TWINFER_RETURN_IF_ERROR(check_history_file(options, descriptor >= 0 && close(descriptor) == 0));
   }
 
   TWINFER_ASSIGN_OR_RETURN(Measurement measurement,
@@ -102,7 +107,7 @@ Status run_load(const LoadOptions& options) {
       history << format_json_line(describe_record(record, scan, measurement.start_unix_time_s)) << '\n';
     }
     history.close();
-    TWINFER_RETURN_IF_ERROR(check_history_file(options, history));
+    TWINFER_RETURN_IF_ERROR(check_history_file(options, !history.fail()));
   }
   if (summary["mismatch_count"] != 0 || summary["unanswered_count"] != 0) {
     return make_error(ErrorCode::kDataLoss, "{} results differ from the reference, and {} requests have no answer",
