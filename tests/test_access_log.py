@@ -3,6 +3,7 @@
 import json
 
 from conftest import wait_until
+from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.json_lines import parse_json_lines
 from mock_pacs import create_scan, start_reporting_gateway
@@ -62,16 +63,23 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
         gateway.cluster.kill_node("pair0-party0")
         send_request("ris", "/dicomweb/studies", encode_dataset(create_scan(2)))
         send_request("ris", "/dicomweb/studies", b"unreadable")
-        ids = [request["request_id"] for request in json.loads(run_command("ris", "find").stdout)["requests"]]
-        assert "not in http.administrators" in run_command("ris", "erase").stderr
+        matches = json.loads(run_command("privacy.officer", "find").stdout)
+        ids = [request["request_id"] for request in matches["requests"]]
+        for operation in ["find", "cancel", "erase"]:
+            assert "not in http.administrators" in run_command("ris", operation).stderr
+        statuses = [send_request(name, "/v1/canaries/0/readmit", b"").status for name in ["ris", "privacy.officer"]]
+        assert statuses == [403, 404]
         assert [run_command("privacy.officer", operation).returncode for operation in ["cancel", "erase"]] == [0, 0]
         assert sorted(take_entries()) == [
             ("PACS", "dicom", "deliver_report", "ok", ids[1]),
             ("STORESCU", "dicom", "submit", "accepted", ids[1]),
             ("privacy.officer", "http", "cancel", "ok", ids[2]),
             ("privacy.officer", "http", "erase", "ok", *ids),
+            ("privacy.officer", "http", "find", "ok", *ids),
+            ("ris", "http", "cancel", "denied"),
             ("ris", "http", "erase", "denied"),
-            ("ris", "http", "find", "ok", *ids),
+            ("ris", "http", "find", "denied"),
+            ("ris", "http", "readmit", "denied"),
             ("ris", "http", "submit", "accepted", ids[2]),
             ("ris", "http", "submit", "invalid"),
         ]
@@ -79,3 +87,14 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
         log_file.mkdir()
         send_request("ris", "/dicomweb/studies", b"unreadable")
         assert [entry["client"] for entry in gateway.read_access_entries()] == ["ris"]
+
+
+def test_no_client_is_an_administrator_by_default(start_cluster):
+    with start_cluster(gateways=1, dealers=2) as cluster:
+        gateway = Gateway(cluster)
+        gateway.config_file.write_text(gateway.config_file.read_text().replace("administrators", "# administrators"))
+        cluster.kill_node("gateway0")
+        cluster.restart_node("gateway0")
+        for path in ["requests/find", "requests/cancel", "requests/erase", "canaries/0/readmit"]:
+            response = gateway.send_request(f"/v1/{path}", b'{"patient_id": "4711"}')
+            assert (response.status, "anonymous is not in http.administrators" in response.json["error"]) == (403, True)

@@ -30,7 +30,7 @@ def directory(cluster):
         create_certificate(path, name)
     (path / "tokens").write_bytes(f"\ufeff{TOKEN}\r\n\r\nanother-token-of-some-length\r\n".encode())
     (path / "short_tokens").write_text("secret\n")
-    (path / "original.toml").write_text((path / "node.toml").read_text())
+    (path / "original.toml").write_text((path / "node.toml").read_text().partition("[http]")[0])
     return path
 
 
@@ -67,7 +67,9 @@ def test_tls_with_client_certificates(cluster, directory):
 
 
 def test_command_verifies_the_gateway_and_is_named_by_its_certificate(run_twinfer, cluster, directory):
-    restart_with_http_table(cluster, directory, TLS_KEYS + "client_ca_certificate = 'client.crt'")
+    restart_with_http_table(
+        cluster, directory, TLS_KEYS + "client_ca_certificate = 'client.crt'\nadministrators = ['client']"
+    )
     gateway = Gateway(cluster)
 
     def run_search(authority, host):

@@ -230,7 +230,8 @@ class LayoutWriter {
     const toml::table dicom{{"listen_address", format_address(ports_.reserve_port())},
                             {"ae_title", "TWINFER"},
                             {"calling_ae_titles", toml::array{"ECHOSCU", "STORESCU", "DCMSEND", "ORTHANC"}}};
-    toml::table file{{"default_model", "chest"}, {"dicom", dicom}};
+    const toml::table http{{"administrators", toml::array{"anonymous"}}};
+    toml::table file{{"default_model", "chest"}, {"dicom", dicom}, {"http", http}};
     apply_settings(options_.gateway_settings, file);
     if (toml::table* keys = file["dicom"].as_table(); keys != nullptr && !keys->contains("reports")) {
       keys->insert("allow_no_reports", true);

@@ -52,6 +52,14 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
   return submission;
 }
 
+Status check_administrator(const RouteContext& context, const HttpRequest& request, std::string_view action) {
+  if (!request.is_administrator) {
+    context.service.get_access_log().record_event(request.caller, {.action = action, .outcome = "denied"});
+    return make_error(ErrorCode::kPermissionDenied, "the client {} is not in http.administrators", request.caller.name);
+  }
+  return {};
+}
+
 void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record) {
   if (record.state != RequestState::kPending) {
     access_log.record_event(caller, {"read", {record.id}});

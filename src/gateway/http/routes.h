@@ -3,6 +3,7 @@
 
 #include "gateway/http/server.h"
 #include "gateway/request_service.h"
+#include "gateway/spool/request_search.h"
 #include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
@@ -41,6 +42,10 @@ Status check_parameter_names(const HttpRequest& request, std::initializer_list<s
 // `priority` and `extra_parameter`. The model's name is the first path group.
 Result<Submission> parse_submission(const HttpRequest& request, Interface interface,
                                     std::string_view extra_parameter = {});
+// The body of /v1/requests/find, cancel and erase.
+Result<RequestSelector> parse_selector(std::string_view text);
+// Records a refusal as `action` in the access log.
+Status check_administrator(const RouteContext& context, const HttpRequest& request, std::string_view action);
 // Precedes every response that holds the outcome of `record`. respond_when_ended() calls it.
 void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record);
 // Returns the response for `record`. If that is pending, the server instead sends the response for the ended request

@@ -78,8 +78,7 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
   std::optional<HttpResponse> check_head(const transport::HttpRequestHead& head) override {
     static_cast<transport::HttpRequestHead&>(request_) = head;
     request_.caller = server_.access_policy_.identify_caller(request_);
-    const auto& administrators = server_.options_.administrators;
-    request_.is_administrator = !administrators || std::ranges::count(*administrators, request_.caller.name) > 0;
+    request_.is_administrator = std::ranges::count(server_.options_.administrators, request_.caller.name) > 0;
     std::optional<HttpResponse> refusal = check_headers();
     if (refusal && (refusal->status == 401 || refusal->status == 403)) {
       server_.access_log_.record_event(request_.caller, {.action = "connect", .outcome = "denied"});

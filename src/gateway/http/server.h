@@ -16,9 +16,9 @@ namespace twinfer::gateway {
 struct HttpOptions {
   config::Address address = {"127.0.0.1", 8000};
   std::optional<identity::CredentialFiles> tls_credentials;
-  std::filesystem::path client_ca_certificate;             // If set, clients must present a certificate from this CA.
-  std::vector<ClientToken> tokens;                         // If not empty, clients must present one.
-  std::optional<std::vector<std::string>> administrators;  // The clients that may cancel and erase. Absent: all.
+  std::filesystem::path client_ca_certificate;  // If set, clients must present a certificate from this CA.
+  std::vector<ClientToken> tokens;              // If not empty, clients must present one.
+  std::vector<std::string> administrators;      // The clients that may find, cancel, erase and readmit.
   size_t max_body_bytes = size_t{128} << 20;
   size_t max_buffered_bytes = size_t{1} << 30;  // Of all request bodies together.
   size_t max_connection_count = 1024;           // Three quarters of them may upload or wait.
