@@ -4,6 +4,7 @@
 #include "base/file.h"
 #include "base/testing/seeded_random.h"
 #include "cli/load/workload.h"
+#include "compiler/expected_scores_file.h"
 #include "compiler/onnx_importer.h"
 #include "compiler/rewrites.h"
 #include "config/node_config.h"
@@ -17,6 +18,7 @@
 #include "model/lifecycle.h"
 #include "model/model_file.h"
 #include "model/publication.h"
+#include "model/result_json.h"
 #include "model/testing/test_models.h"
 #include "pipeline/tile_graph.h"
 #include "protocol/plan.h"
@@ -29,11 +31,6 @@ using model::view_as_text;
 
 // Valid programs that are larger than this are only parsed, since running them takes too long.
 constexpr size_t kMaxElementCount = 1 << 17;
-
-std::filesystem::path write_input(const std::filesystem::path& path, std::string_view contents) {
-  std::ofstream(path) << contents;
-  return path;
-}
 
 template <typename Serialize>
 std::vector<std::string> serialize_test_models(Serialize serialize) {
@@ -65,7 +62,9 @@ void run_model_file(std::string_view input) {
   if (compiled.is_ok() && is_small(compiled->manifest.program)) {
     const model::Program& program = compiled->manifest.program;
     if (const auto evaluator = model::Evaluator::create(program, compiled->parameters); evaluator.is_ok()) {
-      std::ignore = evaluator->evaluate_scan(model::testing::generate_input(program, 0));
+      if (const auto outputs = evaluator->evaluate_scan(model::testing::generate_input(program, 0)); outputs.is_ok()) {
+        model::describe_result(compiled->manifest, *outputs);
+      }
     }
   }
 }
@@ -77,6 +76,7 @@ void run_version_description(std::string_view input) {
   const bool is_accepted_by_client = model::parse_version_for_client(std::string(input), id).is_ok();
   TWINFER_CHECK(is_accepted_by_client || !version.is_ok());
   if (version.is_ok() && is_small((*version)->manifest.program)) {
+    std::ignore = protocol::create_plan((*version)->manifest.program, protocol::Mode::kPair);
     if (const auto plan = protocol::create_plan((*version)->manifest.program); plan.is_ok()) {
       pipeline::create_scan_graph(**plan, {}, protocol::kRole0);
       pipeline::create_weight_graph(**plan, {});
@@ -169,8 +169,32 @@ void add_gateway_targets(Targets& targets) {
       }};
 }
 
+std::vector<std::string> create_node_files() {
+  const std::string common = R"(format_version = 1
+cluster_file = "cluster.toml"
+certificate = "node.crt"
+private_key = "node.key"
+listen_address = "0.0.0.0:1"
+metrics_address = "[::]:2"
+memory_limit_mib = 100
+handshake_timeout_s = 0.5
+address_overrides = { b = "b.example:4" }
+)";
+  return {common + "name = 'a'\ndata_directory = 'data'\noverlap = 'tiling,early_send'\nscans_per_weight_mask = 1\n",
+          common + "name = 'd'\nsupply_limit_bundles_per_s = 2.5\n"};
+}
+
+}  // namespace
+
+std::filesystem::path write_input(const std::filesystem::path& path, std::string_view contents) {
+  std::ofstream(path) << contents;
+  return path;
+}
+
 std::string create_cluster_file() {
   std::string text = R"(format_version = 1
+link = { round_trip_ms = 30, bandwidth_mbit_s = 1000, latency_target_s = 3 }
+pair_update = { cluster_id = "c", serial_number = 1, party0_signature = "YQ==" }
 [[pairs]]
 id = 7
 party0 = { name = "a", organisation = "first", address = "a.example:1" }
@@ -188,23 +212,6 @@ region = "party1"
   }
   return text;
 }
-
-std::vector<std::string> create_node_files() {
-  const std::string common = R"(format_version = 1
-cluster_file = "cluster.toml"
-certificate = "node.crt"
-private_key = "node.key"
-listen_address = "0.0.0.0:1"
-metrics_address = "[::]:2"
-memory_limit_mib = 100
-handshake_timeout_s = 0.5
-address_overrides = { b = "b.example:4" }
-)";
-  return {common + "name = 'a'\ndata_directory = 'data'\noverlap = 'tiling,early_send'\nscans_per_weight_mask = 1\n",
-          common + "name = 'd'\nsupply_limit_bundles_per_s = 2.5\n"};
-}
-
-}  // namespace
 
 void add_file_targets(Targets& targets) {
   add_gateway_targets(targets);
@@ -233,8 +240,19 @@ void add_file_targets(Targets& targets) {
     }
     std::ignore = imaging::parse_dicom_attributes(input);
   }};
+  targets["expected_scores"] = {
+      [](std::string_view input) {
+        std::filesystem::create_directory("scans");
+        write_input("scans/a.png", "");
+        std::ignore = compiler::read_expected_scores(write_input("input.csv", input), "scans",
+                                                     std::vector<std::string>{"x", "y"});
+      },
+      [] {
+        return std::vector<std::string>{"scan,y,x\na.png,0.25,7.5e-1\n", "a;\"25,0%\";0,75\r\n"};
+      }};
   targets["onnx"] = {[](std::string_view input) {
-    if (auto graph = compiler::import_onnx_file(write_input("input.onnx", input)); graph.is_ok()) {
+    std::ignore = compiler::read_onnx_metadata(write_input("input.onnx", input));
+    if (auto graph = compiler::import_onnx_file("input.onnx"); graph.is_ok()) {
       compiler::rewrite_graph(*std::move(graph));
     }
   }};

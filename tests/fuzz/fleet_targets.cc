@@ -1,4 +1,5 @@
-// The messages of proto/fleet.proto. The input is one message, which a production server or client receives.
+// The messages of proto/fleet.proto, and others that message_targets.cc does not cause. The input is one message, which
+// a production server or client receives.
 #include <google/protobuf/stubs/logging.h>
 
 #include "client/client.h"
@@ -134,6 +135,17 @@ void add_fleet_targets(Targets& targets) {
                                                wrap_field(ClientRequest::kUsageCounterFieldNumber, input));
                               },
                               create_seeds<wire::UsageCounter>([](auto& message) { message = create_counter(); })};
+  targets["demands"] = {[](std::string_view input) {
+                          send_to_server(Role::kHospital, wrap_field(ClientRequest::kDemandsFieldNumber, input));
+                        },
+                        create_seeds<wire::Demands>([](auto& message) {
+                          message.add_versions()->set_version_id(ModelVersionId().to_bytes());
+                        })};
+  targets["pending_versions"] = {
+      [](std::string_view input) {
+        send_to_server(Role::kHospital, wrap_field(ClientRequest::kPendingVersionsFieldNumber, input));
+      },
+      create_seeds<wire::PendingVersions>([](auto& message) { message.add_version_ids(ModelVersionId().to_bytes()); })};
   targets["servable_versions"] = {send_servable_versions, create_seeds<wire::ServableVersions>([](auto& message) {
                                     message.add_version_ids(ModelVersionId().to_bytes());
                                   })};

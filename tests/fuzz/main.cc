@@ -31,7 +31,8 @@ extern "C" int LLVMFuzzerInitialize(int* argument_count, char*** arguments) {
   spdlog::set_level(spdlog::level::critical);
   add_file_targets(targets);
   add_fleet_targets(targets);
-  add_framing_target(targets);
+  add_framing_targets(targets);
+  add_hospital_targets(targets);
   add_message_targets(targets);
   for (const std::string argument : std::span(*arguments, *argument_count)) {
     const std::string value = argument.substr(argument.find('=') + 1);

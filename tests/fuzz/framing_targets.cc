@@ -1,4 +1,4 @@
-// The framing of a TLS connection on loopback. The input is the plaintext that an authenticated client writes.
+// The framing of a TLS connection on loopback, and the parity groups of a pair's link.
 #include <arpa/inet.h>
 #include <openssl/ssl.h>
 #include <unistd.h>
@@ -7,6 +7,7 @@
 
 #include "fuzz/targets.h"
 #include "model/digest.h"
+#include "transport/parity.h"
 #include "transport/testing/tls_fixture.h"
 #include "transport/tls_context.h"
 
@@ -52,6 +53,7 @@ int send_plaintext(const transport::TlsContext& context, const transport::Endpoi
   return descriptor;
 }
 
+// The input is the plaintext that an authenticated client writes.
 void run_framing(std::string_view input) {
   std::signal(SIGPIPE, SIG_IGN);
   // libFuzzer's periodic alarm must not interrupt the blocking handshake.
@@ -87,9 +89,39 @@ std::string encode_message(uint32_t header_bytes, uint32_t payload_bytes) {
          std::string(header_bytes + payload_bytes, 'x');
 }
 
+// Each message of the input is its payload's size in one byte, a header of one byte, a tag and the payload.
+void run_parity(std::string_view input) {
+  constexpr size_t kPrefixBytes = 2 + sizeof(transport::ParityTag);
+  transport::ParityDecoder decoder(1);
+  for (size_t received_count = 1, delivered_count = 0; input.size() >= kPrefixBytes; ++received_count) {
+    const Bytes payload = model::view_as_bytes(input.substr(kPrefixBytes, uint8_t(input[0])));
+    const auto messages =
+        decoder.decode_message({std::string(input.substr(1, kPrefixBytes - 1)), Buffer::copy_from(payload)});
+    if (!messages.is_ok()) {
+      return;
+    }
+    delivered_count += messages->size();
+    TWINFER_CHECK(delivered_count <= received_count);
+    input.remove_prefix(kPrefixBytes + payload.size());
+  }
+}
+
+// A group whose second member arrives after the parity.
+std::vector<std::string> create_parity_seeds() {
+  transport::ParityEncoder encoder;
+  std::array<std::string, 2> members = {"a", "b"};
+  for (std::string& member : members) {
+    encoder.add_member(member, model::view_as_bytes("xy"));
+    member = fmt::format("\2{}xy", member);
+  }
+  const transport::Message parity = encoder.take_parity_message();
+  return {fmt::format("{}\2{}{}{}", members[0], parity.header, model::view_as_text(parity.payload), members[1])};
+}
+
 }  // namespace
 
-void add_framing_target(Targets& targets) {
+void add_framing_targets(Targets& targets) {
+  targets["parity"] = {run_parity, create_parity_seeds};
   targets["framing"] = {run_framing, [] {
                           return std::vector{
                               encode_message(3, 4) + encode_message(0, 0) + encode_message(1, 5) + encode_message(2, 2),
