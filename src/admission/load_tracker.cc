@@ -14,13 +14,14 @@ Duration interpolate_time(std::span<const Duration> times, double fraction) {
          from_seconds((position - static_cast<double>(index)) * to_seconds(times[index + 1] - times[index]));
 }
 
-// The rate before any measurement: one study and one more scan fill the spare capacity.
-double get_initial_rate(const ScanCost& cost) {
-  return std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) /
-         (kSpareFraction * to_seconds(kDefaultLatencyTarget / 2));
-}
-
 }  // namespace
+
+// The rate before any measurement: one study and one more scan fill the spare capacity, if the link allows that. An
+// estimate that is too high falls only while scans wait.
+double LoadTracker::get_initial_rate(const ScanCost& cost) const {
+  const double spare_s = kSpareFraction * to_seconds(kDefaultLatencyTarget / 2);
+  return std::min(std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) / spare_s, link_bytes_per_s_);
+}
 
 Duration LoadTracker::get_target(Duration idle_latency) const {
   return std::max(latency_target_, from_seconds(kMinTargetRatio * to_seconds(idle_latency)));

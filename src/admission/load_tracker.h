@@ -31,7 +31,8 @@ struct ScanProgress {
 
 class LoadTracker {
  public:
-  explicit LoadTracker(Duration latency_target) : latency_target_(latency_target) {}
+  LoadTracker(Duration latency_target, double link_bytes_per_s)
+      : latency_target_(latency_target), link_bytes_per_s_(link_bytes_per_s) {}
 
   // Without the slots and the tokens.
   PairLoad get_load(const ScanCost& cost, TimePoint now) const;
@@ -93,6 +94,7 @@ class LoadTracker {
     Duration wait_time{};  // By which the younger half of the scans fell further behind than the older half.
   };
 
+  double get_initial_rate(const ScanCost& cost) const;
   Duration get_target(Duration idle_latency) const;
   Duration get_transfer_time(double byte_count, const ScanCost& cost) const;
   // Returns by how much the scan has fallen behind its idle profile since the last update.
@@ -106,6 +108,7 @@ class LoadTracker {
   void update_credit(TimePoint now);
 
   Duration latency_target_;
+  double link_bytes_per_s_;  // As configured.
   std::map<ModelVersionId, IdleProfile> profiles_;
   std::map<ScanKey, Scan> scans_;
   std::map<std::string, TokenBucket> buckets_;  // A hospital without one has all its tokens.

@@ -76,7 +76,7 @@ class LoadTrackerTest : public ::testing::Test {
   }
   PairLoad get_load() const { return tracker_.get_load(cost_, now_); }
 
-  LoadTracker tracker_{3s};
+  LoadTracker tracker_{3s, 1000e6};
   ScanCost cost_{.online_bytes = 10e6};
   Duration latency_ = 1s;
   double bytes_per_s_ = 100e6;
@@ -89,6 +89,11 @@ TEST_F(LoadTrackerTest, ColdPairHasSpareCapacityForAboutOneStudy) {
   PairLoad load = get_load();
   load.spare_slot_count = 100;
   EXPECT_EQ(count_spare_scans(load), kStudyScanCount + 1);
+}
+
+TEST_F(LoadTrackerTest, ColdPairAssumesAtMostTheConfiguredRate) {
+  cost_.online_bytes = 500e6;
+  EXPECT_EQ(get_load().scan_time, 500ms);
 }
 
 TEST_F(LoadTrackerTest, ModelThatIsSlowerThanTheTargetGetsALongerOne) {

@@ -51,7 +51,7 @@ struct Pair {
   PairId id = 0;
   double idle_latency_s = 0;
   double noise_fraction = 0;
-  LoadTracker tracker{kDefaultLatencyTarget};
+  LoadTracker tracker{kDefaultLatencyTarget, 0};
   OfferAllocator allocator;
   std::deque<Attempt> arrivals;
   std::map<ScanKey, Attempt> scans;
@@ -74,6 +74,7 @@ class FleetModel {
       : scenario_(scenario), generator_(seed), random_(seed), pairs_(scenario.pair_count), faults_(scenario.faults) {
     for (PairId id = 0; id < pairs_.size(); ++id) {
       pairs_[id].id = id;
+      pairs_[id].tracker = create_tracker();
       pairs_[id].idle_latency_s = scenario.mode.idle_latency_s * (1 + kCpuLatencyFraction * draw_fraction() / 2) +
                                   kFlightCount * (scenario.round_trip_s - 0.030) / 2;
     }
@@ -216,6 +217,7 @@ class FleetModel {
   enum class Reply { kAccepted, kRefused, kFailed, kResult };
 
   static TimePoint get_time(double seconds) { return TimePoint(from_seconds(seconds)); }
+  LoadTracker create_tracker() const { return {kDefaultLatencyTarget, scenario_.link_mbit_s * 1e6 / 8}; }
   double draw_fraction() { return std::generate_canonical<double, 53>(generator_); }
   bool is_expired(const Request& request) const {
     return now_ - request.submission_time >= from_seconds(scenario_.deadline_s);
@@ -339,7 +341,7 @@ class FleetModel {
       for (const auto& [scan_key, attempt] : std::exchange(pair.scans, {})) {
         send_reply(pair, attempt, Reply::kFailed);
       }
-      pair.tracker = LoadTracker(kDefaultLatencyTarget);
+      pair.tracker = create_tracker();
       pair.bundle_counts = {};
       pair.ready_time = pair.resume_time + from_seconds(scenario_.mode.session_setup_s * (1 + draw_fraction()));
       pair.session_end_time.reset();

@@ -39,7 +39,7 @@ Leader::Leader(SessionContext session, size_t follower_memory_bytes)
       memory_({session_.server.get_session_memory_bytes(), follower_memory_bytes}),
       inventory_(session_, memory_, [this](ModelVersionId version_id) { tracker_.remove_version(version_id); }),
       matcher_(session_),
-      tracker_(session_.server.config.latency_target) {}
+      tracker_(session_.server.config.latency_target, session_.server.config.link_rate_mbit_s * 1e6 / 8) {}
 
 Status Leader::handle_message(const wire::PeerMessage& message) {
   switch (message.kind_case()) {
