@@ -3,10 +3,10 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 python_environment=build/python
-# A test's cluster uses several cores. The tests of one file stay on one worker, because they share fixtures.
+# tests/conftest.py forms the groups.
 # shellcheck disable=SC2034 # The scripts use it.
-pytest_command=("$python_environment/bin/pytest" -ra --numprocesses "$((($(nproc) + 2) / 3))" --dist loadfile
-  --no-loadscope-reorder)
+pytest_command=("$python_environment/bin/pytest" -ra --numprocesses "$((($(nproc) * 2 + 1) / 3))" --maxprocesses 12
+  --dist loadgroup --no-loadscope-reorder)
 
 run_apt_get() {
   local privileged=()

@@ -14,6 +14,8 @@ target_link_libraries(render_image PRIVATE twinfer_imaging)
 add_subdirectory(fuzz)
 add_subdirectory(simulation)
 add_subdirectory(generation_mutants)
+set_property(DIRECTORY simulation PROPERTY LABELS untimed)
+set_property(DIRECTORY generation_mutants PROPERTY LABELS untimed)
 add_subdirectory(faults)
 add_subdirectory(packet_link)
 

@@ -26,10 +26,18 @@ os.environ["PATH"] = os.pathsep.join([*map(str, REPOSITORY.glob("build/services/
 os.environ["PYTHONPATH"] = str(REPOSITORY / "tests")
 
 
+@pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
-    """Moves the slowest files to the front, so that a parallel run does not end with one busy worker."""
-    slow_files = re.compile("faults|random_graphs|shared_spool|promise_check|contract|model_owners|mixed_builds")
-    items.sort(key=lambda item: not slow_files.search(item.path.name))
+    """Keeps each file on one worker, which then sets up its fixtures once, except slow files with cheap fixtures.
+
+    The slowest files move to the front, so that a parallel run does not end with one busy worker.
+    """
+    divided_files = re.compile("faults|shared_spool|model_owners")
+    other_slow_files = re.compile("random_graphs|promise_check|contract|accuracy|mixed_builds|runbook|monitoring")
+    for item in items:
+        if not divided_files.search(item.path.name):
+            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    items.sort(key=lambda item: [not files.search(item.path.name) for files in (other_slow_files, divided_files)])
 
 
 def edit_file(path, pattern, replacement):
