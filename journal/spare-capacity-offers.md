@@ -58,6 +58,8 @@ Four pairs at 12 scans/s have 11 to spare, which serve 260 requests in 24 s. The
   seed 1). Every live scan now uses a token, which gives 2.79 s, and 2.27 instead of 2.33 s for the others' p99 on 16 modelled pairs.
 - **Only the running scans count toward the spare backlog.** On 16 real pairs without dealers, a flood's first 10 s started 4 scans per pair at once, and the
   others' p99 was 3.26 s. The new scan now counts too. In the model that gives 2.45 instead of 2.48 s, and with dealers 2.20 instead of 2.27 s, at the same throughput.
+- **A cold pair can assume that four scans fill its spare capacity.** Without dealers that is 235 MB/s, and the estimate falls only while scans wait. It raised the
+  others' p99 to 2.65 s. Capped at `link_rate_mbit_s`, it gives 2.38 s.
 
 ## Replaced tests
 
@@ -71,3 +73,4 @@ Four pairs at 12 scans/s have 11 to spare, which serve 260 requests in 24 s. The
 | `BurstIsDelayedAndNotRefused`: a Poisson burst of 30, or 9 with one mask per scan, where two seeds needed only 1.25 times the fastest latency | Exactly 30 or 18 scans. None is refused, and the slowest takes over 3 s on every seed |
 | `FastLinkIsUsedFromAColdStart`: p99 of 3 s with 1/64 of the default memory | The same p99 with **1/48**. New gates made the scaled model's bundles about 1/40 of ResNet-18's, so 1/64 held only 55 scans, and the p99 was 6.4 to 7.0 s. The load tests now also state their scaled link in the cluster file |
 | `ColdPairHasSpareCapacityForAboutOneStudy`: 3 or 4 scans | Exactly 4 |
+| Random scenarios with two random models and no dealers: at least 4 MiB | **At least 6 MiB.** In seed 1839 the servers rightly refused a second model that needed 5 |

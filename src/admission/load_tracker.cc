@@ -20,7 +20,8 @@ Duration interpolate_time(std::span<const Duration> times, double fraction) {
 // estimate that is too high falls only while scans wait.
 double LoadTracker::get_initial_rate(const ScanCost& cost) const {
   const double spare_s = kSpareFraction * to_seconds(kDefaultLatencyTarget / 2);
-  return std::min(std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) / spare_s, link_bytes_per_s_);
+  const double bytes_per_s = std::max(cost.online_bytes, 1.0) * (kStudyScanCount + 1) / spare_s;
+  return link_bytes_per_s_ > 0 ? std::min(bytes_per_s, link_bytes_per_s_) : bytes_per_s;
 }
 
 Duration LoadTracker::get_target(Duration idle_latency) const {

@@ -108,7 +108,7 @@ class LoadTracker {
   void update_credit(TimePoint now);
 
   Duration latency_target_;
-  double link_bytes_per_s_;  // As configured.
+  double link_bytes_per_s_;  // As configured; 0 is unlimited.
   std::map<ModelVersionId, IdleProfile> profiles_;
   std::map<ScanKey, Scan> scans_;
   std::map<std::string, TokenBucket> buckets_;  // A hospital without one has all its tokens.

@@ -94,6 +94,7 @@ TEST_F(LoadTrackerTest, ColdPairHasSpareCapacityForAboutOneStudy) {
 TEST_F(LoadTrackerTest, ColdPairAssumesAtMostTheConfiguredRate) {
   cost_.online_bytes = 500e6;
   EXPECT_EQ(get_load().scan_time, 500ms);
+  EXPECT_NEAR(to_seconds(LoadTracker(3s, 0).get_load(cost_, now_).scan_time), 0.1875, 1e-6);
 }
 
 TEST_F(LoadTrackerTest, ModelThatIsSlowerThanTheTargetGetsALongerOne) {

@@ -62,7 +62,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                                                       resources.workers.get_thread_count()),
                     .get_transfer_bytes_per_s =
                         [this] {
-                          return report_load().running_scan_count() == 0
+                          return report_load().running_scan_count() == 0 || config_.link_rate_mbit_s == 0
                                      ? HUGE_VAL
                                      : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
                         }}),
