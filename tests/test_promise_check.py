@@ -35,9 +35,10 @@ class RecordedCluster:
         self.roles = {"pair0-party0": "server", "pair0-party1": "server"} | dict.fromkeys(self.gateways, "gateway")
         self.processes = {}
 
-    def publish_model(self, model):
-        arguments = [model, "--cluster", self.cluster.file, "--binary", self.binary]
-        subprocess.run([*self.recorder, "publish", *arguments], check=True)
+    def run_recorder(self, *arguments):
+        subprocess.run(
+            [*self.recorder, *arguments, "--cluster", self.cluster.file, "--binary", self.binary], check=True
+        )
 
     def create_node_command(self, action, name):
         command = [sys.executable, REPOSITORY / "bench/faults/promise_node.py", action, self.roles[name]]
@@ -82,7 +83,8 @@ def record_load(binary, start_cluster, directory, database_url=None):
     subprocess.run(
         [sys.executable, REPOSITORY / "tools/generate_scans.py", "--output", scans, "--count=32"], check=True
     )
-    inputs = prepare_inputs(binary, REPOSITORY / "models/chest_small.onnx", scans, directory / "models")
+    flags = ["--thresholds=none,0.5,0.5", "--heat-maps"]
+    inputs = prepare_inputs(binary, REPOSITORY / "models/chest_small.onnx", scans, directory / "models", *flags)
     pacs_port = reserve_port()
     (token_file := directory / "token").write_text("0123456789abcdef0123\n")
     settings = [f"dicom.reports.address=127.0.0.1:{pacs_port}", "dicom.reports.ae_title=PACS"]
@@ -99,7 +101,7 @@ def record_load(binary, start_cluster, directory, database_url=None):
             cleanup.callback(run.kill_node, name)
             run.start_node(name)
         wait_until(lambda: all(map(run.is_node_ready, run.roles)))
-        run.publish_model(inputs.models[0])
+        run.run_recorder("publish", inputs.models[0])
         arguments = [f"--pacs-port={pacs_port}", *(["--shared-spool"] if database_url else [])]
         for gateway in run.gateways.values():
             arguments += ["--gateway", gateway["http_url"], str(gateway["dicom_port"])]
@@ -115,6 +117,7 @@ def record_load(binary, start_cluster, directory, database_url=None):
         assert load.returncode == 0
         time.sleep(1)  # The spool truncates its log about once a second.
         run.collect_outputs()
+        run.run_recorder("usage")
 
 
 @pytest.fixture(scope="module")
@@ -122,7 +125,7 @@ def clean_checker(twinfer_binary, start_cluster, tmp_path_factory):
     with record_load(twinfer_binary, start_cluster, tmp_path_factory.mktemp("promises")) as (run, second_model):
         run.kill_node("gateway0")
         run.collect_outputs("--label=earlier")
-        run.publish_model(second_model)
+        run.run_recorder("publish", second_model)
         run.kill_node("pair0-party1")
         run.start_node("gateway0")
         time.sleep(MAX_SAMPLE_GAP_S)
@@ -162,7 +165,7 @@ def test_crashes_and_a_rollout_keep_the_promises(clean_checker):
     summary = clean_checker.summarize_run()
     assert len(summary["result_counts"]) == 2
     expected_exchanges = {"submit 200", "submit 202", "submit 0000", "poll 200", "conflict 409"}
-    expected_exchanges |= {"truncated 400", "wrong_token 401", "filtered B006"}
+    expected_exchanges |= {"truncated 400", "wrong_token 401", "filtered B006", "erase 200", "poll_erased 404"}
     assert expected_exchanges <= summary["exchange_counts"].keys()
     assert {"gateway0", "pair0-party1"} <= summary["fault_counts"].keys()
 
@@ -346,6 +349,52 @@ def ignore_raised_priority(checker, scans):
     scans[RAISED_INDEX].list_acknowledgements()[1]["body"].update(status="pending", priority="backfill")
 
 
+def change_heat_map(checker, scans):
+    scans[SYNCHRONOUS_INDEX].list_results()[0]["body"]["heat_maps_fixed_point"][-1] += 1
+
+
+def invert_reported_finding(checker, scans):
+    scans[DICOM_INDEX].reports[0]["body"]["findings"]["viral"] ^= True
+
+
+def drop_overlay(checker, scans):
+    scans[DICOM_INDEX].overlays.clear()
+
+
+def change_overlay_copy(checker, scans):
+    scans[DICOM_INDEX].overlays.append(scans[DICOM_INDEX].overlays[0] | {"pixel_digest": "other"})
+
+
+def change_overlay_scores(checker, scans):
+    overlay = scans[DICOM_INDEX].overlays[0]
+    overlay["comments"] = overlay["comments"].replace(" 0.", " 0.1")
+
+
+def read_erased_request(checker, scans):
+    next(each for each in scans[ASYNCHRONOUS_INDEX].exchanges if each["operation"] == "poll_erased").update(status=200)
+
+
+def omit_logged_reads(checker, scans):
+    logs = checker.nodes.logs
+    logs |= {path: text.replace(r"\"read\"", r"\"find\"") for path, text in logs.items()}
+
+
+def lose_usage_count(checker, scans):
+    checker.record.usage = [{"hospital": "hospital0", "request_count": len(scans) - 1}]
+
+
+def count_refused_flood_scan(checker, scans):
+    checker.record.flood = [
+        {"hospital": 2, "status": "succeeded", "matches_reference": True},
+        {"hospital": 2, "status": "refused"},
+    ]
+    checker.record.usage.append({"hospital": "hospital2", "request_count": 2})
+
+
+def ignore_flood_scan(checker, scans):
+    checker.record.flood = [{"hospital": 2, "status": "unanswered"}]
+
+
 @pytest.mark.parametrize(
     ("plant_violation", "expected_check"),
     [
@@ -387,6 +436,16 @@ def ignore_raised_priority(checker, scans):
         (omit_predecessor, "corrections"),
         (ignore_priority, "priorities"),
         (ignore_raised_priority, "priorities"),
+        (change_heat_map, "exact"),
+        (invert_reported_finding, "exact"),
+        (drop_overlay, "overlays"),
+        (change_overlay_copy, "overlays"),
+        (change_overlay_scores, "overlays"),
+        (read_erased_request, "erasure"),
+        (omit_logged_reads, "access_log"),
+        (lose_usage_count, "usage"),
+        (count_refused_flood_scan, "usage"),
+        (ignore_flood_scan, "flood"),
     ],
 )
 def test_checker_finds_a_planted_violation(clean_checker, plant_violation, expected_check):

@@ -37,7 +37,8 @@ EXCHANGE_TIMEOUT_S = 15
 # One scan in this many is also submitted twice in a row, followed by an invalid request, and later submitted with other
 # contents under its idempotency key. The interval is coprime to len(INTERFACES).
 DUPLICATE_INTERVAL = 7
-# A correction finds its original pending, in delivery or delivered.
+ERASURE_INTERVAL = len(INTERFACES)
+# A correction or an erasure finds its request pending, in delivery or delivered.
 MAX_CORRECTION_DELAY_S = 3
 
 
@@ -54,6 +55,7 @@ class ScanClient:
         self.select_gateway(gateway_index)
         self.acknowledgement: Json | None = None
         self.correction: ScanClient | None = None
+        self.erased_request_id: str | None = None
         self.encode_scan = functools.cache(source.encode_scan)
 
     def select_gateway(self, gateway_index: int) -> None:
@@ -164,12 +166,12 @@ class ScanClient:
         self.switch_gateway()
         self.submit_scan()
 
-    def poll_request(self, request_id: str) -> Json:
+    def poll_request(self, request_id: str, operation: str = "poll") -> Json:
         def poll_gateway(gateway_index: int) -> Json:
             client = copy.copy(self)
             client.select_gateway(gateway_index)
             path = f"/v1/requests/{request_id}?wait_s={POLL_WAIT_S}"
-            return client.repeat_exchange("poll", lambda: client.send_http(path))
+            return client.repeat_exchange(operation, lambda: client.send_http(path))
 
         indices = self.options.gateway_indices if self.options.shared_spool else [self.gateway_index]
         with ThreadPoolExecutor(len(indices)) as executor:
@@ -187,6 +189,26 @@ class ScanClient:
         if self.options.token:
             headers = {"Authorization": f"Bearer {self.options.token[:-1]}"}
             self.record_exchange("wrong_token", lambda: self.send_http(f"/v1/requests/{request_id}", None, headers))
+
+    def erase_copy(self) -> None:
+        """Submits the scan for another patient, and erases that patient before, during or after the evaluation."""
+        patient_id = f"{get_idempotency_key(self.scan_index)}ERASED"
+
+        def submit_copy() -> Json:
+            headers = {"Idempotency-Key": patient_id, "Patient-ID": patient_id}
+            response = self.send_http(f"{MODEL_PATH}/requests", self.encode_scan(self.scan_index), headers)
+            return response | {"body": {"copy_request_id": response.get("body", {}).get("request_id")}}
+
+        def erase_patient() -> Json:
+            body = json.dumps({"patient_id": patient_id}).encode()
+            return self.send_http("/v1/requests/erase", body, {"Content-Type": "application/json"})
+
+        if request_id := self.repeat_exchange("submit_copy", submit_copy)["body"]["copy_request_id"]:
+            time.sleep(random.uniform(0, MAX_CORRECTION_DELAY_S))
+            self.switch_gateway()
+            if self.repeat_exchange("erase", erase_patient)["status"] == 200:
+                self.erased_request_id = request_id
+                self.poll_request(request_id, "poll_erased")
 
     def send_correction(self) -> None:
         time.sleep(random.uniform(0, MAX_CORRECTION_DELAY_S))
@@ -215,6 +237,8 @@ class ScanClient:
         if self.scan_index % DUPLICATE_INTERVAL == 0:
             self.resend_scan()
             self.send_invalid_requests(request_id)
+        if self.interface == "asynchronous" and self.scan_index % ERASURE_INTERVAL == 1:
+            self.erase_copy()
         is_original = self.scan_index < CORRECTION_OFFSET
         if is_original and self.interface in DICOM_INTERFACES and get_correction_kind(self.scan_index):
             self.send_correction()
@@ -227,6 +251,8 @@ class ScanClient:
         if request_id := find_request_id(client.acknowledgement) or reported_request_ids.get(client.get_patient_name()):
             for superseded_id in client.poll_request(request_id)["body"].get("supersedes", []):
                 self.poll_request(superseded_id)
+        if self.erased_request_id:
+            self.poll_request(self.erased_request_id, "poll_erased")
         client.switch_gateway()
         if self.interface not in DICOM_INTERFACES and self.scan_index % DUPLICATE_INTERVAL == 0:
             self.repeat_exchange("conflict", lambda: self.send_scan(self.scan_index + len(INTERFACES)))

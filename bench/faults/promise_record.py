@@ -2,8 +2,9 @@
 
 `publish` publishes and activates a model; an earlier model file rolls back. `load` sends Poisson arrivals by each of
 the gateway's interfaces in turn, and acts as the PACS. Each client retries until it has an outcome, at its
-gateway or, with --shared-spool, at the next one. Some scans are resent, raised in priority or corrected.
-After the load, each scan is requested and submitted again.
+gateway or, with --shared-spool, at the next one. Some scans are resent, raised in priority or corrected, and
+copies of some are erased. After the load, each scan is requested and submitted again. `usage` then records the counts.
+For a flood, run `twinfer load --history RECORD/flood.jsonl` meanwhile, as a hospital that has no gateway.
 
 Example:
   scripts/bench faults/promise_record.py --record record publish first.twm --cluster fleet/cluster.toml
@@ -13,6 +14,7 @@ Example:
 
 import argparse
 import contextlib
+import hashlib
 import json
 import ssl
 import time
@@ -20,8 +22,9 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pydicom
 import pynetdicom
-from harness.dicom_peers import parse_report
+from harness.dicom_peers import parse_content, parse_report
 from harness.faults.evidence import MODEL_NAME, generate_trace
 from harness.json_lines import Json, append_line
 from harness.programs import DEFAULT_BINARY, run_program
@@ -36,11 +39,37 @@ REPETITION_THREAD_COUNT = 16
 MAX_PACS_ASSOCIATION_COUNT = 256
 
 
+def read_findings(container: pydicom.Dataset) -> dict[str, bool]:
+    findings: dict[str, bool] = {}
+    for item in (each for each in container.ContentSequence if each.ValueType == "CONTAINER"):
+        if item.ConceptNameCodeSequence[0].CodeMeaning != "Measurement Group":
+            findings |= read_findings(item)
+        elif "Result" in (group := parse_content(item)):
+            findings[group["Finding"]] = group["Result"] == "Positive"
+    return findings
+
+
+def read_study_attributes(dataset: pydicom.Dataset) -> dict[str, str]:
+    return {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
+
+
+def read_overlay(dataset: pydicom.Dataset) -> Json:
+    return {
+        "source_uid": str(dataset.SourceImageSequence[0].ReferencedSOPInstanceUID),
+        "study": read_study_attributes(dataset),
+        "overlay_uid": str(dataset.SOPInstanceUID),
+        "comments": str(dataset.ImageComments),
+        "pixel_digest": hashlib.sha256(dataset.PixelData).hexdigest(),
+        "end_time_s": time.time(),
+    }
+
+
 def read_report(contents: bytes) -> Json:
     """Returns one received copy, with a `body` like an HTTP response."""
     dataset, items = parse_report(contents)
     body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
     body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
+    body |= {"findings": read_findings(dataset)}
     body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
     body["predecessor_uids"] = [
         str(instance.ReferencedSOPInstanceUID)
@@ -48,16 +77,19 @@ def read_report(contents: bytes) -> Json:
         for series in study.ReferencedSeriesSequence
         for instance in series.ReferencedSOPSequence
     ]
-    study = {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
+    study = read_study_attributes(dataset)
     return {"source_uid": str(items["Source of Measurement"]), "study": study, "body": body, "end_time_s": time.time()}
 
 
 @contextlib.contextmanager
 def run_pacs(options: argparse.Namespace) -> Iterator[dict[str, str]]:
-    """Adds each received report to the record. Yields the growing map from a patient's name to the request id."""
+    """Records each received report and overlay. Yields the growing map from a patient's name to the request id."""
     request_ids: dict[str, str] = {}
 
     def handle_store(event: pynetdicom.events.Event) -> int:
+        if event.request.AffectedSOPClassUID == pydicom.uid.SecondaryCaptureImageStorage:
+            append_line(options.record / "overlays.jsonl", read_overlay(event.dataset))
+            return 0
         append_line(options.record / "reports.jsonl", report := read_report(event.encoded_dataset()))
         request_ids[report["study"]["PatientName"]] = report["body"]["request_id"]
         time.sleep(options.pacs_delay_s)
@@ -131,6 +163,11 @@ def record_activation(options: argparse.Namespace) -> None:
     raise SystemExit("\n".join(activation["errors"]))
 
 
+def record_usage(options: argparse.Namespace) -> None:
+    output = run_program(options.binary, "usage", "--cluster", options.cluster, "--json")
+    (options.record / "usage.json").write_text(output)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--record", type=Path, required=True, help="the output directory")
@@ -138,10 +175,15 @@ def main() -> None:
     publish = commands.add_parser("publish")
     publish.set_defaults(run_command=record_activation)
     publish.add_argument(
-        "model", type=Path, help=f"compiled with --name {MODEL_NAME}; the first with --input-range 0,1"
+        "model",
+        type=Path,
+        help=f"compiled with --name {MODEL_NAME}, --thresholds and --heat-maps; the first with --input-range 0,1",
     )
-    publish.add_argument("--cluster", type=Path, required=True)
-    publish.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
+    usage = commands.add_parser("usage")
+    usage.set_defaults(run_command=record_usage)
+    for command in (publish, usage):
+        command.add_argument("--cluster", type=Path, required=True)
+        command.add_argument("--binary", type=Path, default=DEFAULT_BINARY)
     load = commands.add_parser("load", description="The gateways' spools must hold no scan of an earlier run.")
     load.set_defaults(run_command=record_load)
     load.add_argument("--gateway", nargs=2, action="append", required=True, metavar=("URL", "DICOM_PORT"))

@@ -52,11 +52,21 @@ class Evidence:
     fingerprints: npt.NDArray[np.void]
 
 
-def prepare_inputs(binary: Path, onnx_path: Path, calibration_directory: Path, directory: Path) -> Inputs:
+def prepare_inputs(
+    binary: Path, onnx_path: Path, calibration_directory: Path, directory: Path, *compile_flags: str
+) -> Inputs:
     directory.mkdir(parents=True)
     models = [directory / "first.twm", directory / "second.twm"]
     for model, input_range in zip(models, ["0,1", "0,0.9"], strict=True):
-        arguments = ["--calibration", calibration_directory, "--input-range", input_range, "--output", model]
+        arguments = [
+            "--calibration",
+            calibration_directory,
+            "--input-range",
+            input_range,
+            "--output",
+            model,
+            *compile_flags,
+        ]
         run_program(
             binary, "model", "compile", onnx_path, "--name", MODEL_NAME, "--output-activation=softmax", *arguments
         )

@@ -13,6 +13,7 @@ from harness.cluster import get_server_names
 from harness.faults.checker import Checker, find_duplicates
 from harness.faults.evidence import FINGERPRINT_TYPE, Evidence
 from harness.json_lines import Json
+from harness.promises.accounting import AccountingChecker
 from harness.promises.evidence import (
     ACKNOWLEDGEMENT_STATUSES,
     RETRY_STATUSES,
@@ -27,7 +28,7 @@ from harness.promises.evidence import (
     read_record,
 )
 from harness.promises.failover import RECOVERY_TIMEOUT_S, FailoverChecker
-from harness.promises.identifiers import count_identifiers, get_pixel_index, get_study_attributes
+from harness.promises.identifiers import count_identifiers, get_instance_uid, get_pixel_index, get_study_attributes
 from harness.promises.scans import (
     DICOM_INTERFACES,
     PINNED_INTERFACES,
@@ -40,6 +41,8 @@ from harness.promises.timeline import Interval, Timeline
 
 TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
 RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
+REPORT_KEYS = ("scores", "findings")
+RESULT_KEYS = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
 FINAL_STATUSES = {
     "submit": ACKNOWLEDGEMENT_STATUSES,
     "poll": (200,),
@@ -48,6 +51,9 @@ FINAL_STATUSES = {
     "truncated": (400,),
     "wrong_token": (401,),
     "filtered": ("B006",),
+    "submit_copy": (200, 202),
+    "erase": (200,),
+    "poll_erased": (404,),
 }
 
 
@@ -59,6 +65,13 @@ def is_tensor_timeout(scan: Scan, exchange: Json) -> bool:
 
 def has_tensor_timeout(scan: Scan) -> bool:
     return any(is_tensor_timeout(scan, exchange) for exchange in scan.exchanges)
+
+
+def list_overlay_lines(result: Json) -> set[str]:
+    """Returns lines that the overlay of `result` has in Image Comments."""
+    calls = {label: "positive  " if is_positive else "negative  " for label, is_positive in result["findings"].items()}
+    lines = {f"{label}: {calls.get(label, '')}{score:.3f}" for label, score in result["scores"].items()}
+    return lines | {f"Version: {result['model_version']}"}
 
 
 @dataclasses.dataclass
@@ -77,12 +90,14 @@ class PromiseChecker:
         for scan in self.record.scans:
             tensors = [tensor for exchange in scan.exchanges for tensor in exchange["body"].get("outputs", [])]
             for body in (result["body"] for result in scan.list_results()):
-                keys = ["scores"] if "report_uid" in body else ["logits_fixed_point", "logits", "scores"]
+                keys = REPORT_KEYS if "report_uid" in body else RESULT_KEYS
                 expected = self.references.get((body["model_version"], scan.index))
                 if expected is None or any(body.get(key) != expected[key] for key in keys):
                     yield f"scan {scan.index} has the result {body}, expected {expected}"
                     continue
                 values = {"logits": expected["logits"], "scores": list(expected["scores"].values())}
+                values["findings"] = [expected["findings"].get(label, False) for label in expected["scores"]]
+                values["heat_maps"] = np.ravel(list(expected["heat_maps"].values()))
                 for tensor in tensors:
                     if not np.array_equal(np.float32(tensor["data"]), np.float32(values[tensor["name"]])):
                         yield f"scan {scan.index} has the output tensor {tensor}, expected {values}"
@@ -177,6 +192,24 @@ class PromiseChecker:
             for report in scan.reports:
                 if report["study"] != (expected := get_study_attributes(scan.index)):
                     yield f"the report of scan {scan.index} has {report['study']}, expected {expected}"
+
+    def check_overlays(self) -> Iterator[str]:
+        """A report comes with one overlay, which belongs to the scan and states its result."""
+        for scan in self.record.scans:
+            count = len({(overlay["overlay_uid"], overlay["pixel_digest"]) for overlay in scan.overlays})
+            if count > len(scan.reports[:1]) or (scan.reports and not count and not scan.correction):
+                yield f"scan {scan.index} has {len(scan.reports)} reports and {count} different overlays"
+            for overlay, report in itertools.product(scan.overlays, scan.reports[:1]):
+                source = (get_instance_uid(scan.index), get_study_attributes(scan.index))
+                missing_lines = list_overlay_lines(report["body"]) - set(overlay["comments"].splitlines())
+                if (overlay["source_uid"], overlay["study"]) != source or missing_lines:
+                    yield f"scan {scan.index} has the overlay {overlay}, and the report {report}"
+
+    def check_flood(self) -> Iterator[str]:
+        """Each scan has a result that `twinfer load` has verified, or an explicit refusal."""
+        for line in self.record.flood:
+            if line["status"] != "refused" and not line.get("matches_reference"):
+                yield f"a scan of the flood has the outcome {line}"
 
     def check_one_version(self) -> Iterator[str]:
         for scan in self.record.scans:
@@ -319,7 +352,7 @@ class PromiseChecker:
     def find_violations(self) -> dict[str, list[str]]:
         checks = {
             name.removeprefix("check_"): getattr(checker, name)
-            for checker in (self, self.failover)
+            for checker in (self, self.failover, AccountingChecker(self.record, self.nodes))
             for name in vars(type(checker))
             if name.startswith("check_")
         }
@@ -344,6 +377,9 @@ class PromiseChecker:
             "correction_count": sum(scan.correction is not None for scan in scans),
             "withdrawn_report_count": sum(scan.correction is not None and not scan.reports for scan in scans),
             "report_count": sum(len(scan.reports[:1]) for scan in scans),
+            "overlay_count": sum(len(scan.overlays[:1]) for scan in scans),
+            "flood_outcome_counts": Counter(line["status"] for line in self.record.flood),
+            "usage_request_counts": AccountingChecker(self.record, self.nodes).count_requests_by_hospital(),
             "tensor_timeout_count": sum(map(has_tensor_timeout, scans)),
             "repeated_report_count": sum(len(scan.reports[1:]) for scan in scans),
             "latency_p50_p99_max_s": np.percentile(latencies_s or [np.nan], [50, 99, 100]).round(2).tolist(),

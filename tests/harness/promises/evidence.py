@@ -41,6 +41,7 @@ class Scan:
     arrival_time_s: float
     exchanges: list[Json]  # In the order of their times.
     reports: list[Json]
+    overlays: list[Json]
     correction: "Scan | None" = None
 
     def list_responses(self) -> list[Json]:
@@ -57,12 +58,18 @@ class Scan:
     def list_acknowledgements(self) -> list[Json]:
         return list(filter(is_acknowledgement, self.exchanges))
 
+    def find_copy_request_id(self) -> str | None:
+        """Returns the id of the copy that the client submitted in order to erase it."""
+        return next(filter(None, (exchange["body"].get("copy_request_id") for exchange in self.exchanges)), None)
+
 
 @dataclasses.dataclass
 class Record:
     scans: list[Scan]
-    unmatched_reports: list[Json]
+    unmatched_reports: list[Json]  # Includes overlays.
     activations: list[Json]
+    usage: list[Json]  # The rows of `twinfer usage`.
+    flood: list[Json]  # The history of a `twinfer load` whose hospitals have no gateway.
     repetition_time_s: float  # Infinite if the recorder ended before the repetition.
 
 
@@ -86,7 +93,9 @@ def read_lines(path: Path) -> list[Json]:
 
 
 def read_record(directory: Path) -> Record:
-    exchanges, reports = defaultdict(list), defaultdict(list)
+    exchanges, reports, overlays = defaultdict(list), defaultdict(list), defaultdict(list)
+    for overlay in read_lines(directory / "overlays.jsonl"):
+        overlays[overlay["study"]["PatientName"]].append(overlay)
     for exchange in read_lines(directory / "exchanges.jsonl"):
         exchanges[exchange["scan_index"]].append(exchange)
     for report in sorted(read_lines(directory / "reports.jsonl"), key=lambda report: report["end_time_s"]):
@@ -95,17 +104,22 @@ def read_record(directory: Path) -> Record:
     for arrival in sorted(read_lines(directory / "arrivals.jsonl"), key=lambda arrival: arrival["scan_index"]):
         index = arrival["scan_index"]
         copies = reports.pop(get_instance_uid(index), [])
-        scan = scans[index] = Scan(index, arrival["gateway_index"], arrival["time_s"], exchanges[index], copies)
+        name = get_study_attributes(index)["PatientName"]
+        scan = scans[index] = Scan(
+            index, arrival["gateway_index"], arrival["time_s"], exchanges[index], copies, overlays.pop(name, [])
+        )
         if original := scans.get(index - CORRECTION_OFFSET):
-            name, original.correction = get_study_attributes(index)["PatientName"], scan
+            original.correction = scan
             scan.reports = [report for report in original.reports if report["study"]["PatientName"] == name]
             original.reports = [report for report in original.reports if report not in scan.reports]
     if not exchanges:
         raise SystemExit(f"{directory} contains no exchange")
     return Record(
         list(scans.values()),
-        [report for copies in reports.values() for report in copies],
+        [report for copies in [*reports.values(), *overlays.values()] for report in copies],
         read_lines(directory / "activations.jsonl"),
+        [row for line in read_lines(directory / "usage.json") for row in line["usage"]],
+        read_lines(directory / "flood.jsonl"),
         min((line["start_time_s"] for line in read_lines(directory / "repetition.jsonl")), default=math.inf),
     )
 
