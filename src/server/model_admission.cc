@@ -4,6 +4,15 @@
 
 namespace twinfer::server {
 
+pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
+  pipeline::Options options;
+  options.early_send = config.overlaps.early_send;
+  options.tiling = config.overlaps.tiling;
+  options.interleaving = config.overlaps.interleaving;
+  options.tile_element_count = static_cast<uint32_t>(config.tile_element_count);
+  return options;
+}
+
 model_store::ModelCheck create_model_check(const config::ServerConfig& config, const pipeline::Options& options,
                                            const supply::GenerationParameters& parameters, size_t worker_count) {
   const size_t source_bytes = get_mode(config.node.cluster) == protocol::Mode::kPair

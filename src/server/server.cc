@@ -18,15 +18,6 @@ constexpr size_t kMemoryPerShareByte = 6;
 // Of `link_rate_mbit_s`, for uploads and copies of shares while scans run. They may use the same network interface.
 constexpr double kShareTransferFraction = 0.125;
 
-pipeline::Options get_pipeline_options(const config::ServerConfig& config) {
-  pipeline::Options options;
-  options.early_send = config.overlaps.early_send;
-  options.tiling = config.overlaps.tiling;
-  options.interleaving = config.overlaps.interleaving;
-  options.tile_element_count = static_cast<uint32_t>(config.tile_element_count);
-  return options;
-}
-
 // The handshake's known answer ignores this choice, which its options name.
 supply::GenerationParameters select_generation_parameters(const config::ServerConfig& config,
                                                           const ServerResources& resources) {

@@ -18,7 +18,7 @@ Simulation::Simulation(Scenario scenario)
     : scenario_(std::move(scenario)),
       environment_(scenario_.seed),
       cluster_(environment_, scenario_),
-      vendor_(environment_, scenario_, cluster_.get_config().pairs) {
+      vendor_(environment_, scenario_, cluster_.get_servers().front().config) {
   vendor_.release_version(false);
   for (size_t index = 0; index < scenario_.hospital_count; ++index) {
     hospitals_.emplace_back(environment_, fmt::format("hospital{}", index), vendor_, cluster_.get_config().pairs);

@@ -3,11 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "model/testing/test_models.h"
+#include "server/model_admission.h"
+#include "server/testing/pair_harness.h"
 
 namespace twinfer::simulation {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
+constexpr size_t kMaxModelDrawCount = 3;
 
 model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
   if (kind == ModelKind::kScaledResNet) {
@@ -24,14 +27,38 @@ model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
 
 }  // namespace
 
-Vendor::Vendor(Environment& environment, const Scenario& scenario, const std::vector<config::PairEntry>& pairs)
+Vendor::Vendor(Environment& environment, const Scenario& scenario, const config::ServerConfig& server_config)
     : environment_(environment),
-      model_kind_(scenario.model_kind),
+      scenario_(scenario),
+      server_config_(server_config),
       process_(environment, identity_),
-      publisher_(process_.loop, process_.network, pairs, identity_.organisation, signer_, verifier_) {}
+      publisher_(process_.loop, process_.network, server_config.node.cluster.pairs, identity_.organisation, signer_,
+                 verifier_) {}
+
+// Servers must refuse a version that does not fit beside the first one.
+bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
+  const pipeline::Options options = server::get_pipeline_options(server_config_);
+  model_store::ServedModels models;
+  const std::array<model::ModelShare, 2> shares = *model::share_model(model, Seed{});
+  for (const model::ModelShare* share : {&versions_.front().shares.front(), &shares.front()}) {
+    models.push_back(*model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
+                                                       server::get_mode(server_config_.node.cluster),
+                                                       {options, SIZE_MAX, server_config_.node.cluster.link}));
+  }
+  return !server::create_model_check(server_config_, options, server::testing::get_test_generation_parameters(),
+                                     scenario_.worker_thread_count)(models)
+              .is_ok();
+}
 
 void Vendor::release_version(bool retires_first_version) {
-  const model::CompiledModel compiled = build_model(model_kind_, environment_.generator.draw_seed());
+  const auto draw_model = [this] { return build_model(scenario_.model_kind, environment_.generator.draw_seed()); };
+  model::CompiledModel compiled = draw_model();
+  // The last draw is published in any case, so servers that refuse many models still violate a promise.
+  if (scenario_.model_kind == ModelKind::kRandom && !versions_.empty()) {
+    for (size_t draw_count = 1; draw_count < kMaxModelDrawCount && exceeds_memory_limit(compiled); ++draw_count) {
+      compiled = draw_model();
+    }
+  }
   versions_.push_back({*model::share_model(compiled, process_.random.generate_seed()),
                        *model::Evaluator::create(compiled.manifest.program, compiled.parameters)});
   environment_.checker.add_public_description(versions_.back().get_description().description);

@@ -18,7 +18,7 @@ struct Version {
 
 class Vendor {
  public:
-  Vendor(Environment& environment, const Scenario& scenario, const std::vector<config::PairEntry>& pairs);
+  Vendor(Environment& environment, const Scenario& scenario, const config::ServerConfig& server_config);
 
   // Creates the next version, with other weights, and rolls it out.
   void release_version(bool retires_first_version);
@@ -30,13 +30,15 @@ class Vendor {
   const Version* find_version(ModelVersionId version_id) const;
 
  private:
+  bool exceeds_memory_limit(const model::CompiledModel& model) const;
   void publish_version();
   void change_version(model::RecordKind kind, const Version& version, Task on_confirmed);
   void handle_report(const Result<client::ServerReport>& report, Task on_confirmed);
   void finish_rollout();
 
   Environment& environment_;
-  ModelKind model_kind_;
+  const Scenario& scenario_;
+  const config::ServerConfig& server_config_;
   identity::Identity identity_{identity::Role::kVendor, "vendor", "vendor"};
   identity::testing::FakeSigner signer_{identity_};
   identity::testing::FakeSignatureVerifier verifier_;
