@@ -96,12 +96,16 @@ void WireRecorder::record_peer_message(const Direction& direction, const transpo
     }
     return;
   }
-  if (!message.payload.empty()) {
-    TWINFER_CHECK(has_parity_tag(message));  // A parity message is the XOR of recorded frames.
+  if (data_connection_indices_.contains(direction.connection_index)) {
+    // A loss probe, or a parity message, which is the XOR of recorded frames.
+    TWINFER_CHECK((message.header.empty() && message.payload.empty()) || has_parity_tag(message));
     return;
   }
+  TWINFER_CHECK(message.payload.empty());
   const auto control = message.parse_header<wire::PeerMessage>();
-  if (control->has_proposal()) {
+  if (control->has_join()) {
+    data_connection_indices_.insert(direction.connection_index);
+  } else if (control->has_proposal()) {
     write_event(direction, "proposal", describe_proposal(control->proposal()));
   } else if (control->has_bundle_order()) {
     write_event(direction, "leader_order",

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "pipeline/frame.h"
@@ -47,6 +48,7 @@ class WireRecorder {
   std::ofstream events_;
   std::ofstream fingerprints_;
   uint64_t event_count_ = 0;
+  std::set<uint64_t> data_connection_indices_;
   std::map<std::string, uint64_t> first_event_indices_;  // Of each flow and each half of a bundle.
 };
 

@@ -1,5 +1,8 @@
 // A TLS-terminating relay that records a local cluster's messages. It holds every key of that cluster, and presents
 // to each side the certificate of the other. It forwards only to loopback ports.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include <CLI/CLI.hpp>
 #include <list>
 
@@ -175,5 +178,6 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--replace-bundle", options.replaced_bundle_index, "Replace this bundle's contents with the first's");
   app.add_flag("--flip-masked-weight-bit", options.flips_masked_weight_bit, "Flip one bit of the follower's F");
   CLI11_PARSE(app, argc, argv);
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("wire_tap"));  // The harness reads only one line of stdout.
   twinfer::faults::WireTap(options).run_routes();
 }
