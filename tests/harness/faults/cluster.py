@@ -53,7 +53,8 @@ class FaultCluster(Cluster):
         return version
 
     def start_process(self, *command: object) -> subprocess.Popen[str]:
-        process = subprocess.Popen([str(part) for part in command], stdout=subprocess.PIPE, text=True)
+        """Linux can divide the CPU among sessions, so each process gets its own, as each node does."""
+        process = subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True, start_new_session=True)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
         return process
