@@ -10,6 +10,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Gates without a dealer](ot-gates.md)
 - [Guard bits in the gates](guard-bits-in-gates.md)
 - [Short gates](short-gates.md)
+- [One cost model for gates and widths](cost-model.md)
+- [Parallel branches waited for each other](parallel-branches.md)
 - [Triples from ring-LWE](lattice-triples.md)
 - [Generation as jobs of the engine](generation-jobs.md)
 - [Review of the dealer-free mode](two-party-review.md)

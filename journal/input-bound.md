@@ -11,7 +11,7 @@ have to open its result, and no error may depend on a share.
 |---|---|---|---|
 | **Take 9 bits of each share, and extend them** | 1 | -256 to 510 | Chosen |
 | The same, with the selection's extension of `x - 1` | 1 | -255 to 511 | The two modes would differ |
-| Reduce exactly modulo 256, with a full carry | 3 | 0 to 255 | Two more flights, to save one or two bits of one ring |
+| Reduce exactly modulo 256, with a full carry | 3 | 0 to 255 | Two more flights, to save one or two bits of one ring. [Later chosen](cost-model.md) for narrow pools, in one more flight |
 | Clamp with a requantize gate | 3 | Unbounded: the gate has a domain too | Wrong |
 
 The extend gate ignores the bits above its input ring, so it needs no new protocol. `model::get_enforced_range()` states

@@ -20,7 +20,7 @@ virtual clock (*simulated*).
 | Truncation that depends on masks | Up to -13 MB (formula) | Not deterministic |
 | A fourth level; merging a word with `E` | -1 MB each (formula) | 13 or more flights each |
 | Hashing activations online | -5 MB (formula) | No Beaver triples |
-| Short requantize gates, with each field as one digit | 393 bits instead of 221 in one level less; four of them save 4 flights for 1.3 MB (run) | [Built and reverted](short-gates.md) |
+| Short requantize gates, with each field as one digit | 393 bits instead of 221 in one level less; four of them save 4 flights for 1.3 MB (run) | [Built, with smaller digits](short-gates.md) |
 
 The C++ gates have the prototype's costs to the bit: 31, 107, 64 and 19 bits and 53 OTs for the documented requantize
 gate. The prototype had 85 flights and 38.2 MB; the [input bound](input-bound.md) is the difference.

@@ -1,13 +1,32 @@
 # Short gates
 
-Built in commit bd937b0, which this page describes, and reverted. Seed 1839 of the simulator failed with it: the larger bundles
-made two versions of a random model need 4.65 MB, so servers with 4 MiB refused the second. The refusal is correct, but keeping
-the gates would have meant raising that scenario's limit, after another test had already been replaced for them. They also move
-ResNet-18 away from its target for bytes. Restore the commit if latency matters more, and decide on both tests then.
+An idle pair's latency is mostly flights, at 15 ms each. A gate can skip the level that joins its digits, for more bits. In a small
+layer those take less time than the flight. [The cost model](cost-model.md) decides where.
 
-An idle pair's latency is mostly flights, at 15 ms each. A requantize gate can skip the level that joins its digits, for
-about twice the bits: 418 instead of 227 at the documented widths, with 36 OTs instead of 55. In a small layer those bits
-take less time than the flight.
+## The present gate
+
+| Requantize 28 to 28, shift 12, 10 activation bits, with a guard bit | Bits | OTs | Stored bits of the late side |
+|---|---|---|---|
+| Three levels | 227 | 51 | 412 |
+| First version: each field is one digit | 418 | 36 | 792 |
+| **Digits of rising width, joined by Horner's rule in the same formula** | 320 | 36 | 596 |
+
+A formula evaluates the right operand of each product once more, so one long digit is quadratic in its width. A script that
+counts a formula's bits searched all splits into at most five digits. A 12-bit carry takes 77 bits with the digits 4, 3 and 5.
+Products of the propagate bits from the top gave exactly the same minima, but need a merge of products in the evaluator.
+
+The halved extra cost lets 32-bit layers take the gate, and the pads stay far below 32 bits. Truncate, reduce and rectify have
+the form too. The first build of it gave wrong carries: an upper digit's `carry` is arbitrary while it propagates, which the
+two-level join allows and Horner's rule does not. The exactness tests caught that at once.
+
+Seed 1839 of the simulator, whose servers hold two versions in 4 MiB, failed again even with the smaller gate. Its limit is
+unchanged. An instruction of a compiled circuit now has 20 bytes instead of 32, and the account of a gate counts its OTs' real
+sizes instead of their maximum. The test that compares the account with the allocator is unchanged too.
+
+# The first version
+
+Built in commit bd937b0 and reverted: two versions of seed 1839's model needed 4.65 MB, and ResNet-18 moved away from its target
+for bytes.
 
 ## The rule
 
