@@ -60,6 +60,7 @@ Four pairs at 12 scans/s have 11 to spare, which serve 260 requests in 24 s. The
   others' p99 was 3.26 s. The new scan now counts too. In the model that gives 2.45 instead of 2.48 s, and with dealers 2.20 instead of 2.27 s, at the same throughput.
 - **A cold pair can assume that four scans fill its spare capacity.** Without dealers that is 235 MB/s, and the estimate falls only while scans wait. It raised the
   others' p99 to 2.65 s. Capped at `link_rate_mbit_s`, it gives 2.38 s.
+- **Ties between equal pairs do not matter.** Every client dropped the lowest id from its subset, and in one of 20 seeds a pair got no scan for 70 s. Ties are now random.
 
 ## Replaced tests
 

@@ -30,13 +30,16 @@ std::vector<Duration> compute_costs(const std::vector<PairState>& pairs) {
 }  // namespace
 
 std::optional<size_t> find_costliest_pair(const std::vector<PairState>& pairs,
-                                          const std::function<bool(size_t index)>& is_removable) {
+                                          const std::function<bool(size_t index)>& is_removable, RandomSource& random) {
   const std::vector<Duration> costs = compute_costs(pairs);
   const auto get_rank = [&](size_t index) {
     return std::pair(!is_admitted(decide_admission(pairs[index].load.value_or(PairLoad()), {})), costs[index]);
   };
   std::optional<size_t> costliest;
-  for (size_t index = 0; index < pairs.size(); ++index) {
+  // On an idle fleet all pairs tie, and a fixed order would drop the same ones from every client's subset.
+  const size_t start_index = static_cast<uint32_t>(random.generate_uint64());
+  for (size_t offset = 0; offset < pairs.size(); ++offset) {
+    const size_t index = (start_index + offset) % pairs.size();
     if (is_removable(index) && (!costliest || get_rank(index) > get_rank(*costliest))) {
       costliest = index;
     }

@@ -32,7 +32,7 @@ struct PairState {
 inline size_t get_subset_size(size_t request_count) { return kMinSubsetSize + request_count / kRequestsPerExtraPair; }
 // The index of the pair that should leave the subset first: one that would admit no scan, or else the slowest.
 std::optional<size_t> find_costliest_pair(const std::vector<PairState>& pairs,
-                                          const std::function<bool(size_t index)>& is_removable);
+                                          const std::function<bool(size_t index)>& is_removable, RandomSource& random);
 
 class Router {
  public:

@@ -153,11 +153,27 @@ TEST_F(RouterTest, StalledBulkAttemptIsADemandAtTheOtherPairs) {
 
 TEST(SubsetTest, PairWithoutCapacityLeavesBeforeASlowOne) {
   std::vector<PairState> pairs(3, {.load = kIdleLoad});
+  twinfer::testing::SeededRandom random(1);
   pairs[0].load->penalty = 2s;
   pairs[1].load->add_scans(16);
   pairs[1].load->backlog = 0s;
-  EXPECT_EQ(find_costliest_pair(pairs, [](size_t) { return true; }), 1);
-  EXPECT_EQ(find_costliest_pair(pairs, [](size_t index) { return index != 1; }), 0);
+  EXPECT_EQ(find_costliest_pair(
+                pairs, [](size_t) { return true; }, random),
+            1);
+  EXPECT_EQ(find_costliest_pair(
+                pairs, [](size_t index) { return index != 1; }, random),
+            0);
+}
+
+TEST(SubsetTest, EachOfEqualPairsCanLeave) {
+  const std::vector<PairState> pairs(4, {.load = kIdleLoad});
+  twinfer::testing::SeededRandom random(1);
+  std::set<std::optional<size_t>> indices;
+  for (int count = 0; count < 100; ++count) {
+    indices.insert(find_costliest_pair(
+        pairs, [](size_t) { return true; }, random));
+  }
+  EXPECT_EQ(indices.size(), pairs.size());
 }
 
 }  // namespace

@@ -176,7 +176,7 @@ PairChannel* PairPool::find_costliest_idle_channel() const {
            std::ranges::none_of(retained_version_ids_,
                                 [&](ModelVersionId id) { return channels[index]->has_loaded_version(id); });
   };
-  const std::optional<size_t> index = admission::find_costliest_pair(states, is_removable);
+  const std::optional<size_t> index = admission::find_costliest_pair(states, is_removable, random_);
   return index ? channels[*index] : nullptr;
 }
 

@@ -164,8 +164,8 @@ class FleetModel {
       if (model.now_ >= rotation_time && size < model.pairs_.size()) {
         rotation_time = model.now_ + kSubsetRotationInterval;
         const std::vector<PairState> states = list_pairs(get_version_id(model.get_active_version()));
-        if (const auto costliest =
-                find_costliest_pair(states, [&](size_t i) { return !used_ids.contains(states[i].id); })) {
+        if (const auto costliest = find_costliest_pair(
+                states, [&](size_t i) { return !used_ids.contains(states[i].id); }, model.random_)) {
           subset.erase(states[*costliest].id);
         }
       }
