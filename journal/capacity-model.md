@@ -98,3 +98,20 @@ Zen 3 (0.187 and 0.122 s), so `--core-speed` now names that core.
   `iperf3`. [Another run](background-traffic.md) saw 0.5 to 2.5 Gbit/s from a dealer, depending on the machines.
 - **One mask per scan: the model.** It has one kind of pair and no loss. Five of 64 pairs had 56 of the 82 late scans, and
   the other 26 are about 0.8% of the rest. Even the slowest path seen, 550 Mbit/s, plans 0.50 scans/s where 0.31 missed.
+
+## Both modes
+
+An OT takes 6.5 ns on a Zen 5 core with the L3 cache to itself and 18 ns or more on a Zen 3, while the online work differs by a factor
+of 1.3. One `--core-speed` cannot cover both, so `--ot-ns` is an input. The rows of the EPYC are from
+[the cost model's runs](cost-model.md#measured), which also have the idle latencies. All predictions have the default `--core-speed`.
+
+| Predicted / measured | Server CPU, s | Capacity | MB | p99, s |
+|---|---|---|---|---|
+| ResNet-18 with dealers, EPYC | 0.176 / 0.208 | 6.62 / 6.81 | 17.0 / 17.1 | 3 / 2.45 at 5.3 scans/s |
+| Fine-tuned, with dealers, EPYC | 0.216 / 0.318 | | 20.3 / 20.5 | 3 / 3.69 to 5.13 at 4.2 scans/s |
+| ResNet-18 without dealers, 2 cores of a Zen 5 with a load average of 80, `--ot-ns 9` | 1.51 / 2.15 | 1.34 / 1.23 | 47.2 / 47.4 | 3 / 2.39 at 1.06 scans/s, for 25 s |
+| ResNet-18 without dealers, EPYC beside two busy clusters, `--ot-ns 9` | 1.50 / 3.9 to 4.3 | 2.39 / 0.9 to 1.1 | 47.2 / 47.4 | |
+
+The last two rows correspond to 15 and about 32 ns per OT. The default became 11 after them, which predicts 1.73 s and a capacity of
+1.15 for the third row, so that agreement is a fit. The model does not count the second product of a 32-bit ring, which is the likely
+error of the second row.
