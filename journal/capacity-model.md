@@ -113,5 +113,5 @@ of 1.3. One `--core-speed` cannot cover both, so `--ot-ns` is an input. The rows
 | ResNet-18 without dealers, EPYC beside two busy clusters, `--ot-ns 9` | 1.50 / 3.9 to 4.3 | 2.39 / 0.9 to 1.1 | 47.2 / 47.4 | |
 
 The last two rows correspond to 15 and about 32 ns per OT. The default became 11 after them, which predicts 1.73 s and a capacity of
-1.15 for the third row, so that agreement is a fit. The model does not count the second product of a 32-bit ring, which is the likely
+1.17 for the third row, so that agreement is a fit. The model does not count the second product of a 32-bit ring, which is the likely
 error of the second row.
