@@ -112,6 +112,9 @@ add_mutant(reused_tile_secret CrashInEvery "single use" supply/two_party_source/
            "writer_(mask_->writer, random)" "writer_(mask_->writer, ${constant_random})")
 add_mutant(unchecked_ots seeds "single use" supply/two_party_source/two_party_source.cc
            "order.pads == Progress::kComplete" "order.pads != Progress::kWaiting")
+# This second protection would abort the mutant before the checker sees the violation.
+twinfer_add_mutated_source(unchecked_pads.cc protocol/pair_bundle.cc "has_checked_pads = false" "has_checked_pads = true")
+target_sources(mutant_unchecked_ots PRIVATE unchecked_pads.cc)
 add_mutant(uncounted_check DeviationEnds "private" supply/two_party_source/two_party_source.cc "ot_job_->has_failed_check()" "false")
 add_mutant(forgotten_checks DeviationEnds "private" server/server.cc "failed_checks.size()" "0")
 

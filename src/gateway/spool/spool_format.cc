@@ -44,8 +44,8 @@ constexpr const char* kFormat2Schema[] = {
 constexpr const char* kFormat3Schema[] = {
     "CREATE TABLE identifiers (digest BYTEA, id BYTEA, PRIMARY KEY (digest, id))",
     "CREATE INDEX identifiers_by_id ON identifiers (id)",
-    "CREATE TABLE exclusions (id BYTEA PRIMARY KEY, number BIGINT NOT NULL, time_us BIGINT NOT NULL, "
-    "record BYTEA NOT NULL)",
+    ("CREATE TABLE exclusions (id BYTEA PRIMARY KEY, number BIGINT NOT NULL, time_us BIGINT NOT NULL, "
+     "record BYTEA NOT NULL)"),
     "CREATE INDEX exclusions_by_number ON exclusions (number)",
     "CREATE INDEX exclusions_by_time ON exclusions (time_us)",
     "CREATE TABLE previews (request_id BYTEA PRIMARY KEY, preview BYTEA NOT NULL)",
