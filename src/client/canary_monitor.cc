@@ -8,7 +8,7 @@
 namespace twinfer::client {
 namespace {
 
-constexpr Duration kCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kCanaryCheckInterval = std::chrono::milliseconds(100);
 // Canaries that could not be sent are made up only to this number.
 constexpr double kMaxDueCanaryCount = 2;
 
@@ -106,7 +106,7 @@ void CanaryMonitor::run_periodic_checks() {
   if (due_canary_count_ >= 1 || loop_.get_time() - last_canary_time_ >= kMaxInterval) {
     send_regular_canary();
   }
-  loop_.post_after(kCheckInterval, lifetime_.bind_callback([this] { run_periodic_checks(); }));
+  loop_.post_after(kCanaryCheckInterval, lifetime_.bind_callback([this] { run_periodic_checks(); }));
 }
 
 void CanaryMonitor::send_regular_canary() {

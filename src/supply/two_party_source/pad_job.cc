@@ -9,10 +9,10 @@ using protocol::get_other_role;
 using protocol::Role;
 
 // A unit index is iteration_index * max_segment_count + segment_index. A role skips the units that its direction lacks.
-enum Stage : uint32_t {
+enum PadStage : uint32_t {
   kWriteSegment,
   kReadSegment,
-  kJoin,  // Does nothing. Its dependents wait for many tasks through one edge each.
+  kJoinSegments,  // Does nothing. Its dependents wait for many tasks through one edge each.
   kWriteQuery,
   kAnswerQuery,
   kVerifyAnswer,
@@ -50,12 +50,12 @@ pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
                                 all_written,
                                 {index < counts[0] ? segment_bytes : 0, index < counts[1] ? segment_bytes : 0}}));
     }
-    all_written = {description.add_task({kJoin, first_unit, writes})};
+    all_written = {description.add_task({kJoinSegments, first_unit, writes})};
     std::vector<JobTaskIndex> reads;
     for (uint32_t index = 0; index < writes.size(); ++index) {
       reads.push_back(description.add_task({kReadSegment, first_unit + index, all_read, {}, writes[index]}));
     }
-    all_read = {description.add_task({kJoin, first_unit, reads})};
+    all_read = {description.add_task({kJoinSegments, first_unit, reads})};
 
     verified.push_back(all_read[0]);
     const JobTaskIndex query = description.add_task(
@@ -102,7 +102,7 @@ Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBy
   const size_t segment_index = task.unit_index % plan_->parameters.max_segment_count;
   const bool is_sending = segment_index < get_segment_count(*plan_, role_, iteration_index);
   const bool is_receiving = segment_index < get_segment_count(*plan_, get_other_role(role_), iteration_index);
-  switch (static_cast<Stage>(task.stage_index)) {
+  switch (static_cast<PadStage>(task.stage_index)) {
     case kWriteSegment:
       if (is_sending) {
         sender_.write_segment(iteration_index, segment_index, message, sinks_.store_sender_batch);
@@ -112,7 +112,7 @@ Status PadJob::run_task(const pipeline::JobTask& task, Bytes received, MutableBy
       return is_receiving
                  ? receiver_.read_segment(iteration_index, segment_index, received, sinks_.store_receiver_batch)
                  : Status();
-    case kJoin:
+    case kJoinSegments:
       break;
     case kWriteQuery:
       if (is_receiving) {
