@@ -123,6 +123,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Gateway and database failover on separate machines](gateway-failover.md)
 - [Which test covers each fault of 0.1.0](fault-coverage.md)
 - [Testing what one server receives](privacy-test.md)
+- [Review of the replaced tests](replaced-tests-review.md)
 - [Secrecy review](secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
 

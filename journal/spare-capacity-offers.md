@@ -74,4 +74,3 @@ Four pairs at 12 scans/s have 11 to spare, which serve 260 requests in 24 s. The
 | `BurstIsDelayedAndNotRefused`: a Poisson burst of 30, or 9 with one mask per scan, where two seeds needed only 1.25 times the fastest latency | Exactly 30 or 18 scans. None is refused, and the slowest takes over 3 s on every seed |
 | `FastLinkIsUsedFromAColdStart`: p99 of 3 s with 1/64 of the default memory | The same p99 with **1/48**. New gates made the scaled model's bundles about 1/40 of ResNet-18's, so 1/64 held only 55 scans, and the p99 was 6.4 to 7.0 s. The load tests now also state their scaled link in the cluster file |
 | `ColdPairHasSpareCapacityForAboutOneStudy`: 3 or 4 scans | Exactly 4 |
-| Random scenarios with two random models and no dealers: at least 4 MiB | **At least 6 MiB.** In seed 1839 the servers rightly refused a second model that needed 5 |

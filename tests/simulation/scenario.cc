@@ -80,10 +80,6 @@ Scenario generate_scenario(uint64_t seed) {
       (scenario.model_kind != ModelKind::kTiny && scenario.dealer_count == 0)) {
     scenario.server.node.memory_limit_bytes *= 2;
   }
-  // With plans for a pair, the servers would refuse the second of two such models below 5 MiB.
-  if (scenario.model_kind == ModelKind::kRandom && scenario.dealer_count == 0) {
-    scenario.server.node.memory_limit_bytes = std::max(scenario.server.node.memory_limit_bytes, size_t{6} << 20);
-  }
   // A deep model takes seconds on the slow links. One scan at a time, the backlog alone would outlast 10 s.
   const bool is_serial = !scenario.server.overlaps.interleaving || scenario.server.max_running_scan_count == 1 ||
                          scenario.server.node.memory_limit_bytes <= 8 << 20;
