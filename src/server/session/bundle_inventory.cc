@@ -274,19 +274,34 @@ void BundleInventory::reclaim_memory() {
   }
 }
 
+// Without dealers, a version's first weight mask and bundle occupy the cores and the link for seconds. Versions
+// therefore start one at a time, so that a session's first result does not wait for all of them. A version with waiting
+// clients goes first, and the prefill of an inactive version delays no other.
+bool BundleInventory::must_defer_start(const Version& version) const {
+  return !session_.server.has_dealers() && version.pool->is_cold() &&
+         std::ranges::any_of(versions_, [&](const auto& entry) {
+           const Version& other = entry.second;
+           return other.pool != nullptr && other.pool->is_starting() &&
+                  (other.has_unmet_demand || other.state == VersionState::kActive) &&
+                  (!other.pool->is_idle() || memory_.get_free_bytes() >= other.pool->get_next_scan_bytes());
+         });
+}
+
 Status BundleInventory::order_bundles() {
   std::vector<Version*> candidates;
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
       version.pool->drop_timed_out_slots();
       if (version.pool->get_slot_count() < version.plan.target_slot_count && !lacks_prefill_memory(version)) {
-        TWINFER_RETURN_IF_ERROR(version.pool->prepare_weight_masks(version.plan.target_slot_count));
         candidates.push_back(&version);
       }
     }
   }
-  if (candidates.empty()) {
-    return {};
+  std::ranges::stable_sort(candidates, std::greater(), &Version::has_unmet_demand);
+  for (const Version* version : candidates) {
+    if (!must_defer_start(*version)) {
+      TWINFER_RETURN_IF_ERROR(version->pool->prepare_weight_masks(version->plan.target_slot_count));
+    }
   }
   const auto get_fill_ratio = [](const Version* version) {
     return static_cast<double>(version->pool->get_slot_count()) /

@@ -70,6 +70,7 @@ class BundleInventory {
   // The idle version without waiting clients that was requested least recently, or null.
   std::pair<const ModelVersionId, Version>* find_evictable_version(bool must_be_standby);
   void reclaim_memory();
+  bool must_defer_start(const Version& version) const;
   Status order_bundles();
 
   const SessionContext& session_;

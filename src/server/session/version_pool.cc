@@ -171,6 +171,7 @@ TakenBundle VersionPool::take_bundle() {
                      .reservation = std::move(slot->reservation)};
   slots_.erase(slot);
   ++running_scan_count_;
+  has_served_ = true;
   return bundle;
 }
 

@@ -43,6 +43,10 @@ class VersionPool {
   size_t get_usable_count(bool is_pair_idle) const {
     return std::max<size_t>(get_opened_count(), is_pair_idle && get_ready_count() > 0 ? 1 : 0);
   }
+  // True before the first weight mask is proposed.
+  bool is_cold() const { return !has_served_ && masks_.is_empty(); }
+  // True from then until the first bundle is ready.
+  bool is_starting() const { return !has_served_ && !masks_.is_empty() && get_ready_count() == 0; }
 
   // Proposes weight masks until they cover `target_slot_count` slots and the time for the next opening.
   // Requires fewer slots.
@@ -100,6 +104,7 @@ class VersionPool {
   WeightMaskRegistry masks_;
   std::list<Slot> slots_;  // Oldest first.
   size_t running_scan_count_ = 0;
+  bool has_served_ = false;
   Duration pacing_duration_{};
 };
 

@@ -28,6 +28,33 @@ TEST_F(VersionPoolTest, RefillIsSlowWhileThePoolIsNearlyFullAndFastOnceItDrains)
   EXPECT_EQ(count_exact_results(), 4);
 }
 
+TEST_F(VersionPoolTest, FurtherVersionsDoNotDelayTheFirstGeneratedBundleOfASession) {
+  model_ = model::testing::build_residual_model(1, 8, 8);
+  start_pair({.dealer_count = 0, .peer_link = {.delay = 15ms, .bandwidth_mbit_s = 8}});
+  auto& loop = harness_->get_loop();
+  const auto measure_first_bundle_duration = [&] {
+    harness_->start_server(Party::kLeader);
+    EXPECT_TRUE(harness_->wait_until_ready(30s));
+    const TimePoint start_time = loop.get_time();
+    EXPECT_TRUE(loop.run_until([&] { return harness_->get_pool_bundle_count() > 0; }, 30s));
+    return to_seconds(loop.get_time() - start_time);
+  };
+  const double single_version_duration_s = measure_first_bundle_duration();
+  std::vector version_ids = {version_id_};
+  for (const char* name : {"second", "third"}) {
+    model_.manifest.name = name;
+    version_ids.push_back(harness_->publish_model(model_));
+  }
+  EXPECT_LT(measure_first_bundle_duration(), 1.1 * single_version_duration_s);
+  hospital_.emplace(*harness_, "hospital");
+  for (const ModelVersionId version_id : version_ids) {
+    wait_for_capacity(version_id);
+    submit_scan(*hospital_, model_, version_id);
+  }
+  ASSERT_TRUE(hospital_->wait_for_answers());
+  EXPECT_EQ(count_exact_results(), version_ids.size());
+}
+
 TEST_F(VersionPoolTest, BundlesOfABurstAreReplacedAsItsScansConsumeThem) {
   start_pair({.peer_link = {.delay = 40ms}, .configure_server = relax_latency_target});
   run_for(2s);

@@ -32,6 +32,7 @@ class WeightMaskRegistry {
   void finish_scans(WeightMaskId mask_id, size_t scan_count);
   // The further orders that the proposed masks cover.
   size_t count_covered_orders() const;
+  bool is_empty() const { return masks_.empty(); }
   bool are_all_prepared() const { return std::ranges::all_of(masks_, &MaskState::is_prepared); }
   // Requires that no slot or running scan has a mask.
   void close_all_masks();
