@@ -22,7 +22,7 @@ enum Stage : uint32_t {
   kFinishChunk,
   kWriteResponse,
   kVerifyResponse,
-  kReadAcknowledgement,
+  kReadBootstrapAcknowledgement,
 };
 
 // Deriving both keys of this many base OTs takes under 1 ms.
@@ -82,7 +82,7 @@ pipeline::JobDescription describe_ot_bootstrap_job(const ot::Parameters& paramet
   }
   const JobTaskIndex response = add_task(kWriteResponse, 0, finished_chunks, sizeof(ot::BootstrapResponse));
   const JobTaskIndex verification = add_task(kVerifyResponse, 0, {response}, 1, response);
-  add_task(kReadAcknowledgement, 0, {verification}, 0, verification);
+  add_task(kReadBootstrapAcknowledgement, 0, {verification}, 0, verification);
   return description;
 }
 
@@ -160,7 +160,7 @@ Status OtBootstrapJob::run_task(const pipeline::JobTask& task, Bytes received, M
       message[0] = 0;  // The acknowledgement is the frame itself, which an error suppresses.
       return status;
     }
-    case kReadAcknowledgement:
+    case kReadBootstrapAcknowledgement:
       is_acknowledged_ = true;
       break;
   }
