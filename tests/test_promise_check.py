@@ -89,6 +89,7 @@ def record_load(binary, start_cluster, directory, database_url=None):
     (token_file := directory / "token").write_text("0123456789abcdef0123\n")
     settings = [f"dicom.reports.address=127.0.0.1:{pacs_port}", "dicom.reports.ae_title=PACS"]
     settings += [f"http.token_file={token_file}", *([f"database_url={database_url}"] if database_url else [])]
+    settings += ['http.administrators=["token-1"]']
     gateway_count = 2 if database_url else 1
     with (
         start_cluster(gateways=gateway_count, dealers=2, gateway_set=settings) as cluster,
@@ -362,7 +363,12 @@ def drop_overlay(checker, scans):
 
 
 def change_overlay_copy(checker, scans):
-    scans[DICOM_INDEX].overlays.append(scans[DICOM_INDEX].overlays[0] | {"pixel_digest": "other"})
+    scans[DICOM_INDEX].overlays.append(scans[DICOM_INDEX].overlays[0] | {"overlay_uid": "1.2.3"})
+
+
+def swap_overlay_pixels(checker, scans):
+    for overlay in scans[DICOM_INDEX].overlays:
+        overlay["thumbnail"] = scans[OTHER_DICOM_INDEX].overlays[0]["thumbnail"]
 
 
 def change_overlay_scores(checker, scans):
@@ -440,6 +446,7 @@ def ignore_flood_scan(checker, scans):
         (invert_reported_finding, "exact"),
         (drop_overlay, "overlays"),
         (change_overlay_copy, "overlays"),
+        (swap_overlay_pixels, "overlays"),
         (change_overlay_scores, "overlays"),
         (read_erased_request, "erasure"),
         (omit_logged_reads, "access_log"),

@@ -5,6 +5,7 @@ import contextlib
 import copy
 import functools
 import http.client
+import io
 import json
 import random
 import re
@@ -26,7 +27,15 @@ from harness.promises.identifiers import (
     get_instance_uid,
     get_study_attributes,
 )
-from harness.promises.scans import DICOM_INTERFACES, INTERFACES, ScanSource, get_interface, get_priority
+from harness.promises.scans import (
+    DICOM_INTERFACES,
+    INTERFACES,
+    ScanSource,
+    encode_thumbnail,
+    get_interface,
+    get_priority,
+)
+from PIL import Image
 
 MODEL_PATH = f"/v1/models/{MODEL_NAME}"
 MIN_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 1, 4
@@ -92,6 +101,9 @@ class ScanClient:
                 contents = response.read()
         except (OSError, http.client.HTTPException) as error:
             return {"status": None, "error": repr(error)}
+        if response.getheader("Content-Type") == "image/png":
+            thumbnail = encode_thumbnail(Image.open(io.BytesIO(contents)))
+            return {"status": response.status, "body": {"thumbnail": thumbnail}}
         try:
             return {"status": response.status, "body": json.loads(contents), "is_replayed": is_replayed}
         except ValueError:
@@ -251,6 +263,9 @@ class ScanClient:
         if request_id := find_request_id(client.acknowledgement) or reported_request_ids.get(client.get_patient_name()):
             for superseded_id in client.poll_request(request_id)["body"].get("supersedes", []):
                 self.poll_request(superseded_id)
+            if self.interface in DICOM_INTERFACES:
+                path, contents = f"/v1/requests/{request_id}/overlay", client.encode_scan(client.scan_index)
+                client.repeat_exchange("overlay", lambda: client.send_http(path, contents))
         if self.erased_request_id:
             self.poll_request(self.erased_request_id, "poll_erased")
         client.switch_gateway()

@@ -15,6 +15,7 @@ Example:
 import argparse
 import contextlib
 import hashlib
+import io
 import json
 import ssl
 import time
@@ -30,7 +31,8 @@ from harness.json_lines import Json, append_line
 from harness.programs import DEFAULT_BINARY, run_program
 from harness.promises.evidence import read_lines
 from harness.promises.identifiers import get_study_attributes
-from harness.promises.scans import DICOM_INTERFACES, ScanSource
+from harness.promises.scans import DICOM_INTERFACES, ScanSource, encode_thumbnail
+from PIL import Image
 from promise_client import ScanClient
 
 PUBLISH_ATTEMPT_COUNT = 3
@@ -53,13 +55,15 @@ def read_study_attributes(dataset: pydicom.Dataset) -> dict[str, str]:
     return {keyword: str(dataset.get(keyword)) for keyword in get_study_attributes(0)}
 
 
-def read_overlay(dataset: pydicom.Dataset) -> Json:
+def read_overlay(contents: bytes) -> Json:
+    dataset = pydicom.dcmread(io.BytesIO(contents))
     return {
         "source_uid": str(dataset.SourceImageSequence[0].ReferencedSOPInstanceUID),
         "study": read_study_attributes(dataset),
         "overlay_uid": str(dataset.SOPInstanceUID),
         "comments": str(dataset.ImageComments),
         "pixel_digest": hashlib.sha256(dataset.PixelData).hexdigest(),
+        "thumbnail": encode_thumbnail(Image.fromarray(dataset.pixel_array)),
         "end_time_s": time.time(),
     }
 
@@ -88,7 +92,7 @@ def run_pacs(options: argparse.Namespace) -> Iterator[dict[str, str]]:
 
     def handle_store(event: pynetdicom.events.Event) -> int:
         if event.request.AffectedSOPClassUID == pydicom.uid.SecondaryCaptureImageStorage:
-            append_line(options.record / "overlays.jsonl", read_overlay(event.dataset))
+            append_line(options.record / "overlays.jsonl", read_overlay(event.encoded_dataset()))
             return 0
         append_line(options.record / "reports.jsonl", report := read_report(event.encoded_dataset()))
         request_ids[report["study"]["PatientName"]] = report["body"]["request_id"]
@@ -196,7 +200,7 @@ def main() -> None:
         "--lost-gateway", type=int, action="append", default=[], help="an index that the repetition omits"
     )
     load.add_argument("--ca-certificate", type=Path)
-    load.add_argument("--token-file", type=Path)
+    load.add_argument("--token-file", type=Path, help="its client must be in http.administrators")
     load.add_argument("--rate", type=float, default=20, help="scans per second; gateway i has the weight 1 / (i + 1)")
     load.add_argument("--duration-s", type=float, default=300)
     load.add_argument("--stop-file", type=Path, help="its creation ends the arrivals before --duration-s")

@@ -34,6 +34,7 @@ from harness.promises.scans import (
     PINNED_INTERFACES,
     UPLOAD_INTERFACES,
     ScanSource,
+    compute_thumbnail_distance,
     get_interface,
     get_priority,
 )
@@ -43,6 +44,7 @@ TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
 RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
 REPORT_KEYS = ("scores", "findings")
 RESULT_KEYS = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
+MAX_THUMBNAIL_DISTANCE = 2  # The spool stores the scan as near-lossless JPEG-LS.
 FINAL_STATUSES = {
     "submit": ACKNOWLEDGEMENT_STATUSES,
     "poll": (200,),
@@ -53,6 +55,7 @@ FINAL_STATUSES = {
     "filtered": ("B006",),
     "submit_copy": (200, 202),
     "erase": (200,),
+    "overlay": (200,),
     "poll_erased": (404,),
 }
 
@@ -199,6 +202,12 @@ class PromiseChecker:
             count = len({(overlay["overlay_uid"], overlay["pixel_digest"]) for overlay in scan.overlays})
             if count > len(scan.reports[:1]) or (scan.reports and not count and not scan.correction):
                 yield f"scan {scan.index} has {len(scan.reports)} reports and {count} different overlays"
+            # The gateway has drawn these from the client's file, and the PACS's overlays from its spool.
+            thumbnails = [each["body"]["thumbnail"] for each in scan.exchanges if "thumbnail" in each["body"]]
+            for overlay in [] if scan.correction else scan.overlays:
+                distances = [compute_thumbnail_distance(overlay["thumbnail"], each) for each in thumbnails]
+                if not distances or max(distances) > MAX_THUMBNAIL_DISTANCE:
+                    yield f"the overlay of scan {scan.index} differs by {distances} from those of its file"
             for overlay, report in itertools.product(scan.overlays, scan.reports[:1]):
                 source = (get_instance_uid(scan.index), get_study_attributes(scan.index))
                 missing_lines = list_overlay_lines(report["body"]) - set(overlay["comments"].splitlines())

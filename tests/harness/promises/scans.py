@@ -30,6 +30,15 @@ def get_priority(scan_index: int) -> str:
     return "urgent" if scan_index % URGENT_INTERVAL == URGENT_INTERVAL - 1 else "live"
 
 
+def encode_thumbnail(picture: Image.Image) -> str:
+    """Returns the mean colours of 32x32 blocks, in hexadecimal."""
+    return picture.resize((32, 32), Image.Resampling.BOX).tobytes().hex()
+
+
+def compute_thumbnail_distance(first: str, second: str) -> int:
+    return max(abs(left - right) for left, right in zip(bytes.fromhex(first), bytes.fromhex(second), strict=True))
+
+
 class ScanSource:
     def __init__(self, image_directory: Path) -> None:
         self.images = [np.array(Image.open(path).convert("L")) for path in sorted(image_directory.rglob("*.png"))]
