@@ -163,7 +163,7 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
     selection.has_capacity |= is_admitted(decide_admission(candidate.load, {.is_bulk = attempt.is_bulk}));
     if ((requirement == Requirement::kNone || is_admitted(decide_admission(candidate.load, attempt))) &&
         (requirement != Requirement::kAdmissionDespitePenalty ||
-         candidate.load.penalty <= candidate.load.get_slack()) &&
+         (candidate.load.penalty <= candidate.load.get_slack() && count_spare_scans(candidate.load) > 0)) &&
         (selection.candidate == nullptr || get_rank(candidate) < get_rank(*selection.candidate)) &&
         is_eligible(key, candidate.id)) {
       selection.candidate = &candidate;
@@ -201,6 +201,7 @@ void Router::route_requests(TimePoint now) {
 }
 
 // A slowdown of the whole fleet gives every pair a penalty above its slack, and so starts no second attempt.
+// A lagging attempt will still finish, so its duplicate takes only spare capacity, and no other scan's bundle.
 void Router::start_second_attempts() {
   stalled_keys_.clear();
   for (const RequestKey key : running_keys_) {

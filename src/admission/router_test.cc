@@ -151,6 +151,20 @@ TEST_F(RouterTest, StalledBulkAttemptIsADemandAtTheOtherPairs) {
   EXPECT_EQ(router_.find_demands(1, now_).size(), 1);
 }
 
+TEST_F(RouterTest, LaggingScanGetsASecondAttemptOnlyOnSpareCapacity) {
+  loads_.assign(2, kIdleLoad);
+  loads_[1].backlog = 100ms;
+  add_request(0);
+  route_after(0s);
+  healths_[0] = AttemptHealth::kLagging;
+  loads_[1].spare_slot_count = 0;
+  route_after(100ms);
+  EXPECT_THAT(pair_ids_, ElementsAre(0));
+  loads_[1] = kIdleLoad;
+  route_after(100ms);
+  EXPECT_THAT(pair_ids_, ElementsAre(0, 1));
+}
+
 TEST(SubsetTest, PairWithoutCapacityLeavesBeforeASlowOne) {
   std::vector<PairState> pairs(3, {.load = kIdleLoad});
   twinfer::testing::SeededRandom random(1);
