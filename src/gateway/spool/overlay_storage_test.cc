@@ -84,6 +84,19 @@ TEST_F(OverlayStorageTest, SizeOfARecordIsIndependentOfItsResult) {
   EXPECT_THAT(record_sizes, ::testing::SizeIs(1));
 }
 
+TEST_F(OverlayStorageTest, ReadsTheVarintLogitsOfFormat2) {
+  const RequestId id = add_result();
+  const Logits logits = {-5, 0, 1'000'000};
+  run_in_transaction([&](Transaction& transaction) {
+    wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.clear_logits_fixed_point();
+    stored.mutable_varint_logits()->Assign(logits.begin(), logits.end());
+    update_request(transaction, id.to_bytes(), stored, previous_size);
+  });
+  EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
+}
+
 TEST_F(OverlayStorageTest, OldestDeliveredResultsLoseTheirMapsAboveTheCapacity) {
   using ::testing::ElementsAre;
   std::vector<RequestId> ids = {add_result("undelivered"), add_result(), add_result()};
