@@ -125,6 +125,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Testing what one server receives](privacy-test.md)
 - [Review of the replaced tests](replaced-tests-review.md)
 - [Secrecy review](secrecy-review.md)
+- [Secrecy review of release 0.2.0](release-secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
 
 ## Measurements of 0.1.0
