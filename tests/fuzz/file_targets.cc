@@ -69,6 +69,7 @@ void run_model_file(std::string_view input) {
   }
 }
 
+template <protocol::Mode kMode>
 void run_version_description(std::string_view input) {
   ModelVersionId id;
   std::copy_n(model::compute_digest({model::view_as_bytes(input)}).begin(), id.bytes.size(), id.bytes.begin());
@@ -76,8 +77,7 @@ void run_version_description(std::string_view input) {
   const bool is_accepted_by_client = model::parse_version_for_client(std::string(input), id).is_ok();
   TWINFER_CHECK(is_accepted_by_client || !version.is_ok());
   if (version.is_ok() && is_small((*version)->manifest.program)) {
-    std::ignore = protocol::create_plan((*version)->manifest.program, protocol::Mode::kPair);
-    if (const auto plan = protocol::create_plan((*version)->manifest.program); plan.is_ok()) {
+    if (const auto plan = protocol::create_plan((*version)->manifest.program, kMode); plan.is_ok()) {
       pipeline::create_scan_graph(**plan, {}, protocol::kRole0);
       pipeline::create_weight_graph(**plan, {});
     }
@@ -97,11 +97,12 @@ void add_model_targets(Targets& targets) {
                                return std::string(view_as_text(model::serialize_share(create_share(compiled))));
                              });
                            }};
-  targets["version_description"] = {run_version_description, [] {
-                                      return serialize_test_models([](const model::CompiledModel& compiled) {
-                                        return create_share(compiled).version->description;
-                                      });
-                                    }};
+  const auto serialize_descriptions = [] {
+    return serialize_test_models(
+        [](const model::CompiledModel& compiled) { return create_share(compiled).version->description; });
+  };
+  targets["version_description"] = {run_version_description<protocol::Mode::kDealer>, serialize_descriptions};
+  targets["two_party_version_description"] = {run_version_description<protocol::Mode::kPair>, serialize_descriptions};
   const auto tiny_model = std::make_shared<const model::CompiledModel>(model::testing::build_tiny_model(1));
   targets["publication_file"] = {
       [=](std::string_view input) {
