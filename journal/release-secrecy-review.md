@@ -1,6 +1,6 @@
 # Secrecy review of release 0.2.0
 
-A model that wrote none of the code read the changes since 422826b for leaks, and wrote this entry. It took under an hour, and
+A model that wrote none of the code read the changes from 422826b to 9db4da0 for leaks, and wrote this entry. It took under an hour, and
 **is not an audit**. No share, seed, pixel, score or identifier was found in a message to a party that must not have it. The
 findings are in sizes, times, defaults and error texts.
 
@@ -15,7 +15,8 @@ findings are in sizes, times, defaults and error texts.
 
 ## Findings
 
-The tests of 2 to 5 failed on the old binary. So did the readmission step of `test_access_log.py`, for 6.
+The test of 1 fails if varints are written again, and those of 2 to 5 failed on the old binary. For 6, only the readmission step of
+`test_access_log.py` was run there, and failed.
 
 | | Finding | Fix | Test |
 |---|---|---|---|
@@ -50,7 +51,7 @@ The tests of 2 to 5 failed on the old binary. So did the readmission step of `te
 
 | Source opened | Checked |
 |---|---|
-| emp-ot 0cfe228, `docs/lpn-security.md` | It gives 141.2 bits for `ferret_b12` with 4,200 trees, and says that fewer are safer; ours has 4,100. `ferret_b11` is equal to ours. It has no estimate for four instances on one matrix. Older revisions use these names for other sizes |
+| emp-ot 0cfe228, `docs/lpn-security.md` | It gives 141.2 bits for `ferret_b12` with 4,200 trees, and a cost that falls with more trees; ours has 4,100. `ferret_b11` is equal to ours. It has no estimate for four instances on one matrix. Older revisions use these names for other sizes |
 | OpenSSL: `SSL_key_update`, `BIO_s_bio`, `SSL_set1_host` | `SSL_do_handshake` forces the update. A write stays within the pair's guarantee, and both halves are freed. An IP address is verified as one |
 | Asio 1.81, `ssl/stream.hpp` | The stream owns the session that it is given |
 | `sqlite3.h`, and third parties' descriptions of the file format | `SQLITE_FCNTL_FILE_POINTER`, and the bounds of a page's unallocated space. SQLite does not document writes through that pointer |
@@ -60,7 +61,13 @@ The tests of 2 to 5 failed on the old binary. So did the readmission step of `te
 
 ## Fuzzing
 
-FUZZING
+Fourteen targets were missing: parity groups, demands, pending versions, plans without dealers, previews, delivery contexts,
+selectors, request targets, compressed bodies, the gateway's node and token files, database URLs, SQLite salvage, a study's file and
+expected scores. All 42 targets ran under ASan and UBSan on a loaded machine, 12 for 110 s and the others for 15 s. **None failed.**
+
+The new parsers ran 15,000 to 150,000 inputs each, and demands and pending versions about 500. The seven targets that edit a running
+pair's messages ran only 66 to 476, of which 65 are seeds, so that run says little about them. No target has Beast's and libpq's
+parsers, the spool's authenticated rows, its conversion from format 1, Pango, or the commands' handling of a gateway's JSON.
 
 ## Left as it is
 
