@@ -3,6 +3,9 @@
 Each entry records one decision or one set of runs: the problem, the options with their numbers, and what failed. An entry
 describes the code of its time. The [manual](../README.md#documentation) describes the present.
 
+*The design study* and *a study of 0.1.0* mean prototypes and experiments that preceded the code and are not in this repository.
+*Fault N* is a finding of the review of 0.1.0; [one entry](fault-coverage.md) lists them all.
+
 ## Without a dealer
 
 - [OT generation: the construction](ot-construction.md)
@@ -134,6 +137,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Measuring the release](final-figures.md)
 - [Running on separate machines](fleet-runs.md)
 - [One pair with dealers in release 0.1.0](dealer-figures.md)
+- [The dealer's gates and their alternatives](gate-figures.md)
 - [The fleet under release 0.1.0](fleet-figures.md)
 - [Faults under release 0.1.0](fault-figures.md)
 - [DICOM speed under release 0.1.0](dicom-figures.md)

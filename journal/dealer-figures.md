@@ -13,7 +13,7 @@ bench/pair/run.py --model chest_resnet18.onnx --calibration calibration/ --scans
 ```
 
 Each table names its rows, and `ROW@RATE` sets the offered scans/s. `--help` lists all rows, and `--binary` measures
-another build. The gates' tables are in [Gates](../docs/gates.md).
+another build. The gates' tables have [their own entry](gate-figures.md).
 
 The model is ResNet-18 at 1x224x224, with default settings, TLS and the ledger. Unless a row says otherwise, a pair has
 a shaped link of 30 ms and 1 Gbit/s, 4 cores per server and two dealers with one core each. Arrivals are Poisson, from

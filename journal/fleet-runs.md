@@ -80,7 +80,7 @@ waits for eight results. We expected that to cure the slow failovers, and it did
 of 111 after, on other machines and with one dealer lost. Nearly a quarter of all scans were late in the first of those
 runs, so 5 scans/s is above the capacity of 8 such pairs, and not 60% of it.
 
-The ledgers of the 64 pairs were not audited in this round.
+The ledgers of the 64 pairs were not audited in these runs.
 
 ## After routing by latency
 

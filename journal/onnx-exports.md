@@ -19,7 +19,7 @@ windows compared 0.1.0's formulas with ONNX Runtime 1.32 and `onnx.reference` 1.
 
 Following ONNX Runtime was rejected: its results contradict the specification there, and a vendor may have validated with
 another runtime. The two MaxPool forms stay, although the runtimes disagree: the specification's formulas settle them, ONNX
-Runtime follows those, and such models compile correctly today.
+Runtime follows those, and such models compile correctly.
 
 **The report that AveragePool differed from both runtimes is reproduced only with an older ONNX Runtime.** With
 `count_include_pad`, `ceil_mode` and random pads, the formula equalled 1.32 in 2,500 of 2,500 two-dimensional pools, and

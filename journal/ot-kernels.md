@@ -126,7 +126,7 @@ Not built, by counting cache lines:
 
 ## Zen 3
 
-The same kernels on a 32-core Zen 3 VM without other work of ours. Four threads share a table, as a server's do. Ranges of
+The same kernels on a 32-core Zen 3 VM that ran nothing else. Four threads share a table, as a server's do. Ranges of
 six runs' medians:
 
 | Busy threads | 4 | 8 | 32 |

@@ -1,6 +1,6 @@
 # Secrecy review of release 0.2.0
 
-A model that wrote none of the code read the changes from 422826b to 9db4da0 for leaks, and wrote this entry. It took under an hour, and
+A model that wrote none of the code read the changes from 422826b to 9db4da0 for leaks, and wrote this entry. It was a short review, and
 **is not an audit**. No share, seed, pixel, score or identifier was found in a message to a party that must not have it. The
 findings are in sizes, times, defaults and error texts.
 

@@ -91,10 +91,9 @@ def start_cluster(twinfer_binary, tmp_path_factory):
 @pytest.fixture(scope="session")
 def shared_data():
     """The directory of real scans and trained models, which is not part of the repository."""
-    path = REPOSITORY.parent / "shared/data"
-    if not path.is_dir():
-        pytest.skip(f"{path} is absent, so the tests on real scans and models cannot run")
-    return path
+    if "TWINFER_TEST_DATA" not in os.environ:
+        pytest.skip("TWINFER_TEST_DATA is not set, so the tests on real scans and models cannot run")
+    return Path(os.environ["TWINFER_TEST_DATA"]).resolve(strict=True)
 
 
 @pytest.fixture
