@@ -54,3 +54,21 @@ those were in the dispatch. They did not.
 
 Each remaining item is a few ms of the 170 to 200 that a server uses in all, so the work stopped here. Compiled gates with
 fused word operations are the next step.
+
+## Both modes at 335c123
+
+`measure_scan` on the chest ResNet-18, before the [cost model](cost-model.md) and the [short gates](short-gates.md). Generation is not included.
+
+| Per scan and server; roles 0 and 1 | With a dealer | Without |
+|---|---|---|
+| CPU ms, medians of 3 runs of 15 scans | 33 to 38 | 48 to 59 |
+| Longest task, ms | 0.5 | 0.5 |
+
+Times are for one AMD Zen 5 core of a shared machine, with AVX-512. With AVX2, a server without a dealer takes 86 to 89 ms.
+In 5 other runs:
+
+| CPU time per scan | Fastest scan, ms | Medians of the runs, ms | Longest task, ms |
+|---|---|---|---|
+| Server, in addition with K = 1 | 15 | 20 to 26 | 2.2 |
+| Dealer | 27 | 37 to 53 | 2.2 |
+| Dealer with K = 1 | 34 | 45 to 67 | 4.3 |

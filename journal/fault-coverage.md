@@ -1,6 +1,6 @@
 # Which test covers each fault of 0.1.0
 
-A tester who wrote none of the fixes matched each finding of the review of 422826b with a test, and then tried other
+A model that wrote none of the fixes matched each finding of the review of 422826b with a test, and then tried other
 instances on local clusters. Names are Python tests without `test_`, files in `tests/`, or C++ suites. The journal entry of
 each mechanism says which tests were run on 422826b.
 

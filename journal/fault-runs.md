@@ -83,7 +83,7 @@ expectation is unchanged: the test needs 2 cores of its own. The checker found n
 
 ## The independent check, at protocol version 4
 
-By a reader who wrote none of the code, at the commit "Run the shaper's timing tests alone, and only without sanitizers",
+By a model that wrote none of the code, at the commit "Run the shaper's timing tests alone, and only without sanitizers",
 on a shared machine with 32 cores. It gave the default figures of `random` and `overload`, and `recovery` at K = 1. The
 other figures of `supply` and `random` come from 32 cores, and the rest from 8. `random` at K = 1 was not repeated.
 

@@ -51,11 +51,11 @@ wait. The next experiment is both builds under the same injected pauses, with th
 
 ## Choices of method
 
-- Rows ran side by side to fit an hour. That may cost CPU time: `target/one_pair@5` took 0.214 s per scan beside a fast
+- Rows ran side by side. That may cost CPU time: `target/one_pair@5` took 0.214 s per scan beside a fast
   pair near saturation, and `target/one_pair@5.4` 0.181 s beside two light rows.
 - The saturated rows set `latency_target_s=60`. With interleaving they ran 52 scans at once and emptied the pool, while
   the link stayed full. `overload`, with the default target, serves as much with 16 running scans and a full pool.
-- Not run for lack of time: second seeds of the rows at 20 scans/s, and `bench/pair/check_plan.py`.
+- Not run: second seeds of the rows at 20 scans/s, and `bench/pair/check_plan.py`.
 
 ## The final code
 

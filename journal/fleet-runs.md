@@ -35,7 +35,7 @@ is the next thing to try.
 - **One mask per scan missed 3 s** (p99 3.40 s), although each pair ran at a sixth of its computed bound. Late scans were
   spread over 32 of 64 pairs, so it is not routing, and 25 of the 115 had been retried. Each admission also starts 39 MB
   of masked weights each way for a later scan. The engine ranks them below the running scan, but we believe that they
-  queue in front of it in the kernel and the tunnel, where it has no say. We did not confirm this.
+  queue in front of it in the kernel and the virtual network, where it has no say. We did not confirm this.
 - **A cut between the sites fails running scans**, instead of delaying them. The session ends after 5 s of silence and no
   other pair is reachable before the 10 s deadline.
 - **The silence before the idle scans was not timed**: at least 42 s, where we meant a minute.

@@ -1,7 +1,7 @@
 # Checking the promises through gateways
 
 The earlier fault runs used `twinfer load`, so no record covered the spool, idempotency or DICOM reports while a fleet
-failed under load, and the gateway had met only a simulated power loss. A reader who wrote none of the product listed the
+failed under load, and the gateway had met only a simulated power loss. A model that wrote none of the product listed the
 promises from the documents, and wrote `bench/faults/promise_record.py` and `bench/faults/promise_check.py`.
 
 ## The promises
@@ -97,7 +97,7 @@ fleet's first result, not each pair's. The replaced server was a leader. All fau
 
 In the run at `18d0401` the machine of fault 6 was destroyed, but its replacement never started. The checker therefore
 reports that pair's exports as missing; the other 15 pairs' ledgers end equal. Every other fault ran. The checker was not
-given the outages' times, so `fail_closed` and `recovery` were not checked. The product's author
+given the outages' times, so `fail_closed` and `recovery` were not checked. The model that wrote the product
 ran the unchanged checker on this record. The run precedes the fix of a client crash ([fleet runs](fleet-runs.md)).
 
 The half-size run had 8 pairs, 8 dealers and 10 scans/s for 110 s, with faults 3 and 4, an empty disk and a part of the rest.

@@ -61,7 +61,7 @@ the code of `3faac5a`, ran alternately at 0.01% loss, with waits below 0.4 s. Th
 
 - **0.1% loss without dealers** misses 3 s, with a p50 of 3.1 to 3.2 s. A scan's 38 MB are about 26,000 packets each way, so about
   50 are lost, and each can stall a flight for a round trip. That estimate fits the 1.3 s over the shaper; we have no profile.
-- **Without BBR** the customer's load misses 3 s. The emulator delivered 6 to 14% of the packets late in those three runs and
+- **Without BBR** the design load misses 3 s. The emulator delivered 6 to 14% of the packets late in those three runs and
   in no other, so the figures are in doubt.
 - At 0.01% loss the p50 without dealers is 0.3 s above the shaper's. The target for one scan is 0.2 s.
 - We did not measure each mechanism's own gain in the product, a run of 30 minutes, 10 Gbit/s, or Debian 12's own kernel.

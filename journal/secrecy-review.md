@@ -1,7 +1,7 @@
 # Secrecy review
 
 The code was read against `docs/security.md` by a reader that had written none of it, and its use of libraries against
-their contracts. This was a model's reading of about half an hour, not a proof or an audit.
+their contracts. This was a model's short reading, not a proof or an audit.
 
 ## Findings that were fixed
 

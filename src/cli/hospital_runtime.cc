@@ -71,7 +71,7 @@ Status HospitalRuntime::set_cluster(config::ClusterConfig cluster) {
 void add_hospital_options(CLI::App& command, HospitalOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
   add_credential_options(command, options.credentials, identity::Role::kHospital);
-  command.add_option("--deadline-s", options.deadline_s, "A scan that cannot finish within this time is refused")
+  command.add_option("--deadline-s", options.deadline_s, "How long a scan may wait for capacity")
       ->check(CLI::Range(0.001, 600.0))
       ->capture_default_str();
   command.add_flag("--json", options.prints_json, "Print JSON");

@@ -246,7 +246,7 @@ Status run_infer(const InferOptions& options) {
 void add_infer_command(CLI::App& parent) {
   auto options = std::make_shared<InferOptions>();
   CLI::App& command = *parent.add_subcommand("infer", "Classify scans on a cluster");
-  command.add_option("scans", options->paths, "DICOM, PNG or JPEG files, or directories of them")->required();
+  command.add_option("scans", options->paths, "DICOM, PNG, JPEG or TIFF files, or directories of them")->required();
   command.add_option("--model", options->model_name, "The model's name")->required();
   command.add_option_function<std::string>(
       "--version", [options](const std::string& text) { options->version = text; },
