@@ -10,6 +10,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 
 - [OT generation: the construction](ot-construction.md)
 - [OT generation: the kernels](ot-kernels.md)
+- [Where a scan's time goes without dealers](two-party-profile.md)
 - [Gates without a dealer](ot-gates.md)
 - [Guard bits in the gates](guard-bits-in-gates.md)
 - [Short gates](short-gates.md)
