@@ -224,6 +224,17 @@ def test_no_scan_waits_for_an_overlay(cluster, scans, tmp_path, monkeypatch):
     assert len(list(tmp_path.glob("*.png"))) == len(paths)
 
 
+def test_a_missing_font_is_named_and_loses_no_result(cluster, references, tmp_path, monkeypatch):
+    (tmp_path / "fonts.conf").write_text("<fontconfig/>")
+    monkeypatch.setenv("FONTCONFIG_FILE", str(tmp_path / "fonts.conf"))
+    arguments = ["--cluster", cluster.file, "--model", "chest", "--json", "--overlay-directory", tmp_path]
+    result = cluster.run_twinfer("infer", references[0]["scan"], *arguments, check=False)
+    assert result.returncode == 1
+    assert "an overlay needs a font" in result.stderr
+    assert select_keys(json.loads(result.stdout)) == select_keys(references[0])
+    assert not list(tmp_path.glob("*.png"))
+
+
 def assert_tints_cover_spots(picture, shown_pixels, spot_levels=(250, 5)):
     """`shown_pixels` is the scan as a viewer shows its file. Returns the scan's part of the picture."""
     height, width = shown_pixels.shape

@@ -96,15 +96,21 @@ Result<Image> draw_boxes(std::span<const TextBox> boxes, int height) {
   return panel;
 }
 
+// A font map lists generic families such as Sans even if no font is installed, so only loading one shows their absence.
+bool can_load_font(PangoContext* context) {
+  const GlibPointer<PangoFont> font(pango_context_load_font(context, pango_context_get_font_description(context)),
+                                    g_object_unref);
+  return font != nullptr;
+}
+
 // Null if there is no font.
 PangoContext* create_context() {
   const GlibPointer<PangoFontMap> fonts(pango_cairo_font_map_new(), g_object_unref);
-  int family_count = 0;
-  pango_font_map_list_families(fonts.get(), nullptr, &family_count);
-  if (family_count == 0) {
+  PangoContext* context = pango_font_map_create_context(fonts.get());
+  if (!can_load_font(context)) {
+    g_object_unref(context);
     return nullptr;
   }
-  PangoContext* context = pango_font_map_create_context(fonts.get());
   cairo_font_options_t* options = cairo_font_options_create();
   cairo_font_options_set_antialias(options, CAIRO_ANTIALIAS_GRAY);  // A viewer scales the picture.
   pango_cairo_context_set_font_options(context, options);
@@ -120,7 +126,8 @@ Result<Image> render_text_panel(std::span<const TextRow> rows, uint32_t min_heig
   const std::scoped_lock lock(mutex);
   static PangoContext* context = create_context();
   if (context == nullptr) {
-    return make_error(ErrorCode::kUnavailable, "an overlay needs a font; install one, such as fonts-dejavu-core");
+    return make_error(ErrorCode::kUnavailable,
+                      "an overlay needs a font; install fontconfig-config and fonts-dejavu-core, and restart twinfer");
   }
   std::vector<TextBox> boxes;
   int top = kMargin;
