@@ -1,4 +1,4 @@
-"""Traces the same scans on a sequential and a pipelined pair, and draws both timelines. Needs Matplotlib.
+"""Traces the same scans on a sequential and a pipelined pair, and draws both timelines.
 
 Example:
   scripts/bench pair/draw_timelines.py --model bench.twm --scans test/ --output timelines.png

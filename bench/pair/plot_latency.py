@@ -1,4 +1,4 @@
-"""Plots p50 and p99 against the offered load. Needs Matplotlib.
+"""Plots p50 and p99 against the offered load.
 
 Example:
   scripts/bench pair/run.py --model chest.onnx --scans test/ --output load.jsonl load@2 load@3 load@4 load@5
