@@ -142,9 +142,11 @@ We had expected fewer lines to win wherever the cache is short. Here the table's
 VM, both present sets are slower than the former one.
 
 For 119M OTs, `ferret_b12` saves 2.5 MB each way and costs 0.08 core-s more on Zen 5, and 0.5 to 1.1 on Zen 3. At $0.02 per GB
-and $0.04 per core-hour, the bytes are worth $0.00005 and 1.1 core-s $0.000012. So it is the default, and `small_lpn_table`
-selects `ferret_b11` x 4 where the cores limit a pair. A choice by CPU model would need a negotiation, since the two
-operators' machines differ, and the model does not tell who shares its cache.
+and $0.04 per core-hour, the bytes are worth $0.00005 and 1.1 core-s $0.000012. So the bill prefers it everywhere, but four cores of Zen 3
+limit a pair long before its link. As a switch that was off by default, `small_lpn_table` left their OTs a third slower than
+they need be. Now a server without AVX-512 asks for `ferret_b11` x 4 in the handshake, and a session takes it if either server
+asks. The L3 size cannot decide, since both processors have 32 MiB, and a timing at the start would depend on that moment's
+neighbours. Both sets have the same security level, so a partner gains nothing by the choice.
 
 The price on every machine is a bootstrap of 38 MB instead of 10, and 154 MB per session instead of 20 plus 21 per order.
 Both bases of a direction stay allocated, so that no bundle faults huge pages in.

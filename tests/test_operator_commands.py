@@ -218,7 +218,7 @@ def test_inspect_and_plan_state_the_traffic_that_a_pair_without_dealers_sends(ru
     assert plan["two_party"]["peer_gb_per_day"] == pytest.approx(2 * bytes_per_scan)
     assert plan["two_party"]["min_pair_count"] >= plan["min_pair_count"]
 
-    with start_cluster(round_trip_ms=0, server_set="pool_bundle_count=2") as cluster:
+    with start_cluster(round_trip_ms=0, server_set=["pool_bundle_count=2", "small_lpn_table=false"]) as cluster:
         assert {node["role"] for node in cluster.get_status()["nodes"]} == {"server"}
         cluster.publish_model(model)
 

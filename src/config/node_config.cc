@@ -154,6 +154,10 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& path) {
     server.overlaps = table.get_value_or_report("overlap", parse_overlaps(table.read_string("overlap")));
   }
   table.read_integer("tile_element_count", server.tile_element_count, 1, 1 << 30);
+#ifdef __x86_64__
+  // Such processors limit a pair before its link does.
+  server.small_lpn_table = !__builtin_cpu_supports("avx512f");
+#endif
   table.read_boolean("small_lpn_table", server.small_lpn_table);
   table.read_integer("max_batch_scan_count", server.max_batch_scan_count, 1, 256);
   table.read_integer("scans_per_weight_mask", server.scans_per_weight_mask, 1, 1 << 30);

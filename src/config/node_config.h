@@ -60,8 +60,8 @@ struct ServerConfig {
 
   Overlaps overlaps;
   size_t tile_element_count = 32768;
-  // ferret_b11 instead of ferret_b12, which saves a quarter of the OTs' CPU time on Zen 3. Off because a ResNet-18 scan
-  // then sends 2.5 MB more. Turn it on where the cores limit a pair. See journal/ot-kernels.md.
+  // Asks for ferret_b11, which saves a quarter of the OTs' CPU time on Zen 3 and costs a ResNet-18 scan 2.5 MB. A
+  // server's file defaults to it without AVX-512. Turn it on where the cores limit a pair. See journal/ot-kernels.md.
   bool small_lpn_table = false;
   size_t max_batch_scan_count = 4;
   size_t scans_per_weight_mask = 4096;

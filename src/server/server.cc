@@ -18,13 +18,6 @@ constexpr size_t kMemoryPerShareByte = 6;
 // Of `link_rate_mbit_s`, for uploads and copies of shares while scans run. They may use the same network interface.
 constexpr double kShareTransferFraction = 0.125;
 
-// The handshake's known answer ignores this choice, which its options name.
-supply::GenerationParameters select_generation_parameters(const config::ServerConfig& config,
-                                                          const ServerResources& resources) {
-  const supply::GenerationParameters& defaults = resources.generation_parameters;
-  return {config.small_lpn_table ? &ot::get_ferret_b11_parameters() : defaults.ot, defaults.lattice};
-}
-
 }  // namespace
 
 Result<std::unique_ptr<Server>> Server::start_server(config::ServerConfig config, const ServerResources& resources) {
@@ -42,21 +35,21 @@ Result<std::unique_ptr<Server>> Server::start_server(config::ServerConfig config
 Server::Server(config::ServerConfig config, const ServerResources& resources, size_t failed_check_count)
     : config_(std::move(config)),
       metrics_(resources.metrics),
-      model_store_(resources.loop, resources.model_executor, resources.model_disk, resources.verifier,
-                   config_.location.party, catalog_,
-                   {.max_share_bytes = config_.node.memory_limit_bytes / kMemoryPerShareByte,
-                    .mode = get_mode(config_.node.cluster),
-                    .plan = {get_pipeline_options(config_),
-                             protocol::get_max_plan_bytes(config_.node.memory_limit_bytes), config_.node.cluster.link},
-                    .check_model = create_model_check(config_, get_pipeline_options(config_),
-                                                      select_generation_parameters(config_, resources),
-                                                      resources.workers.get_thread_count()),
-                    .get_transfer_bytes_per_s =
-                        [this] {
-                          return report_load().running_scan_count() == 0 || config_.link_rate_mbit_s == 0
-                                     ? HUGE_VAL
-                                     : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
-                        }}),
+      model_store_(
+          resources.loop, resources.model_executor, resources.model_disk, resources.verifier, config_.location.party,
+          catalog_,
+          {.max_share_bytes = config_.node.memory_limit_bytes / kMemoryPerShareByte,
+           .mode = get_mode(config_.node.cluster),
+           .plan = {get_pipeline_options(config_), protocol::get_max_plan_bytes(config_.node.memory_limit_bytes),
+                    config_.node.cluster.link},
+           .check_model = create_model_check(config_, get_pipeline_options(config_), resources.generation_parameters,
+                                             resources.workers.get_thread_count()),
+           .get_transfer_bytes_per_s =
+               [this] {
+                 return report_load().running_scan_count() == 0 || config_.link_rate_mbit_s == 0
+                            ? HUGE_VAL
+                            : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
+               }}),
       model_service_(resources.loop, model_store_, config_.node.identity.organisation,
                      [this](ModelVersionId version_id) {
                        return !check_readiness().is_ok() || session_->prepare_activation(version_id);
@@ -75,7 +68,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .catalog = catalog_,
                .model_store = model_store_,
                .dealer_client = dealer_client_,
-               .generation_parameters = select_generation_parameters(config_, resources),
+               .generation_parameters = resources.generation_parameters,
                .evaluation = wire::describe_evaluation(
                    supply::get_known_answer(get_mode(config_.node.cluster), resources.generation_parameters)),
                .failed_checks = failed_checks_,

@@ -146,12 +146,21 @@ TEST_F(GenerationTest, ServersInDifferentModesStartNoSession) {
   }
 }
 
-TEST_F(GenerationTest, ServersWithDifferentLpnTablesStartNoSession) {
+TEST_F(GenerationTest, ASessionTakesTheSmallLpnTableIfOneServerAsks) {
   start_simulation();
   get_node(1).config.small_lpn_table = true;
+  const auto byte_count = std::make_shared<size_t>();
+  simulation_->get_environment().edit_payload = [byte_count](const std::string&, const std::string& header,
+                                                             MutableBytes payload) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
+    *byte_count += job != nullptr && job->kind == JobKind::kOtBootstrap ? payload.size() : 0;
+  };
   simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
-  simulation_->run_for(5s);
-  EXPECT_THAT(get_load(0).unready_reason(), HasSubstr("small_lpn_table=true"));
+  simulation_->run_for(10s);
+  EXPECT_TRUE(get_load(0).is_ready());
+  EXPECT_GE(*byte_count,
+            2 * count_message_bytes(supply::describe_ot_bootstrap_job(ot::get_ferret_b11_parameters()))[0]);
   EXPECT_EQ(count_failed_checks(0) + count_failed_checks(1), 0);
 }
 

@@ -131,7 +131,7 @@ void BundleInventory::update_loaded_versions() {
 
 void BundleInventory::load_version(ModelVersionId version_id, Version& version) {
   version.is_loading = true;
-  load_session_model(session_.server, session_.server.catalog.find_version(version_id),
+  load_session_model(session_, session_.server.catalog.find_version(version_id),
                      lifetime_.bind_callback([this, version_id, &version](Result<SessionModel> model) {
                        if (!model.is_ok()) {
                          record_load_failure(version, model.get_error());

@@ -91,14 +91,15 @@ wire::PeerHello Connector::create_hello() {
   std::array<uint8_t, kNonceBytes> nonce{};
   server_.random.fill_bytes(nonce);
   hello.set_nonce(nonce.data(), nonce.size());
-  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} small_lpn_table={} {} {}",
-                                       server_.has_dealers(), server_.config.scans_per_weight_mask,
-                                       server_.config.small_lpn_table,
+  hello.set_shared_options(fmt::format("dealers={} scans_per_weight_mask={} {} {}", server_.has_dealers(),
+                                       server_.config.scans_per_weight_mask,
+
                                        pipeline::format_options(server_.pipeline_options),
                                        config::format_link_profile(server_.config.node.cluster.link)));
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
   hello.set_data_connection_count(static_cast<uint32_t>(server_.config.peer_connection_count));
   *hello.mutable_evaluation() = server_.evaluation;
+  hello.set_small_lpn_table(server_.config.small_lpn_table);
   hello.set_process_id(process_id_);
   return hello;
 }
@@ -198,6 +199,7 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
                                                model::view_as_bytes(follower_hello.nonce())}),
        .nonces = {leader_hello.nonce(), follower_hello.nonce()},
        .partner_memory_bytes = message.hello().memory_limit_bytes(),
+       .small_lpn_table = leader_hello.small_lpn_table() || follower_hello.small_lpn_table(),
        .data_connection_count = std::max(leader_hello.data_connection_count(), follower_hello.data_connection_count()),
        .control_connection = std::move(connection)});
   return {};

@@ -15,6 +15,7 @@ struct Handshake {
   Seed output_mask_key;               // Another hash of the nonces. Unlike the session id, it never leaves the pair.
   std::array<std::string, 2> nonces;  // By party.
   size_t partner_memory_bytes = 0;
+  bool small_lpn_table = false;
   size_t data_connection_count = 0;
   std::unique_ptr<PeerConnection> control_connection;
 };

@@ -110,7 +110,7 @@ Status Follower::load_version(std::string_view id_bytes) {
     return {};
   }
   message.mutable_version_outcome()->set_plan_digest(served->plan->digest.data(), served->plan->digest.size());
-  load_session_model(session_.server, std::move(served),
+  load_session_model(session_, std::move(served),
                      lifetime_.bind_callback([this, version_id, message](Result<SessionModel> model) mutable {
                        if (model.is_ok()) {
                          models_[version_id] = *std::move(model);

@@ -25,6 +25,9 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       output_mask_key_(handshake.output_mask_key),
       nonces_(handshake.nonces),
       partner_memory_bytes_(handshake.partner_memory_bytes),
+      generation_parameters_{
+          handshake.small_lpn_table ? &ot::get_ferret_b11_parameters() : server.generation_parameters.ot,
+          server.generation_parameters.lattice},
       link_(server, std::move(handshake), create_link_callbacks()),
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
       source_(create_source()),
@@ -32,8 +35,15 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
       batch_runner_(engine_, server.config.location.party, output_mask_key_) {
-  SessionContext context{server,   id_,         link_,         engine_,
-                         *source_, record_log_, batch_runner_, [this] { request_update(); }};
+  SessionContext context{server,
+                         id_,
+                         link_,
+                         engine_,
+                         *source_,
+                         record_log_,
+                         batch_runner_,
+                         [this] { request_update(); },
+                         generation_parameters_};
   if (server.is_leader()) {
     role_ = std::make_unique<Leader>(std::move(context), partner_memory_bytes_);
   } else {
@@ -60,7 +70,7 @@ std::unique_ptr<supply::BundleSource> Session::create_source() {
        .random = seed_recorder_,
        .engine = engine_,
        .options = server_.pipeline_options,
-       .parameters = server_.generation_parameters,
+       .parameters = generation_parameters_,
        .party = party,
        .session_id = id_,
        .nonces = nonces_,

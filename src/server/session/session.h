@@ -53,6 +53,7 @@ class Session {
   Seed output_mask_key_;
   std::array<std::string, 2> nonces_;
   size_t partner_memory_bytes_;
+  supply::GenerationParameters generation_parameters_;
   SeedRecorder seed_recorder_{server_, id_};
   PeerLink link_;
   pipeline::Engine engine_;

@@ -4,10 +4,11 @@
 
 namespace twinfer::server {
 
-void load_session_model(ServerContext& server, std::shared_ptr<const model_store::ServedModel> served,
+void load_session_model(const SessionContext& session, std::shared_ptr<const model_store::ServedModel> served,
                         Callback<void(Result<SessionModel>)> on_loaded) {
+  const ServerContext& server = session.server;
   auto create_model = [served = std::move(served), options = server.pipeline_options,
-                       parameters = server.generation_parameters, worker_count = server.workers.get_thread_count()] {
+                       parameters = session.generation_parameters, worker_count = server.workers.get_thread_count()] {
     return supply::create_supplied_model(served, options, parameters, worker_count);
   };
   run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));

@@ -11,7 +11,7 @@ using SessionModel = std::shared_ptr<const supply::SuppliedModel>;
 using supply::WeightMask;
 
 // Runs on a worker.
-void load_session_model(ServerContext& server, std::shared_ptr<const model_store::ServedModel> served,
+void load_session_model(const SessionContext& session, std::shared_ptr<const model_store::ServedModel> served,
                         Callback<void(Result<SessionModel>)> on_loaded);
 
 // Draws the seed and announces the mask to the engine. Sends nothing.

@@ -23,6 +23,7 @@ struct SessionContext {
   BatchRunner& batch_runner;
   // Asks for a call of SessionRole::update_state() as soon as the current task has finished.
   std::function<void()> request_update;
+  supply::GenerationParameters generation_parameters;
 };
 
 class SessionRole {
