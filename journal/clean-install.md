@@ -63,3 +63,36 @@ DICOM transfer syntaxes and three character sets. It uses `prctl`, which that gr
 In another new root, with only `sudo`, `git` and `ca-certificates` added, the README's commands ran unchanged on a fresh clone
 of 54f8518, with 20 cores and an empty ccache. `scripts/demo` took 2.1 minutes (25 core-minutes), and `scripts/test` 14.3
 minutes. All 41 CTest tests and 987 Python tests passed. Eight skipped with a message: six need real scans, and two PyTorch.
+
+## Release 0.2.0
+
+A model that wrote none of the code ran these checks on 234828e, and wrote this section. Three `minbase` roots ran as an
+ordinary user, on 18 cores with a load of about 80. The build's root had a partial copy of a warm ccache.
+
+| Step | Result |
+|---|---|
+| `scripts/demo`, then the README's steps by hand | Passed unchanged, with 8 of 8 results exact. The demo took 11.6 minutes and 25 core-minutes |
+| The three package lists | They install, and cover each program and module that a search of the tests' sources found. pytest collects 1,969 tests |
+| 44 tests of packages, Chromium, overlays, Prometheus, PostgreSQL and old data | 36 passed. Seven of the packet link skipped, since they need root, and one needs real scans. All of `scripts/test` was not run |
+| The Debian package and the archive, each in its own root without build tools | Each compiled a model with thresholds and heat maps, and ran a cluster and a gateway. Logits equalled the reference, and the gateway's overlay equalled `infer`'s byte for byte. systemd was not running |
+| The vendor's guide and the hospital's `study`, on a local cluster | Passed |
+
+| Finding | Outcome | Test |
+|---|---|---|
+| Without a font, the archive's overlay failed with Cairo's `invalid value (typically too big)`. The check counted font families, but Pango always lists its generic ones | It loads a font instead, and the error names the packages | `test_a_missing_font_is_named_and_loses_no_result` |
+| With only `fonts-dejavu-core`, the picture was right, but Fontconfig printed an error | The manual also names `fontconfig-config` | |
+| `scripts/bench` could not start the two plotting scripts, since its environment lacked Matplotlib | It is a requirement | `test_every_script_starts_with_the_packages_that_scripts_bench_installs` |
+| No upgrade step covered the moved scripts of `bench/`, or reports that are held after a long stop | The changelog has both | |
+
+### The commands and data of 0.1.0
+
+Reading the changelog cannot show what it omits, so the two binaries were compared by script. The first, third and fourth rows
+used a build from just before 234828e.
+
+| Method | Result |
+|---|---|
+| Each flag in the 37 help pages | All remain |
+| The keys and types of 12 commands' JSON, of the history and of HTTP responses, and every metric | Only `twinfer_running_scan_limit` and STOW-RS's Retrieve URL are gone. Both have an upgrade step |
+| 0.1.0's tests of the runbook, HTTP, access, reloads and commands, after the upgrade steps for `--dealers` and the contract | 108 of 111 passed. One meets the documented refusal of cleartext DICOM, one expects `priority=urgent` to be refused, and one expects a JSON schema for the new overlay's PNG response |
+| The commands of `bench/` and `tools/`, shortened and with the bundled model | Passed. Of the fault scenarios only `cut` ran. `inject_faults.py` and the promise scripts ran only with `--help`, and the PyTorch tools not at all |
+| A cluster directory of 0.1.0 after SIGKILL: three versions (active, published, retired), finished and pending requests, and undelivered reports | It opened with dealers and without. The audit's counts and the versions' states were equal, and so was a finished request's JSON. Its idempotency key replayed it, pending scans got 0.1.0's logits, and each report arrived once. Publishing again gave the same version |
