@@ -36,7 +36,7 @@ report's row is rewritten at each lease.
 ## Maps in the spool
 
 The maps are the tail of a record's integers, so erasure, a move and a recovery cover them without further code. Three 7x7 maps
-take about 0.44 kB. At the limit of 32,768 values, though, a week at 5,000 scans a day would take 3.4 GB. Rounding them to 8 bits would
+take about 0.6 kB. At the limit of 32,768 values, though, a week at 5,000 scans a day would take 4.6 GB. Rounding them to 8 bits would
 still not bound that, and `load --verify` through a gateway needs them exact. So above a quarter of the spool's limit, a cursor
 passes over the oldest results and removes their maps.
 
@@ -67,7 +67,7 @@ in the last two:
 | Without overlays | 55, 70, 93 | 100, 153, 203 | 44, 55, 69 |
 | With overlays | 202, 228, 199 | 433, 1018, 369 | 153, 165, 148 |
 
-Two changes followed. They were timed only on an overloaded machine, in runs of 400 scans, so compare the rows with each other:
+Two changes followed. Each by itself was timed only on an overloaded machine, in runs of 400 scans, so compare the rows with each other:
 
 | | p50, ms | p99, ms | CPU ms per scan |
 |---|---|---|---|
@@ -76,7 +76,8 @@ Two changes followed. They were timed only on an overloaded machine, in runs of 
 | Also up to four idle associations instead of one | 229, 191 | 421, 419 | 100, 99 |
 
 Rendering and sending occupy an association for longer than the 40 ms after which another one opens, and all but one closed as soon
-as they were idle. Whether the result meets the target on an idle machine is not measured. The profile is now flat: JPEG-LS, the kernel, the
+as they were idle. With both changes, and those of other modules since, an idle machine [meets the target](../docs/dicom.md#speed).
+The profile is now flat: JPEG-LS, the kernel, the
 decoder and the gateway's own code each take 11 to 14% of the whole benchmark.
 
 ## Failures
