@@ -129,13 +129,23 @@ bool StripedSender::select_path() {
   return selected_path_ != nullptr;
 }
 
-bool StripedSender::can_send_message(bool is_background) {
+size_t StripedSender::account_for_queued_bytes() {
   size_t queued_bytes = 0;
-  for (const Path* path : unprobed_paths_) {
-    queued_bytes += path->connection->get_queued_byte_count();
+  size_t pending_bytes = 0;
+  for (Path* path : unprobed_paths_) {
+    const size_t byte_count = path->connection->get_queued_byte_count();
+    queued_bytes += byte_count;
+    // A socket takes its messages at once, and may have done so only now.
+    pending_bytes += std::max(byte_count, path->unwritten_bytes);
+    path->unwritten_bytes = std::min(byte_count, path->unwritten_bytes);
   }
   // Messages that the kernel takes late would otherwise reach the path's queue together with the next ones.
-  drain_time_ = std::max(drain_time_, loop_.get_time() + get_transmission_time(queued_bytes));
+  drain_time_ = std::max(drain_time_, loop_.get_time() + get_transmission_time(pending_bytes));
+  return queued_bytes;
+}
+
+bool StripedSender::can_send_message(bool is_background) {
+  const size_t queued_bytes = account_for_queued_bytes();
   const Duration lead_time = is_background ? kBackgroundLeadTime : kForegroundLeadTime;
   return queued_bytes < kMaxQueuedBytes && get_transmission_time(queued_bytes) <= lead_time &&
          writable_timer_.check_or_schedule(drain_time_ - lead_time) && select_path();
@@ -183,6 +193,7 @@ void StripedSender::send_on_path(Path& path, std::string header, Payload payload
                 get_transmission_time(stream_bytes + segment_count * state.segment_overhead_bytes);
   if (!header.empty()) {
     last_path_index_ = &path - paths_.data();
+    path.unwritten_bytes += state.counters.sent_bytes > 0 ? header.size() + payload_bytes : 0;
     path.active_end_time = uses_parity_ ? path.send_time : path.send_time + kActiveDuration;
     if (std::ranges::find(unprobed_paths_, &path) == unprobed_paths_.end()) {
       unprobed_paths_.push_back(&path);
@@ -200,7 +211,8 @@ void StripedSender::finish_bursts() {
     send_parity_message();
   }
   std::erase_if(unprobed_paths_, [&](Path* path) {
-    const bool is_due = now - path->send_time >= kBurstGap && path->connection->get_queued_byte_count() == 0;
+    const bool is_due = now - path->send_time >= kBurstGap && path->unwritten_bytes == 0 &&
+                        path->connection->get_queued_byte_count() == 0;
     if (is_due && !uses_parity_) {
       send_on_path(*path, {}, {});
     }

@@ -48,7 +48,8 @@ class StripedSender {
  private:
   struct Path {
     Connection* connection = nullptr;
-    PathState state;  // As of `read_time`, less what was sent since.
+    PathState state;             // As of `read_time`, less what was sent since.
+    size_t unwritten_bytes = 0;  // Not yet seen to have reached a TCP socket.
     TimePoint read_time;
     TimePoint send_time;
     TimePoint active_end_time;  // Until then, keep-alives preserve its window.
@@ -61,6 +62,8 @@ class StripedSender {
   Duration get_transmission_time(size_t byte_count) const;
   Path* find_open_path(size_t payload_bytes);
   bool select_path();
+  // Advances `drain_time_`, and returns the bytes that the kernel has not taken.
+  size_t account_for_queued_bytes();
   void send_on_path(Path& path, std::string header, Payload payload);
   void send_parity_message();
   void finish_bursts();

@@ -119,6 +119,15 @@ TEST_F(StripedSenderTest, QueuesNoBurstBehindAStalledWriter) {
   EXPECT_LT(get_link_time_s(), 2e-3);
 }
 
+TEST_F(StripedSenderTest, CountsTheMessagesOfALateWriterFromTheTimeOfTheWrite) {
+  connections_[0].state.counters.sent_bytes = 1;
+  connections_[0].has_stalled_writer = true;
+  send_for(100'000, 900us);
+  connections_[0].has_stalled_writer = false;
+  send_for(1 << 30, 0s);
+  EXPECT_LT(get_link_time_s(), 1.6e-3);
+}
+
 TEST_F(StripedSenderTest, FillsEachOpenWindowExactlyAndEndsItWithALossProbe) {
   for (size_t index = 0; index < connections_.size(); ++index) {
     connections_[index].state.free_segment_count = 3 * index;
