@@ -2,8 +2,9 @@
 
 The shaper sits above TCP, so it hides losses and congestion windows. On 1,500-byte packets with 0.01% loss, a 2 ms queue and
 CUBIC, a pair with dealers refused 60% of 3 scans/s. [Network](../docs/network.md) describes the mechanisms that we kept.
+The first design used BBR on four connections, and `e0e9441` has it. [The second](#the-second-design-many-reno-connections) replaced it.
 
-## Options
+## Options for the first design
 
 These are a prototype's figures on release 0.1.0: p50 / p99 in seconds at 2 scans/s with dealers, one run per cell.
 
@@ -57,11 +58,96 @@ the code of `3faac5a`, ran alternately at 0.01% loss, with waits below 0.4 s. Th
 | Dealers, 3 scans/s | 2.36, 2.42, 2.82 | 2.44, 2.38, 2.70 |
 | No dealers, 0.5 scans/s | 2.74, 2.72, 2.44 | 2.58, 2.30, 2.49 |
 
-## Misses and open questions
+## The second design: many Reno connections
 
-- **0.1% loss without dealers** misses 3 s, with a p50 of 3.1 to 3.2 s. A scan's 38 MB are about 26,000 packets each way, so about
-  50 are lost, and each can stall a flight for a round trip. That estimate fits the 1.3 s over the shaper; we have no profile.
-- **Without BBR** the design load misses 3 s. The emulator delivered 6 to 14% of the packets late in those three runs and
-  in no other, so the figures are in doubt.
-- At 0.01% loss the p50 without dealers is 0.3 s above the shaper's. The target for one scan is 0.2 s.
-- We did not measure each mechanism's own gain in the product, a run of 30 minutes, 10 Gbit/s, or Debian 12's own kernel.
+The first design missed 3 s without dealers at 0.1% loss, and wherever BBR was refused. It also needed a kernel module, and a
+restart of BBR each second.
+
+| Option | Decision |
+|---|---|
+| Keep BBR in its startup phase by never leaving bytes unsent | Not built. As we understand BBR, a retransmission still gives a low sample, so the restart would stay |
+| UDP with parity | Not built. It needs our own record protection and retransmission, new firewall rules and a second shaper |
+| Resend a stalled frame on another connection | Not built. The sender learns of a loss after a round trip, when TCP resends it anyway |
+| Duplicate each flight's tail | Not built. Most flights are shorter than a round trip, so the tail is the whole flight |
+| Many connections, each given only its open window, with one pacer | Kept. A loss halves one window of 125, and any process may select Reno |
+| Parity across those connections, only on a lossy path | Kept. At 0.01% it could save only about 0.1 s, for 12% more online bytes |
+
+### Each mechanism's own gain
+
+Each row switches one mechanism off in a temporary build. Cells are p50 / slowest in seconds, from one run each, on 8 Zen 5 cores of
+a busy host, with a prototype's packet emulator. "Single" is 10 scans without dealers, 3.3 s apart. Every result was exact.
+
+| Mechanism | Load and loss | Without | With |
+|---|---|---|---|
+| The whole design, against BBR | 0.8 scans/s without dealers, 0.01% | 2.09 / 2.99 | 1.89 / 2.66 |
+| The same | 12 and 7 single scans, 0.1% | 2.91 / 3.39 | 1.96 / 2.09 |
+| The same | 3 scans/s with dealers, 0.01% | 1.83 / 2.20 | 1.74 / 2.26 |
+| Parity | Single, 0.1% | 2.34 / 2.56 | 1.84 / 2.17 |
+| Loss probes | Single, 0.01% | 1.67 / 2.00 | 1.68 / 1.82 |
+| Loss probes | Single, 0.1%, no parity | 2.99 / 3.81 | 2.34 / 2.56 |
+| Keep-alives on recently used connections | Single, 0.01% | 1.80 / 1.97 | 1.68 / 1.82 |
+| The same, on an idle machine | 3 scans/s with dealers, 0.01% | 1.77 / 2.39 | 1.78 / 2.40 |
+| Lowering the rate after losses | 0.5 scans/s with dealers, 300 Mbit/s configured as 1,000 | 9.24 / 11.0; BBR 5.71 / 6.69 | 2.02 / 2.71 |
+
+Parity added 48 MB to ten scans, or 10% of their traffic with generation. Groups of 8 frames of 32 KiB cost nearly twice as much as
+12 of 16 KiB, and were no faster (1.87 s against 1.77 s).
+
+A second trigger lowered the rate when delivery fell behind without losses. Behind a 200 ms queue at 300 Mbit/s its p50s were 1.79,
+2.41 and 5.59 s under three loads, against 1.78, 2.42 and 5.24 s without it. It was removed; `7e5141d` has it.
+
+### Wrong guesses
+
+- **Idle windows need no keep-alive**, since 125 initial windows carry half of the link. They do, but Linux sizes an offloaded packet
+  by the connection's window. A capture showed 82% of the data packets with two segments, and up to 78,000 packets a second, which
+  overloaded the emulator. With keep-alives it was 35%.
+- **A mean loss rate can start parity.** One overflow of 300 packets started it, which added packets and overflows: p99 3.95 s at 3
+  scans/s. Now each block of 2,000 segments counts once.
+- **One burst of losses shows a slow path.** It halved the rate up to five times in a run. A reduction now needs four lossy samples, and
+  goes to the highest delivery rate of the last 2 s of traffic.
+- **The emulator causes every overflow.** On overloaded cores it was punctual, and still dropped 1,835 and 1,111 packets. A preempted
+  writer's frames reached the socket together with the next ones. Pacing from the time of the write gave 0 and 0
+  (`CountsTheMessagesOfALateWriterFromTheTimeOfTheWrite`), and p50s of 8.8 and 5.2 s against 6.7 and 4.9 s on those cores.
+- **The simulator's load tests failed for a 2% lower rate.** The pacer took a message in transmission for an unsent one, and used 78%
+  of the simulated link.
+
+### Final figures
+
+The same 8 cores and emulator, with a 2 ms queue and CUBIC as the default. Up to three light runs shared the cores. Runs lasted
+25 to 60 s, so a p99 is about the slowest scan. Cells list seeds 1, 2 and 3. Every result was exact.
+
+| Loss | Dealers | Scans/s | p99, s |
+|---|---|---|---|
+| 0.01% | Yes | 3 | 2.09, 2.02, 2.53 |
+| 0.01% | No | 0.5 | 2.35, 2.07, 1.96 |
+| 0.1% | No | 0.31 | 2.16, 2.19, 2.53 |
+
+At 0.1% with dealers, the only run was on overloaded cores, and gave 2.67 s. The run without dealers beside it gave 8.68 s.
+
+| One scan, median of five | 0.01% loss, s | After a minute of idleness, s | Shaper, s |
+|---|---|---|---|
+| With dealers | 1.58, 1.49, 1.47 | 1.46, 1.52, 1.42 | 1.47, 1.41, 1.43 |
+| Without (seeds 1 and 3) | **1.94**, 1.70 | 1.72, 1.71 | 1.57 (one run) |
+
+| Shaper, with dealers, one run | Release 0.1.0: p50 / p99, s | Now | Core-seconds per server and scan |
+|---|---|---|---|
+| 1 Gbit/s, 5 scans/s for 25 s | 1.70 / 2.72 | 1.56 / 2.07 | 0.12, now 0.15 |
+| 10 Gbit/s, 12 scans/s for 10 s | 1.45 / 1.62 | 1.49 / 1.92 | 0.11, now 0.12 |
+
+The cores limit a pair at 10 Gbit/s, so its capacity there has probably fallen by more than 5%. We did not measure it.
+
+Two runs of 30 minutes at 0.01% shared the 8 cores, before the late writer's fix. **Both missed 3 s, and were slower at the end.**
+The host's other cores were overloaded, and the queue overflowed 15 and 8 times as often as it lost a packet at random. The p50 was
+flat for 20 minutes. We did not separate the host from the link, so the runs need repeating on an idle machine.
+
+| p50 / p99, s | All | First 5 minutes | Last 5 minutes | Late or unsuccessful |
+|---|---|---|---|---|
+| Dealers, 3 scans/s | 2.12 / 5.61 | 2.02 / 5.21 | 2.33 / 4.67 | 913 of 5,369, 9 of them unsuccessful |
+| No dealers, 0.5 scans/s | 2.05 / 3.02 | 1.97 / 2.87 | 2.21 / 3.85 | 9 of 895 |
+
+### Costs and open questions
+
+- On real packets a server took 0.60 cores at 3 scans/s with dealers, against 0.44 with BBR (one sample each, the first during a capture).
+- The shaper polled every connection at each wake-up, and now keeps the idle ones in an epoll set. It still takes half a core at 75 MB/s.
+- With a weight mask per scan, a pair sent 89 MB/s through the shaper, two thirds of it masks. Without dealers, our 8 cores for a whole
+  cluster were 89% busy at 1.45 scans/s, so we did not see generation fill the link. Sending 3 to 4 ms ahead gave 1.56, in one run.
+- A burst of losses, a path that reorders packets and real packets at 10 Gbit/s were not measured.
