@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxControlQueueBytes = size_t{64} << 20;
 // The loss is averaged over about this many segments: those of a few scans, and 20 losses at 0.01%.
 constexpr double kLossSegmentCount = 200'000;
+// On a host that lacks CPU time, more handshakes at once delay the heartbeats and each other until the session ends.
+constexpr size_t kMaxConcurrentDialCount = 32;
 
 }  // namespace
 
@@ -31,7 +33,7 @@ PeerLink::PeerLink(ServerContext& server, Handshake handshake, Callbacks callbac
   control_connection_->set_receiver(*this);
   for (size_t index = 0; index < data_connections_.size(); ++index) {
     data_connections_[index].receive_time = control_receive_time_;
-    if (server_.is_leader()) {
+    if (server_.is_leader() && index < kMaxConcurrentDialCount) {
       dial_data_connection(index);
     }
   }
@@ -49,6 +51,9 @@ void PeerLink::dial_data_connection(size_t index) {
     (*connection)->send_message(message);
     attach_data_connection(index,
                            std::make_unique<PeerConnection>(*std::move(connection), static_cast<Receiver&>(*this)));
+    if (index + kMaxConcurrentDialCount < data_connections_.size()) {
+      dial_data_connection(index + kMaxConcurrentDialCount);
+    }
   };
   server_.network.connect_to(server_.get_partner_endpoint(), lifetime_.bind_callback(on_connected));
 }
@@ -64,7 +69,12 @@ void PeerLink::handle_join(const wire::PeerJoin& join, std::unique_ptr<PeerConne
 void PeerLink::attach_data_connection(size_t index, std::unique_ptr<PeerConnection> connection) {
   connection->set_receiver(*this);
   sender_->attach_connection(index, connection->get_transport());
-  data_connections_[index] = {std::move(connection), server_.loop.get_time()};
+  for (DataConnection& data : data_connections_) {
+    if (data.connection == nullptr) {  // Missing connections time out only when no more arrive.
+      data.receive_time = server_.loop.get_time();
+    }
+  }
+  data_connections_[index].connection = std::move(connection);
   callbacks_.on_writable();
 }
 

@@ -49,6 +49,15 @@ TEST_F(PeerLinkTest, FirstWeightMaskUsesSeveralConnections) {
   EXPECT_NE(jittered_sizes, ordered_sizes);
 }
 
+TEST_F(PeerLinkTest, OpeningManyConnectionsMayOutlastTheirSilenceTimeout) {
+  PairHarness harness({.peer_link = {.delay = 100ms}, .configure_server = [](config::ServerConfig& config) {
+                         config.peer_connection_count = config::kMaxPeerConnectionCount;
+                         config.session_timeout = 1s;
+                       }});
+  EXPECT_FALSE(harness.get_loop().run_until([&] { return harness.is_ready(); }, 3s));
+  EXPECT_TRUE(harness.get_loop().run_until([&] { return harness.is_ready(); }, 3s));
+}
+
 TEST_F(PeerLinkTest, FramesCountAgainstThePartnersSilence) {
   model_ = model::testing::build_residual_model(1, 16, 8);
   // The follower's heartbeat interval is twice the leader's partner_silence_timeout.
