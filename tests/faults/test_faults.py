@@ -34,13 +34,10 @@ def get_results(evidence):
     return [line for line in evidence.history if line["status"] == "succeeded"]
 
 
+@pytest.mark.needs_free_cores
 @pytest.mark.parametrize(
     ("dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
-    [
-        # Each run takes up to 3 cores, so at most two run at the same time.
-        pytest.param(*case, marks=pytest.mark.xdist_group(f"faults{index % 2}"))
-        for index, case in enumerate([(4, 15, 4096, 0), (4, 15, 1, 1), (0, 5, 4096, 1), (0, 5, 3, 0)])
-    ],
+    [(4, 15, 4096, 0), (4, 15, 1, 1), (0, 5, 4096, 1), (0, 5, 3, 0)],
 )
 def test_every_kind_of_fault_keeps_the_promises(
     twinfer_binary, inputs, tmp_path, dealer_count, scans_per_s, scans_per_weight_mask, first_party
