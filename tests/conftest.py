@@ -32,8 +32,8 @@ def pytest_collection_modifyitems(items):
 
     The slowest files move to the front, so that a parallel run does not end with one busy worker.
     """
-    divided_files = re.compile("faults|shared_spool|model_owners")
-    other_slow_files = re.compile("inference|compiler|random_graphs|promise_check|contract|mixed_builds|runbook")
+    divided_files = re.compile("faults|shared_spool|model_owners|random_graphs|runbook")
+    other_slow_files = re.compile("inference|compiler|promise_check|contract|mixed_builds")
     for item in items:
         if not divided_files.search(item.path.name):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))
