@@ -42,7 +42,7 @@ the table in L3, which would put the total near 1.5.
 
 ## Zen 3
 
-A 32-core VM without other work of ours, with `small_lpn_table`. Runs of 20 to 25 s, with every result verified. All rows were
+A 32-core VM that ran nothing else, with `small_lpn_table`. Runs of 20 to 25 s, with every result verified. All rows were
 overloaded: the pools emptied and scans were refused, so each misses its p99.
 
 | | Offered; served, scans/s | Core-s per scan | Idle cores; idle link |
