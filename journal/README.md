@@ -128,6 +128,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Which test covers each fault of 0.1.0](fault-coverage.md)
 - [Testing what one server receives](privacy-test.md)
 - [Review of the replaced tests](replaced-tests-review.md)
+- [The time of `scripts/test`](test-time.md)
 - [Secrecy review](secrecy-review.md)
 - [Secrecy review of release 0.2.0](release-secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
