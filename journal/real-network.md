@@ -133,8 +133,6 @@ At 0.1% with dealers, the only run was on overloaded cores, and gave 2.67 s. The
 | 1 Gbit/s, 5 scans/s for 25 s | 1.70 / 2.72 | 1.56 / 2.07 | 0.12, now 0.15 |
 | 10 Gbit/s, 12 scans/s for 10 s | 1.45 / 1.62 | 1.49 / 1.92 | 0.11, now 0.12 |
 
-The cores limit a pair at 10 Gbit/s, so its capacity there has probably fallen by more than 5%. We did not measure it.
-
 Two runs of 30 minutes at 0.01% shared the 8 cores, before the late writer's fix. **Both missed 3 s, and were slower at the end.**
 The host's other cores were overloaded, and the queue overflowed 15 and 8 times as often as it lost a packet at random. The p50 was
 flat for 20 minutes. We did not separate the host from the link, so the runs need repeating on an idle machine.
@@ -143,6 +141,33 @@ flat for 20 minutes. We did not separate the host from the link, so the runs nee
 |---|---|---|---|---|
 | Dealers, 3 scans/s | 2.12 / 5.61 | 2.02 / 5.21 | 2.33 / 4.67 | 913 of 5,369, 9 of them unsuccessful |
 | No dealers, 0.5 scans/s | 2.05 / 3.02 | 1.97 / 2.87 | 2.21 / 3.85 | 9 of 895 |
+
+### Capacity through the shaper
+
+The higher CPU time per scan suggested that a pair with dealers had lost more than the allowed 5% of its capacity. At 1 Gbit/s it
+gained 1 to 5%. **At 10 Gbit/s we have only a lower bound**, because both builds answered all of the intended overload of 27 scans/s.
+
+A 32-core Zen 3 machine without AVX-512 ran release 0.1.0 (`422826b`) and `82d1350` alternately, with a round trip of 30 ms. Each build
+compiled its own ResNet-18. At 10 Gbit/s, each server had 8 cores and there were four dealers; at 1 Gbit/s, 4 cores and two dealers.
+Each dealer had 2 cores, and the two loads at 1 Gbit/s ran side by side on disjoint cores.
+
+`twinfer load --verify` kept its deadline of 10 s, and every result was exact. Results/s counts the completions in `--history` from the
+tenth second to the end of the arrivals. Cells list seeds 1, 2 and 3.
+
+| Link and load | Figure | Release 0.1.0 | `82d1350` |
+|---|---|---|---|
+| 1 Gbit/s, 7.5 scans/s for 45 s | Results/s | 6.49, 6.54, 6.54 | 6.80, 6.63, (4.20) |
+| 1 Gbit/s, 4.3 scans/s for 45 s | p50, s | 1.71, 1.65, 1.72 | 1.57, 1.57, (3.41) |
+| | p99, s | 2.44, 2.24, 2.89 | 2.02, 2.25, (13% refused) |
+| 1 Gbit/s, one scan on an idle pair | Latency, s | 1.42, 1.45, 1.41 | 1.42, 1.40, (1.43) |
+| 10 Gbit/s, 27 scans/s for 30 s | Results/s | 26.1, 27.9, 26.4 | 26.3, 27.9, (11.4) |
+| | p50, s | 1.52, 1.55, 1.53 | 1.55, 1.52, (8.51) |
+| | p99, s | 2.72, 2.19, 4.04 | 1.81, 1.72, (47% refused) |
+| 10 Gbit/s, 16 scans/s for 20 s | p50, s | 1.49, 1.49, 1.48 | 1.52, 1.52, (1.55) |
+| | p99, s | 1.66, 1.60, 1.56 | 1.70, 1.61, (2.15) |
+
+The figures in parentheses come from one run, whose vCPUs waited 716 s for the host. We attribute its misses to that wait, but did not
+repeat it. The wait was 1.2 and 0.5 s in that build's other runs, and 0.7, 7.7 and 9.7 s in the release's.
 
 ### Costs and open questions
 
