@@ -20,6 +20,13 @@ TEST_F(SimulationTest, ASeedGivesTheSameTranscriptEveryTime) {
   EXPECT_EQ(hashes.size(), kSeedCount);
 }
 
+// In these scenarios a pair has memory for the bundles of only one of two versions, and gets no probe for the new one.
+TEST_F(SimulationTest, ActiveVersionTakesTheMemoryOfTheVersionThatItReplaced) {
+  for (const uint64_t seed : {6429, 12487, 36883, 85069}) {
+    EXPECT_EQ(run_scenario(generate_scenario(seed)).violation, std::nullopt) << "seed " << seed;
+  }
+}
+
 class ShortSupplyTest : public SimulationTest {
  protected:
   void expect_refusal_of_excess_load() {

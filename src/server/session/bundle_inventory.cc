@@ -244,7 +244,7 @@ std::pair<const ModelVersionId, BundleInventory::Version>* BundleInventory::find
 }
 
 // Surplus bundles go first. A whole version goes for waiting clients if nothing runs that would free memory, and a
-// standby version also for one that is being activated.
+// standby version also for one that is being activated, or is active without memory for a bundle.
 void BundleInventory::reclaim_memory() {
   is_activation_blocked_ = false;
   bool is_needed_for_scans = memory_.is_exceeded();
@@ -254,6 +254,10 @@ void BundleInventory::reclaim_memory() {
                            memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
     is_needed_for_activation |= version.state == VersionState::kActivating && lacks_prefill_memory(version) &&
                                 version.pool->get_slot_count() < version.plan.target_slot_count;
+    // Clients send no probe while another pair serves the version, so it cannot wait for unmet demand.
+    is_needed_for_activation |= version.state == VersionState::kActive && version.pool != nullptr &&
+                                version.pool->is_idle() && version.pool->get_slot_count() == 0 &&
+                                memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
   }
   if (!is_needed_for_scans && !is_needed_for_activation && memory_.get_free_bytes() >= get_reserve_bytes()) {
     return;
