@@ -139,6 +139,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Measuring the release](final-figures.md)
 - [Running on separate machines](fleet-runs.md)
 - [Release 0.2.0 on separate machines](fleet-release.md)
+- [A fault test that overloaded its fleet](overloaded-fault-test.md)
 - [One pair with dealers in release 0.1.0](dealer-figures.md)
 - [The dealer's gates and their alternatives](gate-figures.md)
 - [The fleet under release 0.1.0](fleet-figures.md)
