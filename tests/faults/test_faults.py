@@ -88,6 +88,11 @@ def test_every_kind_of_fault_in_an_overload_ends_no_request_before_its_deadline(
     )
     misses = [line for line in history if line["status"] != "succeeded"]
     assert [line for line in misses if line["latency_s"] < FAULT_RUN_DEADLINE_S] == []
+    result_times_s = [line["completion_unix_time_s"] for line in history if line["status"] == "succeeded"]
+    for miss in misses:  # The fleet was busy, and not stalled.
+        assert any(
+            0 <= miss["completion_unix_time_s"] - time_s <= FAULT_RUN_DEADLINE_S / 2 for time_s in result_times_s
+        )
 
 
 def test_while_the_dealers_are_down_requests_are_refused(twinfer_binary, inputs, tmp_path):

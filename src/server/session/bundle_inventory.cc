@@ -249,28 +249,31 @@ void BundleInventory::reclaim_memory() {
   is_activation_blocked_ = false;
   bool is_needed_for_scans = memory_.is_exceeded();
   bool is_needed_for_activation = false;
+  bool is_needed_for_first_bundle = false;
   for (const auto& [version_id, version] : versions_) {
     is_needed_for_scans |= version.pool != nullptr && version.has_unmet_demand &&
                            memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
     is_needed_for_activation |= version.state == VersionState::kActivating && lacks_prefill_memory(version) &&
                                 version.pool->get_slot_count() < version.plan.target_slot_count;
-    // Clients send no probe while another pair serves the version, so it cannot wait for unmet demand.
-    is_needed_for_activation |= version.state == VersionState::kActive && version.pool != nullptr &&
-                                version.pool->is_idle() && version.pool->get_slot_count() == 0 &&
-                                memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
+    // Clients send no probe while another pair serves an active version. Once evicted, it waits for one.
+    is_needed_for_first_bundle |= version.state == VersionState::kActive && version.next_prefill_time == TimePoint() &&
+                                  version.pool != nullptr && version.pool->is_idle() &&
+                                  version.pool->get_slot_count() == 0 && check_version(version_id).is_ok() &&
+                                  memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
   }
-  if (!is_needed_for_scans && !is_needed_for_activation && memory_.get_free_bytes() >= get_reserve_bytes()) {
+  const bool is_needed_for_prefill = is_needed_for_activation || is_needed_for_first_bundle;
+  if (!is_needed_for_scans && !is_needed_for_prefill && memory_.get_free_bytes() >= get_reserve_bytes()) {
     return;
   }
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr && !version.has_unmet_demand &&
-        (is_needed_for_scans || is_needed_for_activation || version.state != VersionState::kActive) &&
+        (is_needed_for_scans || is_needed_for_prefill || version.state != VersionState::kActive) &&
         version.pool->get_slot_count() > version.plan.target_slot_count && version.pool->drop_newest_slot()) {
       return;
     }
   }
   const bool may_evict_any = is_needed_for_scans && session_.batch_runner.get_scan_count() == 0;
-  auto* const evicted = may_evict_any || is_needed_for_activation ? find_evictable_version(!may_evict_any) : nullptr;
+  auto* const evicted = may_evict_any || is_needed_for_prefill ? find_evictable_version(!may_evict_any) : nullptr;
   is_activation_blocked_ = is_needed_for_activation && evicted == nullptr;
   if (evicted != nullptr) {
     unload_version(evicted->first, evicted->second);
