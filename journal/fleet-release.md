@@ -118,6 +118,6 @@ Seeds 0 to 99,999 at a1b8e89 gave no wrong result and no reuse. 37 violated `rec
 
 | Seeds | Cause | State |
 |---|---|---|
-| 19 | A pair had memory for only one version's bundles, and kept the replaced version until a probe asked for the new one. Clients send none while another pair serves them | Fixed: an active version now evicts a standby version. All 19 pass |
+| 19 | A pair had memory for only one version's bundles, and kept the replaced version until a probe asked for the new one. Clients send none while another pair serves them | An active version now evicts a standby version, unless it was itself evicted, which could loop. 18 pass, and 75951 still fails |
 | 17 | The random model needs 5 or 6 MiB, and servers with 4 refuse its publication with that message | The scenario is wrong. They still fail |
-| 1 (87641) | An activation waited out its 30 s for bundles, longer than the checker allows | Open |
+| 1 (87641) | A rollout ended after 30 s, probably the activation's whole wait for bundles, and a hospital had no result of the new version yet | Open |
