@@ -233,6 +233,101 @@ Not checked: each pair's own time to its first result, since `recovery` bounds t
 the SQLite spool; database faults; an MTU of 1,500 bytes, at which 1% loss is many more losses per scan; and secrets on the wire.
 Only one or two scans were pending at each gateway fault. The spool is encrypted, so the search for identifiers found none during the load either.
 
+## Overlays, erasure and a flood
+
+A model that wrote none of the product repeated the check, and wrote this section and the fix below. Since the last check, the
+product gained findings, heat maps, overlays, erasure, an access log, usage counts, prepared activations, a striped link and seeded shares.
+The earlier checks cover the last three only by their results. These checks are new:
+
+| Promise | Source | Check |
+|---|---|---|
+| Findings and heat maps equal the reference's | Findings | `exact`: in JSON and tensors, and the findings in TID 1500 reports |
+| A report comes with one overlay, of its scan and its result | DICOM | `overlays`: the UID, study, source, text and pixels |
+| An erased request gets 404 | Patients | `erasure`: a copy of every twelfth scan is erased after 0 to 3 s. Each gateway is polled then, and after all faults |
+| Each submission, read, delivery and erasure is logged | Patients | `access_log` |
+| Each answered request counts, and retries add nothing | Usage | `usage`: exact for the flood. For gateways only a lower bound, since canaries and crashes add counts |
+| A flood's scan gets its result or a refusal | Scheduling | `flood` |
+
+The first pixel check demanded that the PACS's overlay equal the one that the gateway draws from the client's file. All 43 differed,
+because the spool stores the scan within 2 gray levels. The check now compares the means of 32x32 blocks, with that tolerance.
+
+Two fleets of four pairs and two gateways ran side by side on separate virtual machines, with the same faults. The sites were
+30 ms apart, with 1 Gbit/s per machine and an MTU of 60,000 bytes. The machines' speeds vary, and their network tunnels use their cores.
+The fleet without dealers had 4-core servers and one PostgreSQL server. The other had 2-core servers, two 4-core dealers and SQLite
+spools. The recorder sent 1.3 scans/s for 415 s with seed 1. Corrections and erased copies raised that to 0.4 scans/s per pair.
+
+| Time, s | Faults, in order |
+|---|---|
+| 33 to 80 | SIGKILL of a follower; pauses of a leader for 3 s and of a follower for 15 s; power loss of a leader |
+| 86 to 97 | Power loss of the busier gateway, and of a dealer |
+| 102 to 150 | 1% packet loss between the sites for 20 s; 35 ms more delay at one leader for 22 s |
+| 153 to 183 | A third hospital floods with `twinfer load`: 18 scans/s without dealers and 40 with them, with a deadline of 6 s |
+| 195 to T | A publication and activation. T was 229 in the first run, and 208 in the second |
+| T to T + 65 | Power loss of all servers, dealers and gateways for 12 s; a partition between the sites for 18 s |
+| T + 92 to T + 153 | A follower returns with its disk of 33 s; a rollback while one pair has no power; a leader returns with an empty disk; SIGTERM of a leader |
+| T + 158 to T + 191 | A pause of one gateway for 12 s. The other loses power: for good with PostgreSQL, and for 10 s with SQLite |
+
+**The second run got faster machines, so it does not show what the changes in between gained.**
+
+| | `bdd5417`, Zen 3, no dealers | With dealers | **`d29fb08`**, Zen 5, no dealers | With dealers |
+|---|---|---|---|---|
+| Scans, with 55 corrections; exact results | 615; 615 | 615; 615 | 615; 615 | 615; 615 |
+| Violations | **6 of `takeover`** | None | None | None |
+| Reports; overlays; erased requests | 205; 205; 47 | 204; 204; 47 | 200; 200; 47 | 204; 204; 47 |
+| Bundles; weight masks; reused | 863; 35; 0 | 1,046; 34; 0 | 946; 34; 0 | 1,140; 34; 0 |
+| First result after the total power loss; after the partition, s | **10.00; 9.57** | 4.51; 4.96 | 6.93; 6.71 | 5.30; 4.65 |
+| Last scan that was pending at a gateway's power loss; pause; loss, s | 7.05; **20.13**; 6.75 | | 7.55; 2.11; 6.36 | |
+| The flood's results; refusals | 100; 435 | 232; 1,018 | 163; 372 | 336; 914 |
+| Its usage: `requests`; `attempts` | 100; 76 | 232; 217 | 163; 123 | 336; 264 |
+| Publication with activation; rollback, s | 33.5; 16.2 | 8.9; 14.4 | 12.8; 10.2 | 5.8; 4.8 |
+| Highest resident peak, MiB | 2,747 | 2,292 | 2,771 | 2,413 |
+| **Latency by arrival, without backfill:** p50; slowest, s | | | | |
+| The first 10 s | 2.61; 12.70 | 1.68; 8.28 | 2.04; 3.03 | 1.62; 1.79 |
+| From then to the first fault | 1.95; 2.42 | 1.51; 1.58 | 1.92; 2.53 | 1.56; 3.17 |
+| Faults of one server | 1.99; 3.96 | 1.56; 3.92 | 2.03; 3.57 | 1.59; 3.12 |
+| Packet loss | 2.79; 3.10 | 2.01; 2.53 | 2.64; 2.99 | 2.02; 2.43 |
+| Slow pair | 1.90; 2.68 | 1.56; 2.78 | 2.20; 2.85 | 1.63; 2.31 |
+| Flood | 2.13; 4.56 | **3.29; 4.01** | 2.19; 2.94 | 2.52; 2.94 |
+| Whole run, all scans: p50; p99 | 2.14; 85.9 | 1.78; 28.6 | 2.17; 57.5 | 1.74; 29.0 |
+
+No log line was an error. The first binary also had uncommitted changes in two files of `src/transport`, and its run had no pixel check.
+
+### Recovery took the whole 10 s
+
+After each outage, clients waited for the active version and for a pinned one. Each pair generated both weight masks and both first
+bundles at once, so the first result waited for all of that work.
+
+| Option | Verdict |
+|---|---|
+| Order the first bundle's pads beside the mask's digests | Not built. The estimated gain is 0.5 s, and the time would still grow with each version |
+| **Start the versions one at a time** | Chosen. The later versions get their first result later than before |
+
+`FurtherVersionsDoNotDelayTheFirstGeneratedBundleOfASession` shows the fault in simulated time, with a small model. The first bundle took
+0.32 s with one version and 0.40 s with three, and now takes 0.32 s with three. One local ResNet-18 pair gave the times below, from the
+session's start. Each is one run on 32 cores with a load average of 80 to 115, so only the trend within a row counts.
+
+| Versions with waiting clients | 1 | 2 | 3 |
+|---|---|---|---|
+| Before: first result; last version's result, s | 12.7 | 13.7; 17.9 | 17.3; 25.1 |
+| After | 10.4 | 12.1; 22.1 | 12.1; 33.3 |
+
+### Open findings
+
+- **`takeover` failed in a backlog.** Four Zen 3 pairs sustain an estimated 2.7 scans/s, against a load of 1.6. After the partition, one
+  pair after another was down or cold, and newer scans took the rest. The partition's scans waited for up to 88 s. Six scans that were
+  queued when a gateway was paused ended more than 10 s after that. The second run had no backlog by then. Zen 3 was not run again.
+- **A flood made 33 of 38 other scans late** with dealers on Zen 3. The followers' two cores were full, but the one server that was
+  examined had used only 64 core-seconds in 230 s, so the probable cause is the tunnels. Leaders ran 8 scans and reported a backlog of 0.8 s, at about 2.5 scans/s.
+  `LoadTracker` takes a delay that all scans share for a longer round trip, and keeps its rate. Counting the penalty against the spare capacity
+  might fix that. It was not tried, since a penalty of 0.3 s is normal without dealers, and it would cost backlog throughput there.
+- **`attempts` lost up to a quarter of its count,** although each pair kept one intact disk. It is the higher of the two operators' sums, and each
+  operator lost one disk. `requests` was exact. The manual now states this.
+- **An activation 8 s after the flood waited its full 30 s** in the first run, which precedes `b8b545a`, where an activation gets memory.
+
+Not checked: `access_log_file` across a power loss, since the entries went to the process's log, which the faults spare; the erasure of a DICOM
+scan or of a spool's bytes; database faults; an MTU of 1,500 bytes; `scans_per_weight_mask = 1`; and secrets on the wire. The changes to
+the eviction of versions in `45fec16` and `452c1e0` came after the second run.
+
 ## Review of the fault tests
 
 **"Keep the load running while the faults last" (`5d587e6`)** keeps the first trace, the faults and every assertion, and

@@ -265,6 +265,7 @@ class ScanClient:
                 self.poll_request(superseded_id)
             if self.interface in DICOM_INTERFACES:
                 path, contents = f"/v1/requests/{request_id}/overlay", client.encode_scan(client.scan_index)
+                client.select_gateway(client.gateway_index)  # Skips a lost gateway.
                 client.repeat_exchange("overlay", lambda: client.send_http(path, contents))
         if self.erased_request_id:
             self.poll_request(self.erased_request_id, "poll_erased")
