@@ -63,7 +63,19 @@ Estimating an idle pair's speed from its heartbeats might avoid that. It is not 
 | 4, single scans | 5 scans/s, three seeds | **p99 2.51, 6.80 and 3.82 s** |
 | | 7 scans/s | **5.9 to 6.4 results/s** with empty pools, and 75 of 1,045 refused. 3.2 of 4 cores were busy |
 
-The fine-tuned ResNet-18 on 4 pairs has no figure: our trace named the wrong model.
+### A regression on older processors
+
+A later round got 4-core machines of AMD's family 25 with AVX-512, which select the large LPN table. Three pairs each ran 452c1e0 and then
+`two-party-baseline` (b696492), at 1.2 single scans/s for 75 s. Neither build kept up, and **the present one was the slower**:
+
+| Seeds 1, 2 and 3 | Exact, of 94, 82 and 81 | Core-s per server and scan |
+|---|---|---|
+| b696492 | 86, 51, 45 | 2.74, 4.08, 3.33 |
+| 452c1e0 | 72, 53, 29 | 3.54, 4.51, 5.60 |
+
+The third pair's hosts were contended, more so in the second row. The larger table is the [likely cause](ot-kernels.md#zen-3). Where cores
+limit a pair, the bytes that it saves gain nothing. Four such pairs served 1.7 to 2.4 scans/s of the fine-tuned ResNet-18, against a target
+of 5.5, at 4.4 to 5.1 core-s. That model has no such run on Zen 5.
 
 ### The whole peak on 14 pairs: missed
 

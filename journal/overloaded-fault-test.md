@@ -20,3 +20,6 @@ serve every request of that workload.
 
 An independent review (model-written) found that the former case demanded more than the policy promises, and that the replacement is not as strict.
 It added the check that other requests succeed.
+
+With all five long fault runs at once on 18 cores, both generating cases without expiry failed. `scripts/test` now runs one per 32 cores, which
+makes it [slower](test-time.md) by several minutes.
