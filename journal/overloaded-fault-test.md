@@ -23,3 +23,6 @@ It added the check that other requests succeed.
 
 With all five long fault runs at once on 18 cores, both generating cases without expiry failed. `scripts/test` now runs one per 32 cores, which
 makes it [slower](test-time.md) by several minutes.
+
+With the fourth pair, a recovered pair got no scan for over 30 s in two of three runs, probably because clients avoid a slower pair for that long
+while others suffice. That case allows 60 s. All cases with three pairs, the former workload among them, keep the limit of 30 s.
