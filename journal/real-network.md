@@ -135,12 +135,22 @@ At 0.1% with dealers, the only run was on overloaded cores, and gave 2.67 s. The
 
 Two runs of 30 minutes at 0.01% shared the 8 cores, before the late writer's fix. **Both missed 3 s, and were slower at the end.**
 The host's other cores were overloaded, and the queue overflowed 15 and 8 times as often as it lost a packet at random. The p50 was
-flat for 20 minutes. We did not separate the host from the link, so the runs need repeating on an idle machine.
+flat for 20 minutes. We did not separate the host from the link.
 
 | p50 / p99, s | All | First 5 minutes | Last 5 minutes | Late or unsuccessful |
 |---|---|---|---|---|
 | Dealers, 3 scans/s | 2.12 / 5.61 | 2.02 / 5.21 | 2.33 / 4.67 | 913 of 5,369, 9 of them unsuccessful |
 | No dealers, 0.5 scans/s | 2.05 / 3.02 | 1.97 / 2.87 | 2.21 / 3.85 | 9 of 895 |
+
+We repeated both with that fix (84c3366) and 7 cores each. Builds and tests still loaded the other cores, and for about six early minutes
+these too. Both held 3 s, every result was exact, and neither slowed down. The queue still overflowed five times as often as it lost a packet.
+
+| p50 / p99, s | All | First 5 minutes | Last 5 minutes | Late |
+|---|---|---|---|---|
+| Dealers, 3 scans/s | 1.58 / 2.82 | 1.61 / 3.44 | 1.55 / 2.51 | 34 of 5,369 |
+| No dealers, 0.5 scans/s | 1.77 / 2.41 | 1.80 / 2.86 | 1.75 / 2.56 | 0 of 895 |
+
+That build with dealers at 0.1% loss and 0.31 scans/s had a p99 of 1.75, 1.84 and 1.79 s, in 90 s with seeds 1, 2 and 3.
 
 ### Capacity through the shaper
 
