@@ -5,6 +5,7 @@
 #include "base/testing/seeded_random.h"
 #include "base/testing/simulated_event_loop.h"
 #include "client/publisher.h"
+#include "config/cluster_scope.h"
 #include "identity/testing/fake_signature.h"
 #include "model/testing/test_models.h"
 #include "model_store/replicator.h"
@@ -24,8 +25,6 @@ using ::testing::HasSubstr;
 
 class ModelLifecycleTest : public ::testing::Test {
  protected:
-  static constexpr size_t kServerCount = 6;
-
   struct Process {
     model_store::ModelCatalog catalog;
     std::unique_ptr<testing::SimulatedExecutor> executor;
@@ -37,8 +36,8 @@ class ModelLifecycleTest : public ::testing::Test {
     std::unique_ptr<model_store::ModelReplicator> replicator;
   };
 
-  ModelLifecycleTest() {
-    for (size_t index = 0; index < kServerCount; ++index) {
+  explicit ModelLifecycleTest(size_t server_count = 6) : server_count_(server_count) {
+    for (size_t index = 0; index < server_count_; ++index) {
       const std::string name = fmt::format("server{}", index);
       pairs_[index / 2].servers[index % 2] = {{name, 1}, {Role::kServer, fmt::format("operator{}", index % 2), name}};
       disks_[index] = std::make_shared<model_store::testing::SimulatedModelDisk>();
@@ -70,11 +69,13 @@ class ModelLifecycleTest : public ::testing::Test {
     process.network = internet_.create_network(endpoint.address.host, endpoint.identity);
     process.store = std::make_unique<model_store::ModelStore>(
         loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
-        model_store::ModelStoreLimits{.get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }},
+        model_store::ModelStoreLimits{.max_record_count = max_record_count_,
+                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }},
         [this] { return get_wall_time(); });
     process.service = std::make_unique<model_store::ModelService>(
         loop_, *process.store, endpoint.identity.organisation,
-        [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; });
+        [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; },
+        [this](ModelVersionId) { return has_bundles_; });
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
   }
@@ -107,7 +108,7 @@ class ModelLifecycleTest : public ::testing::Test {
     });
   }
   void cut_power() {
-    for (size_t index = 0; index < kServerCount; ++index) {
+    for (size_t index = 0; index < server_count_; ++index) {
       processes_[index].reset();
       disks_[index]->lose_power();
       restart_server(index);
@@ -154,15 +155,24 @@ class ModelLifecycleTest : public ::testing::Test {
   bool has_share_file(size_t index, const Shares& shares) const {
     return disks_[index]->files.contains(shares[0].version->id.to_hex() + ".share");
   }
-  // As a gateway does, to the first server.
-  void report_pending_version(const Shares* shares, Duration duration, Duration interval = 1s) {
-    wire::PendingVersions report;
-    if (shares != nullptr) {
-      report.add_version_ids((*shares)[0].version->id.to_bytes());
-    }
-    for (const TimePoint end_time = loop_.get_time() + duration; loop_.get_time() < end_time; loop_.run_for(interval)) {
-      ASSERT_TRUE(
-          processes_[0]->store->record_pending_versions({Role::kHospital, "clinic", "gateway"}, report).is_ok());
+  Result<ServerReport> restrict_model(const std::set<std::string>& hospital_names) {
+    const client::ModelListing listing = list_models();
+    return wait_for_result<Result<ServerReport>>([&](auto on_done) {
+      publisher_->change_version(
+          listing, {.kind = RecordKind::kRestriction, .model_name = "tiny", .hospital_names = hospital_names}, on_done);
+    });
+  }
+  Status check_access(size_t index, const std::string& hospital_name) const {
+    return processes_[index]->catalog.get_records().check_access("tiny", hospital_name);
+  }
+  void replace_disk(size_t index) {
+    disks_[index] = std::make_shared<model_store::testing::SimulatedModelDisk>();
+    restart_server(index);
+    start_replication(index);
+  }
+  void set_isolated(std::initializer_list<size_t> indices, bool is_isolated) {
+    for (const size_t index : indices) {
+      internet_.set_isolated(fmt::format("server{}", index), is_isolated);
     }
   }
   bool is_serving(size_t index, const Shares& shares) const {
@@ -172,6 +182,7 @@ class ModelLifecycleTest : public ::testing::Test {
            shares[0].version->id.to_bytes();
   }
 
+  const size_t server_count_;
   const Shares first_ = *model::share_model(model::testing::build_tiny_model(1), Seed{});
   const Shares second_ = *model::share_model(model::testing::build_tiny_model(2), Seed{});
   const identity::Identity vendor_{Role::kVendor, "vendor", "vendor"};
@@ -181,13 +192,15 @@ class ModelLifecycleTest : public ::testing::Test {
   identity::testing::FakeSignatureVerifier verifier_;  // The servers' cluster file.
   identity::testing::FakeSignatureVerifier vendor_verifier_;
   double transfer_bytes_per_s_ = HUGE_VAL;
-  std::array<TimePoint, kServerCount> preparation_times_{};
+  std::vector<TimePoint> preparation_times_{server_count_};
+  bool has_bundles_ = true;
+  size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
   testing::SeededRandom random_{1};
   testing::SimulatedEventLoop loop_;
   transport::testing::SimulatedInternet internet_{loop_};
-  std::vector<config::PairEntry> pairs_{kServerCount / 2};
-  std::array<std::shared_ptr<model_store::testing::SimulatedModelDisk>, kServerCount> disks_;
-  std::array<std::unique_ptr<Process>, kServerCount> processes_;
+  std::vector<config::PairEntry> pairs_{server_count_ / 2};
+  std::vector<std::shared_ptr<model_store::testing::SimulatedModelDisk>> disks_{server_count_};
+  std::vector<std::unique_ptr<Process>> processes_{server_count_};
   std::unique_ptr<transport::Network> network_;
   std::unique_ptr<client::Publisher> publisher_;
 };
@@ -217,7 +230,7 @@ TEST_F(ModelLifecycleTest, ConfirmedChangesSurvivePowerLossAndEachPartyHoldsOnly
   EXPECT_FALSE(is_serving(0, first_));
   ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
   cut_power();
-  for (size_t index = 0; index < kServerCount; ++index) {
+  for (size_t index = 0; index < server_count_; ++index) {
     EXPECT_TRUE(is_serving(index, first_));
     EXPECT_EQ(disks_[index]->files.at(first_[0].version->id.to_hex() + ".share"),
               model::view_as_text(model::serialize_share(first_[index % 2])));
@@ -345,35 +358,39 @@ TEST_F(ModelLifecycleTest, OnlyTheOwnerOfANameChangesItUntilTheClusterFileAssign
   EXPECT_TRUE(is_serving(0, second_));
 }
 
-TEST_F(ModelLifecycleTest, ARetiredShareStaysOnlyWhileAGatewayReportsIt) {
-  publish_versions();
-  EXPECT_EQ(change_version(RecordKind::kRetirement, first_)->retaining_server_count, kServerCount);
-  EXPECT_FALSE(is_serving(0, first_));
-  report_pending_version(&first_, 1min);
-  EXPECT_FALSE(has_share_file(1, first_));
-  restart_server(0);
-  loop_.run_for(3s);
-  report_pending_version(&first_, 1min);
-  loop_.run_for(10min);  // The gateway is down.
-  EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-  report_pending_version(nullptr, 6s);
-  EXPECT_FALSE(has_share_file(0, first_));
-  EXPECT_EQ(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-}
-
 TEST_F(ModelLifecycleTest, RetentionEndsAfter24HoursDespiteRestartsOrAtAForcedRetirement) {
   publish_versions();
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, first_).is_ok());
-  report_pending_version(&first_, 12h, 1min);
+  EXPECT_EQ(change_version(RecordKind::kRetirement, first_)->retaining_server_count, server_count_);
+  EXPECT_FALSE(is_serving(0, first_));
+  loop_.run_for(12h);
   cut_power();
-  report_pending_version(&first_, 12h - 1min, 1min);
+  loop_.run_for(12h - 1min);
   EXPECT_TRUE(has_share_file(0, first_));
-  report_pending_version(&first_, 2min);
+  EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
+  loop_.run_for(2min);
   EXPECT_FALSE(has_share_file(0, first_));
+  EXPECT_EQ(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
 
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  report_pending_version(&second_, 1min);
+  loop_.run_for(1min);
   EXPECT_EQ(force_retirement(second_)->retaining_server_count, 0);
+  EXPECT_FALSE(has_share_file(0, second_));
+}
+
+TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareAndDoesNotReturnItAfterItsDeletion) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  loop_.run_for(1h);
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(has_share_file(0, second_));
+  restart_server(0);
+  loop_.run_for(23h);
+  start_replication(2);
+  loop_.run_for(1min);
+  EXPECT_TRUE(has_share_file(0, second_));
+  EXPECT_FALSE(has_share_file(2, second_));
+  loop_.run_for(1h);
   EXPECT_FALSE(has_share_file(0, second_));
 }
 
@@ -382,7 +399,8 @@ TEST_F(ModelLifecycleTest, AServerWithAFullDiskDeletesARetiredShareAndSavesTheRe
   disks_[0]->is_full = true;
   EXPECT_THAT(change_version(RecordKind::kRetirement, first_)->failures.at(0).message, HasSubstr("the disk is full"));
   EXPECT_EQ(force_retirement(second_)->failures.size(), 1);
-  EXPECT_FALSE(has_share_file(0, first_) || has_share_file(0, second_));
+  EXPECT_TRUE(has_share_file(0, first_));
+  EXPECT_FALSE(is_serving(0, first_) || has_share_file(0, second_));
   disks_[0]->is_full = false;
   loop_.run_for(1s);
   cut_power();
@@ -417,7 +435,7 @@ TEST_F(ModelLifecycleTest, RollbackWinsAndRetirementIsPermanent) {
     ASSERT_TRUE(
         wait_for_result<Status>([&](auto on_done) { processes_[0]->store->apply_record(record, on_done); }).is_ok());
   }
-  for (size_t index = 0; index < kServerCount; ++index) {
+  for (size_t index = 0; index < server_count_; ++index) {
     EXPECT_TRUE(is_serving(index, first_));
     EXPECT_EQ(processes_[index]->catalog.get_versions().size(), 1);
     EXPECT_FALSE(disks_[index]->files.contains(second_[0].version->id.to_hex() + ".share"));
@@ -457,12 +475,12 @@ TEST_F(ModelLifecycleTest, EmptyOldAndCorruptDisksAreRepairedFromTheSameOperator
   cut_power();
   // A source whose disk fails while it runs.
   disks_[2]->files.at(share_name).back() ^= 1;
-  for (size_t index = 0; index < kServerCount; ++index) {
+  for (size_t index = 0; index < server_count_; ++index) {
     start_replication(index);
   }
   loop_.run_for(30s);
   cut_power();
-  for (size_t index = 0; index < kServerCount; ++index) {
+  for (size_t index = 0; index < server_count_; ++index) {
     EXPECT_TRUE(is_serving(index, shares)) << index;
     EXPECT_EQ(processes_[index]->catalog.get_versions().size(), 1);
     EXPECT_EQ(internet_.get_sent_byte_count(fmt::format("server{}", index), fmt::format("server{}", index ^ 1)), 0);
@@ -487,7 +505,209 @@ TEST_F(ModelLifecycleTest, WrongRoleAndWrongPartyAreRefused) {
   }
   use_vendor(vendor_);
   EXPECT_THAT(publish_version(first_).get_error().message, HasSubstr("this is party"));
-  EXPECT_THAT(disks_[0]->files, ::testing::ElementsAre(::testing::Key("tiny.claim")));
+  EXPECT_THAT(disks_[0]->files, ::testing::ElementsAre(::testing::Key("tiny.claim"), ::testing::Key("tiny.owner")));
+}
+
+TEST_F(ModelLifecycleTest, AHospitalsRecordAppliesOnlyInTheClusterForWhichTheVendorSignedIt) {
+  publish_versions();
+  config::ClusterConfig cluster{.pairs = pairs_};
+  const auto sign_activation = [&](const config::ClusterConfig& target) {
+    return model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_,
+                                        config::create_cluster_scope(target));
+  };
+  const auto is_applied = [&](const wire::SignedRecord& record) {
+    processes_[0]->store->apply_forwarded_record(record, cluster);
+    loop_.run_for(1s);
+    return is_serving(0, second_);
+  };
+  wire::SignedRecord record = sign_activation({.pairs = {{.servers = {config::Endpoint{{"trial", 1}}}}}});
+  EXPECT_FALSE(is_applied(record));
+  record.set_scope(sign_activation(cluster).scope());
+  EXPECT_FALSE(is_applied(record));
+  record.clear_scope();
+  record.clear_scope_signature();
+  EXPECT_FALSE(is_applied(record));
+  cluster.pair_update.cluster_id = "production";
+  EXPECT_FALSE(is_applied(sign_activation({.pairs = pairs_, .pair_update = {"trial"}})));
+  EXPECT_TRUE(is_applied(sign_activation({.pair_update = {"production"}})));
+}
+
+TEST_F(ModelLifecycleTest, ATransferEndsNeitherARestrictionNorARetirement) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok() && change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  EXPECT_THAT(check_access(0, "south"), IsError(ErrorCode::kUnavailable, "renews its restriction"));
+  cut_power();
+  use_vendor(other_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+  EXPECT_THAT(processes_[0]->catalog.list_unserved_names(), ::testing::ElementsAre("tiny"));
+  EXPECT_NE(processes_[0]->catalog.find_retirement(*second_[0].version), nullptr);
+  EXPECT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
+  ASSERT_TRUE(restrict_model({"south"}).is_ok());
+  EXPECT_TRUE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelLifecycleTest, ANewServerLearnsTheOwnerAndTheSuspensionOfANameWithRevokedRecords) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  replace_disk(0);
+  loop_.run_for(10s);
+  cut_power();
+  ASSERT_TRUE(has_share_file(0, first_));
+  EXPECT_THAT(check_access(0, "south"), IsError(ErrorCode::kUnavailable, "renews its restriction"));
+  EXPECT_THAT(apply_record({RecordKind::kClaim, "tiny"}, other_vendor_),
+              IsError(ErrorCode::kFailedPrecondition, "belongs to organisation vendor"));
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  cut_power();
+  EXPECT_TRUE(check_access(0, "north").is_ok());
+}
+
+TEST_F(ModelLifecycleTest, AnUnreadableCorruptOrUnwrittenRestrictionAdmitsNoExcludedHospital) {
+  publish_versions();
+  disks_[0]->is_full = true;
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  disks_[1]->unreadable_name = "tiny.restriction";
+  disks_[2]->files.at("tiny.restriction") = "\xff\xff";
+  restart_server(1);
+  restart_server(2);
+  for (const size_t index : {0, 1, 2}) {
+    EXPECT_TRUE(is_serving(index, first_)) << index;
+    EXPECT_FALSE(check_access(index, "south").is_ok()) << index;
+  }
+}
+
+TEST_F(ModelLifecycleTest, ARollbackIsSentWithoutAQuorumAndIsNotConfirmed) {
+  publish_versions();
+  set_isolated({3, 5}, true);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kUnavailable, "not confirmed"));
+  EXPECT_TRUE(is_serving(0, second_) && is_serving(1, second_));
+}
+
+TEST_F(ModelLifecycleTest, AVersionThatIsRetiredDuringItsPreparationIsNotActivated) {
+  publish_versions();
+  preparation_times_[0] = loop_.get_time() + 10s;
+  loop_.post_after(5s, [&] {
+    processes_[1]->store->apply_record(
+        model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 9, second_[0].version->id}, *signer_),
+        [](const Status& /*status*/) {});
+  });
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kFailedPrecondition, "is retired"));
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+TEST_F(ModelLifecycleTest, ARetirementFailsIfItsVersionWasActivatedAfterTheListing) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                               on_done);
+  });
+  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
+}
+
+TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
+  publish_versions();
+  std::ranges::fill(preparation_times_, TimePoint::max());
+  has_bundles_ = false;
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+              IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
+  EXPECT_TRUE(is_serving(0, first_));
+  has_bundles_ = true;
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
+TEST_F(ModelLifecycleTest, ASilentLeaderDoesNotProlongThePreparation) {
+  publish_versions();
+  preparation_times_[4] = TimePoint::max();
+  const TimePoint start_time = loop_.get_time();
+  loop_.post_after(1s, [&] { set_isolated({4}, true); });
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  EXPECT_LT(loop_.get_time() - start_time, 41s);  // Two connection attempts follow the 30 s.
+}
+
+TEST_F(ModelLifecycleTest, APublicationReplacesTheLostOrCorruptFileOfALoadedShare) {
+  publish_versions();
+  const std::string name = model_store::get_share_name(first_[0].version->id);
+  disks_[0]->durable_files.erase(name);
+  disks_[1]->durable_files.at(name).back() ^= 1;
+  disks_[0]->lose_power();
+  disks_[1]->lose_power();
+  EXPECT_TRUE(publish_version(first_)->failures.empty());
+  cut_power();
+  EXPECT_TRUE(is_serving(0, first_) && is_serving(1, first_));
+}
+
+TEST_F(ModelLifecycleTest, AnUploadLeavesDiskSpaceAndNoPartialFileAfterAWriteError) {
+  const std::string name = model_store::get_partial_name(second_[0].version->id);
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  disks_[0]->available_bytes = model::serialize_share(second_[0]).size() + 1;
+  disks_[1]->files[name] = "T";
+  disks_[1]->is_full = true;
+  EXPECT_EQ(publish_version(second_)->failures.size(), 2);
+  EXPECT_FALSE(disks_[0]->files.contains(name) || disks_[1]->files.contains(name));
+}
+
+TEST_F(ModelLifecycleTest, AShareThatCannotBeCopiedBlocksNoOther) {
+  const Shares large = *model::share_model(model::testing::build_residual_model(1, 16, 128), Seed{});
+  ASSERT_TRUE(publish_version(large).is_ok() && change_version(RecordKind::kActivation, large).is_ok());
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  replace_disk(1);
+  disks_[1]->available_bytes = model::serialize_share(large[1]).size();
+  loop_.run_for(20s);
+  EXPECT_FALSE(has_share_file(1, large));
+  EXPECT_TRUE(has_share_file(1, first_));
+}
+
+TEST_F(ModelLifecycleTest, TheRecordLimitBlocksNoRecordOfAStoredVersionAndNoCopy) {
+  max_record_count_ = 3;
+  cut_power();
+  publish_versions();
+  for (size_t index = 0; index <= max_record_count_; ++index) {
+    const Status status =
+        apply_record({RecordKind::kRetirement, "tiny", 1, ModelVersionId::generate(random_)}, vendor_);
+    EXPECT_EQ(status.is_ok(), index < max_record_count_);
+  }
+  EXPECT_TRUE(apply_record({RecordKind::kClaim, "other"}, vendor_).is_ok());
+  EXPECT_TRUE(force_retirement(second_)->failures.empty());
+  EXPECT_TRUE(restrict_model({"north"})->failures.empty());
+  replace_disk(2);
+  loop_.run_for(1min);
+  EXPECT_EQ(processes_[2]->store->get_inventory().records_size(), processes_[0]->store->get_inventory().records_size());
+}
+
+class FourPairLifecycleTest : public ModelLifecycleTest {
+ protected:
+  FourPairLifecycleTest() : ModelLifecycleTest(8) {}
+};
+
+TEST_F(FourPairLifecycleTest, TwoDisjointSetsOfServersCannotBothConfirmARecord) {
+  publish_versions();
+  set_isolated({4, 5, 6, 7}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000).is_ok());
+  set_isolated({4, 5, 6, 7}, false);
+  set_isolated({0, 1, 2, 3}, true);
+  EXPECT_THAT(change_version(RecordKind::kActivation, first_, 10), IsError(ErrorCode::kUnavailable, "no majority"));
+  set_isolated({3}, false);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_, 11).is_ok());
+  set_isolated({0, 1, 2}, false);
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
+TEST_F(FourPairLifecycleTest, AConfirmationNeedsEveryOperator) {
+  for (const size_t index : {6, 7}) {
+    pairs_[index / 2].servers[index % 2].identity.organisation = fmt::format("operator{}", index);
+    restart_server(index);
+  }
+  use_vendor(vendor_);
+  publish_versions();
+  set_isolated({6, 7}, true);
+  EXPECT_THAT(restrict_model({"north"}), IsError(ErrorCode::kUnavailable, "servers of operator6"));
 }
 
 }  // namespace

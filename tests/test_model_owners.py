@@ -226,7 +226,7 @@ def test_a_stale_pair_neither_fails_accepted_scans_nor_serves_a_retired_version(
         gateway = Gateway(cluster, returning_name)
         assert gateway.submit_scan(scan, model="linear").status == 503
         assert gateway.submit_scan(scan, f"?version={old_version}", model="linear").status == 404
-        wait_until(lambda: not list(cluster.directory.glob(f"nodes/pair0-*/**/{old_version}.share")))
+        wait_until(lambda: len(list(cluster.directory.glob(f"nodes/pair0-*/**/*{old_version}.retirement"))) == 2)
         assert gateway.send_request(f"/v1/requests/{request_id}?wait_s=10").json["status"] == "pending"
 
         for name in current_names[:2]:
@@ -247,7 +247,7 @@ def test_a_shared_spool_keeps_a_retired_share_for_the_scans_of_a_lost_gateway(
         cluster.kill_node("gateway0")
         cluster.publish_model(models[1])
         run_model_command(cluster, "retire", old_version)
-        time.sleep(8)  # Longer than a server's grace period.
+        time.sleep(8)
         cluster.restart_node("dealer0")
         results = map(Gateway(cluster, "gateway1").wait_for_result, request_ids)
         assert [result.get("logits_fixed_point") for result in results] == [logits[0]] * 60
@@ -273,7 +273,7 @@ def test_accepted_scans_outlive_a_retirement_unless_it_is_forced(start_cluster, 
             request_ids = [gateway.submit_scan(scan, model="linear").json["request_id"] for _ in range(60)]
             cluster.publish_model(models[1])
             run_model_command(cluster, "retire", old_version, *(["--force"] if is_forced else []))
-            time.sleep(0 if is_forced else 8)  # Longer than a server's grace period.
+            time.sleep(0 if is_forced else 8)
             assert len(list_share_files(cluster, old_version)) == (0 if is_forced else 2)
         finally:
             for pid in dealer_pids:
@@ -283,7 +283,8 @@ def test_accepted_scans_outlive_a_retirement_unless_it_is_forced(start_cluster, 
         assert bool(failures) == is_forced
         assert all(f"the vendor retired version {old_version}" in result["error"] for result in failures)
         assert infer_through_gateway(cluster, scan)["logits_fixed_point"] == logits[1]
-        wait_until(lambda: not list_share_files(cluster, old_version))
+        run_model_command(cluster, "retire", old_version, "--force")
+        assert not list_share_files(cluster, old_version)
 
 
 def test_a_server_that_cannot_write_deletes_a_retired_share(start_cluster, models):
@@ -291,7 +292,7 @@ def test_a_server_that_cannot_write_deletes_a_retired_share(start_cluster, model
         old_version, _ = (cluster.publish_model(model) for model in models)
         directory = get_model_directory(cluster, "pair0-party0")
         (directory / "record.tmp").mkdir()  # Every write of a record now fails.
-        assert "not confirmed" in run_model_command(cluster, "retire", old_version, check=False).stderr
+        assert "not confirmed" in run_model_command(cluster, "retire", old_version, "--force", check=False).stderr
         assert not (directory / f"{old_version}.share").exists()
         (directory / "record.tmp").rmdir()
         wait_until(lambda: list(directory.glob(f"*{old_version}.retirement")))

@@ -75,6 +75,9 @@ Status run_list(const VendorOptions& options) {
   std::string table =
       fmt::format("{:<32}  {:<9}  {:>11}  {:<16}  {}\n", "version", "state", "ready pairs", "owner", "name");
   for (const auto& [version_id, status] : listing.versions) {
+    if (!status.is_retired && !status.is_active && std::ranges::max(status.server_counts) == 0) {
+      continue;  // Only a revoked record names it.
+    }
     const char* state = status.is_retired ? "retired" : (status.is_active ? "active" : "published");
     const std::optional<std::string> owner = listing.records.find_owner(status.model_name);
     const auto* restriction = listing.records.find_restriction(status.model_name);
@@ -114,12 +117,13 @@ Status run_change(const ChangeOptions& options) {
                       "version {} is active; activate another version first, or pass --force to stop serving the model",
                       options.version);
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto report, runtime->change_version(listing, {.kind = options.kind,
-                                                                                .version_id = version_id,
-                                                                                .is_forced = options.is_forced}));
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto report,
+      runtime->change_version(
+          listing, {.kind = options.kind, .version_id = version_id, .is_forced = retires && options.is_forced},
+          /*requires_bundles=*/!options.is_forced));
   if (report.retaining_server_count > 0) {
-    fmt::print(stderr,
-               "{} servers retain the share until no gateway has an accepted request for it, for at most 24 hours\n",
+    fmt::print(stderr, "{} servers retain the share for 24 hours, for accepted requests; --force deletes it at once\n",
                report.retaining_server_count);
   }
   print_outcome(options, listing.versions.at(version_id).model_name, version_id, retires ? "retired" : "active",
@@ -193,6 +197,8 @@ void add_change_command(CLI::App& parent, model::RecordKind kind, const std::str
   if (kind == model::RecordKind::kRetirement) {
     command.add_flag("--force", options->is_forced,
                      "Delete the shares at once, so that accepted requests fail, even if the version is active");
+  } else {
+    command.add_flag("--force", options->is_forced, "Activate the version even if no pair gets bundles of it");
   }
   command.footer(
       fmt::format("Example:\n  twinfer model {} 3f9a6c1e0b7d4a52c8e1f09b6d273a45 --cluster cluster.toml", name));

@@ -2,6 +2,7 @@
 
 #include "base/worker_pool.h"
 #include "cli/client_credentials.h"
+#include "config/cluster_scope.h"
 
 namespace twinfer::cli {
 namespace {
@@ -38,7 +39,8 @@ Result<std::unique_ptr<VendorRuntime>> VendorRuntime::create(const VendorOptions
                                                                             runtime->credentials_, trust_store));
   TWINFER_ASSIGN_OR_RETURN(const auto vendor, trust_store.authenticate_chain(runtime->credentials_.get_chain()));
   runtime->publisher_ = std::make_unique<client::Publisher>(runtime->loop_, *runtime->network_, runtime->cluster_.pairs,
-                                                            vendor.organisation, runtime->credentials_, trust_store);
+                                                            vendor.organisation, runtime->credentials_, trust_store,
+                                                            config::create_cluster_scope(runtime->cluster_));
   return runtime;
 }
 
@@ -78,10 +80,10 @@ Result<client::ModelListing> VendorRuntime::list_models() {
 }
 
 Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing,
-                                                           model::LifecycleRecord change) {
+                                                           model::LifecycleRecord change, bool requires_bundles) {
   change.sequence = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   return wait_for_result<client::ServerReport>(
-      [&](auto on_done) { publisher_->change_version(listing, change, on_done); });
+      [&](auto on_done) { publisher_->change_version(listing, change, on_done, requires_bundles); });
 }
 
 Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelListing& listing, bool includes_revoked) {

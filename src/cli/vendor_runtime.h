@@ -32,7 +32,8 @@ class VendorRuntime {
     return publisher_->check_owner(listing, model_name);
   }
   // Fills in the name and the sequence of `change`.
-  Result<client::ServerReport> change_version(const client::ModelListing& listing, model::LifecycleRecord change);
+  Result<client::ServerReport> change_version(const client::ModelListing& listing, model::LifecycleRecord change,
+                                              bool requires_bundles = true);
   Result<client::ServerReport> renew_records(const client::ModelListing& listing, bool includes_revoked);
   model::PublicationTarget describe_target(const client::ModelListing& listing) const;
 

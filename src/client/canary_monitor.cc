@@ -86,9 +86,6 @@ void CanaryMonitor::update_exclusions() {
 }
 
 void CanaryMonitor::record_scan(const std::shared_ptr<const model::ModelVersion>& version, PairId pair_id) {
-  if (client_.is_retired(*version)) {
-    return;
-  }
   const auto [entry, is_new] = versions_.try_emplace(version->id, VersionState{version});
   if (is_new) {
     extra_canary_budget_ = kMaxExtraCanaryCount;
@@ -99,7 +96,11 @@ void CanaryMonitor::record_scan(const std::shared_ptr<const model::ModelVersion>
 }
 
 void CanaryMonitor::run_periodic_checks() {
-  std::erase_if(versions_, [&](const auto& entry) { return client_.is_retired(*entry.second.version); });
+  // A retired version still has the scans that were accepted before.
+  std::erase_if(versions_, [&](const auto& entry) {
+    return client_.is_retired(*entry.second.version) &&
+           loop_.get_time() - entry.second.last_scan_time > model::kShareRetentionDuration;
+  });
   for (auto& [version_id, state] : versions_) {
     send_extra_canaries(state);
   }

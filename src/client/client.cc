@@ -14,7 +14,7 @@ constexpr Duration kRefusalTimeout = 1s;
 constexpr Duration kFailureRetryDelay = 200ms;
 // About the interval at which servers and clients reconnect.
 constexpr Duration kOutageRetryDelay = 1s;
-// Well below the grace period in which a server waits for a report.
+// Well below the grace period in which a server of release 0.2.0 waits for a report.
 constexpr Duration kPendingVersionReportInterval = 1s;
 
 bool is_capacity_error(ErrorCode code) {
@@ -107,7 +107,8 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
-  if (response.has_model_answer()) {
+  // A removed pair may belong to another cluster.
+  if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
     resolver_.handle_answer({&channel, party}, response.model_answer(), payload);
   }
   if (response.has_load() && !requests_.empty()) {
@@ -182,7 +183,7 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
   }
   if (error.code == ErrorCode::kNotFound) {
     ModelResolver::exchange_records({&channel, party}, *pending.request.version);
-    // Only the pairs to which this client reported the version have retained it, so the search must go on.
+    // Other pairs may still retain the version, so the search must go on.
     if (is_retired(*pending.request.version)) {
       pending.pair_ids_without_version.insert(channel.get_pair().id);
     }
@@ -196,7 +197,7 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
 }
 
 void Client::run_periodic_checks() {
-  pool_.update_channels(requests_.size());
+  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
   report_pending_versions();
   resolver_.advance_queries();
   for (auto next = requests_.begin(); next != requests_.end();) {

@@ -103,10 +103,12 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   // For a gateway, which stores the signed lifecycle records so that it never returns to an earlier version.
   void restore_records(const std::vector<wire::SignedRecord>& records) { resolver_.restore_records(records); }
+  void clear_records() { resolver_.clear_records(); }
+  void follow_name(const std::string& name) { resolver_.follow_name(name); }
   std::map<std::string, wire::SignedRecord> list_records() const { return resolver_.list_records(); }
   bool is_retired(const model::ModelVersion& version) const { return resolver_.find_retirement(version) != nullptr; }
-  // The versions of a gateway's accepted requests that have no outcome. From the first call on, the client reports them
-  // to the servers, which then retain their shares after a retirement.
+  // The versions of a gateway's accepted requests that have no outcome. The client follows their retirements, keeps
+  // the pairs that have them, and reports them to the servers.
   void set_pending_versions(std::vector<std::shared_ptr<const model::ModelVersion>> versions);
 
   // `listener` runs after each request that was not sent to a named pair has succeeded. It gets no logit.

@@ -65,14 +65,14 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
         VersionStatus& status = listing.versions[*version_id];
         status.model_name = version.model_name();
         ++status.server_counts[inventories[index].party_index];
-        if (!pair_versions.emplace(index / 2, *version_id).second) {
+        if (!version.is_retired() && !pair_versions.emplace(index / 2, *version_id).second) {
           status.ready_pair_ids.push_back(inventories[index].pair_id);
         }
       }
     }
   }
   for (const auto& [key, record] : listing.records.get_records()) {
-    if (record.has_version() && !record.signer.is_revoked) {
+    if (record.has_version()) {
       listing.versions.try_emplace(record.version_id, VersionStatus{record.model_name});
     }
   }

@@ -1,5 +1,7 @@
 #include "client/model_resolver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace twinfer::client {
@@ -58,6 +60,14 @@ void ModelResolver::follow_version(const std::shared_ptr<const model::ModelVersi
   use_entry({version->manifest.name, version->id}).version = version;
 }
 
+void ModelResolver::clear_records() {
+  records_ = {};
+  rejected_activations_.clear();
+  for (auto& [query, entry] : entries_) {
+    entry.is_resolved = false;
+  }
+}
+
 void ModelResolver::restore_records(const std::vector<wire::SignedRecord>& records) {
   follows_all_names_ = true;
   wire::ModelAnswer stored;
@@ -91,6 +101,15 @@ void ModelResolver::advance_queries() {
   }
 }
 
+bool ModelResolver::needs_more_pairs() const {
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const auto& [query, entry] = item;
+    return entry.resolution && (entry.resolution->unavailability || entry.resolution->is_share_missing) &&
+           select_version(query).is_ok() && !is_current(query, entry) &&
+           loop_.get_time() >= entry.resolution->deadline - kResolveTimeout + kSearchDelay;
+  });
+}
+
 void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description) {
   const Result<ModelVersionId> queried_id = ModelVersionId::parse_bytes(answer.query().version_id());
   const Query query(answer.query().model_name(), queried_id.is_ok() ? std::optional(*queried_id) : std::nullopt);
@@ -101,6 +120,7 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
     return;
   }
   Entry& entry = position->second;
+  track_rejected_activation(server, answer);
   std::optional<Error> denial;
   if (const Result<ModelVersionId> version_id = select_version(query); answer.has_error()) {
     const Error error = decode_error(answer.error());
@@ -122,6 +142,7 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
   Resolution& resolution = *entry.resolution;
   if (denial && denial->code != ErrorCode::kUnavailable) {
     resolution.denial = denial;
+    resolution.is_share_missing = answer.has_error() && denial->code == ErrorCode::kNotFound;
   }
   if (!rejection.is_ok()) {
     const bool is_conflict =
@@ -152,6 +173,53 @@ Status ModelResolver::add_records(const wire::ModelAnswer& answer) {
   return status;
 }
 
+void ModelResolver::track_rejected_activation(const Server& server, const wire::ModelAnswer& answer) {
+  const std::string& name = answer.query().model_name();
+  const model::VerifiedRecord* activation = records_.find_activation(name);
+  if (activation == nullptr || answer.records().empty()) {
+    return;
+  }
+  const wire::SignedRecord& signed_record = answer.records(0);
+  const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+  if (!record.is_ok() || model::get_record_key(*record) != model::get_record_key(*activation)) {
+    return;
+  }
+  const bool was_available = check_rejected_activations(*activation).is_ok();
+  const PairId pair_id = server.first->get_pair().id;
+  RejectedActivation& rejected = rejected_activations_[name][get_party_index(server.second)];
+  if (rejected.pair_id == pair_id) {
+    rejected = {};
+  }
+  if (record->sequence <= activation->sequence || record->sequence < rejected.record.sequence) {
+    return;
+  }
+  const Result<model::VerifiedRecord> verified = model::verify_lifecycle_record(signed_record, verifier_);
+  if (!verified.is_ok()) {
+    rejected = {*record, pair_id, verified.get_error().message};
+  } else if (verified->signer.is_revoked) {
+    return;  // The server has not loaded the revocation yet.
+  } else {
+    rejected = {*record, pair_id, "it is signed by " + verified->signer.to_string()};
+  }
+  if (const Status status = check_rejected_activations(*activation); was_available && !status.is_ok()) {
+    spdlog::error("{}", status.get_error().message);
+  }
+}
+
+Status ModelResolver::check_rejected_activations(const model::VerifiedRecord& activation) const {
+  const auto entry = rejected_activations_.find(activation.model_name);
+  const auto replaces_version = [&](const RejectedActivation& rejected) {
+    return rejected.record.sequence > activation.sequence && rejected.record.version_id != activation.version_id;
+  };
+  if (entry == rejected_activations_.end() || !std::ranges::all_of(entry->second, replaces_version)) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "the servers have a later activation of model {}, which this cluster file rejects: {}; get the "
+                    "current cluster file",
+                    activation.model_name, entry->second[0].cause);
+}
+
 void ModelResolver::send_missing_records(const Server& server, const Query& query,
                                          const wire::ModelAnswer& answer) const {
   for (const model::VerifiedRecord* record : records_.list_current_records(query.first, query.second)) {
@@ -175,6 +243,9 @@ Result<ModelVersionId> ModelResolver::select_version(const Query& query) const {
   if (!queried_id && activation == nullptr) {
     return make_error(ErrorCode::kNotFound,
                       "model '{}' has no active version; its vendor must publish and activate one", name);
+  }
+  if (!queried_id) {
+    TWINFER_RETURN_IF_ERROR(check_rejected_activations(*activation));
   }
   const ModelVersionId version_id = queried_id ? *queried_id : activation->version_id;
   if (records_.find_retirement(name, version_id) != nullptr) {
@@ -201,6 +272,7 @@ void ModelResolver::record_answer(Resolution& resolution, const wire::ModelAnswe
   if (resolution.pending_query_count == 0 || --resolution.pending_query_count > 0) {
     return;
   }
+  resolution.answered_pair_count = round.pair_count;
   if (!round.has_unavailable_server) {
     resolution.unavailability.reset();
   }
@@ -231,7 +303,10 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
                ? make_error(error.code, "{} (a record is rejected: {})", error.message, resolution.rejection->message)
                : error;
   }
-  if (is_denied && resolution.denial) {
+  // Pairs outside the pool may hold a version that is not active.
+  const bool is_searching = resolution.is_share_missing && now < resolution.deadline &&
+                            resolution.answered_pair_count < pool_.get_fleet_size();
+  if (is_denied && resolution.denial && !is_searching) {
     return *resolution.denial;
   }
   if (now < resolution.deadline) {
@@ -280,8 +355,12 @@ void ModelResolver::start_round_if_due(const Query& query, Resolution& resolutio
   }
   const std::vector<PairChannel*> channels = pool_.get_channels();
   const size_t ready_pair_count = std::ranges::count_if(channels, &PairChannel::is_ready);
+  const auto is_settled = [](const PairChannel* channel) {
+    return channel->has_failed() || channel->is_reachable(Party::kLeader) || channel->is_reachable(Party::kFollower);
+  };
   resolution.round = {.start_time = loop_.get_time(),
                       .server_count = servers.size(),
+                      .pair_count = static_cast<size_t>(std::ranges::count_if(channels, is_settled)),
                       .includes_all_servers = servers.size() == 2 * channels.size(),
                       .includes_quorum = ready_pair_count >= kQuorumPairCount};
   resolution.pending_query_count += servers.size();

@@ -7,6 +7,9 @@
 // - kNoQuorumTimeout after the first answer otherwise.
 // kUnavailable does not count as an answer. Later records are followed by polling one random server at a time. A server
 // whose answer lacks a record gets it from this client.
+//
+// A name is unavailable while servers of both parties have a later activation of another version that this client
+// cannot verify, as after the replacement of the vendor's CA. One server alone could have forged it.
 #pragma once
 
 #include <map>
@@ -36,6 +39,8 @@ class ModelResolver {
   static constexpr Duration kQuorumTimeout = std::chrono::milliseconds(250);
   // Longer than a channel's reconnection delay.
   static constexpr Duration kNoQuorumTimeout = std::chrono::seconds(2);
+  // Longer than the answers of all connected servers take.
+  static constexpr Duration kSearchDelay = std::chrono::seconds(1);
 
   ModelResolver(EventLoop& loop, RandomSource& random, const PairPool& pool,
                 const identity::SignatureVerifier& verifier, std::map<std::string, ModelVersionId> pinned_versions)
@@ -46,12 +51,17 @@ class ModelResolver {
 
   // Sends the queries that are due, and applies the timeouts. Called periodically.
   void advance_queries();
+  // Whether a resolution has waited for kSearchDelay because the connected servers lack the version's share.
+  bool needs_more_pairs() const;
   void handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description);
   // Exchanges the records of `version` with a server that does not hold it.
   static void exchange_records(const Server& server, const model::ModelVersion& version);
 
   // Polls for the retirement of `version`, as if it had just been resolved.
   void follow_version(const std::shared_ptr<const model::ModelVersion>& version);
+  // Polls for the records of `name`.
+  void follow_name(const std::string& name) { use_entry({name, std::nullopt}); }
+  void clear_records();
   // Adds records from the client's own storage. From then on, every name with a record is polled, used or not.
   void restore_records(const std::vector<wire::SignedRecord>& records);
   // Applies the verifier's new revocations and owners.
@@ -70,6 +80,7 @@ class ModelResolver {
   struct Round {
     TimePoint start_time;
     size_t server_count = 0;
+    size_t pair_count = 0;  // Includes the pairs that have failed.
     bool includes_all_servers = false;
     bool includes_quorum = false;
     bool has_unavailable_server = false;
@@ -84,6 +95,8 @@ class ModelResolver {
     std::optional<TimePoint> first_answer_time;
     Duration answer_timeout = kNoQuorumTimeout;  // From `first_answer_time`.
     std::optional<Error> denial;
+    bool is_share_missing = false;        // `denial` says only that one server lacks the version.
+    size_t answered_pair_count = 0;       // Of the last complete round.
     std::optional<Error> rejection;       // Of a record in an answer.
     std::optional<Error> owner_conflict;  // Requires `is_owner_unknown`.
     std::optional<Error> unavailability;  // Until a round is complete without kUnavailable.
@@ -98,9 +111,17 @@ class ModelResolver {
     TimePoint next_poll_time;
   };
 
+  struct RejectedActivation {
+    model::LifecycleRecord record;
+    PairId pair_id = 0;  // Of the server that sent it last.
+    std::string cause;
+  };
+
   Entry& use_entry(const Query& query);
   // Returns the error of the last record that is rejected.
   Status add_records(const wire::ModelAnswer& answer);
+  void track_rejected_activation(const Server& server, const wire::ModelAnswer& answer);
+  Status check_rejected_activations(const model::VerifiedRecord& activation) const;
   void send_missing_records(const Server& server, const Query& query, const wire::ModelAnswer& answer) const;
   // The version that the records select for `query`.
   Result<ModelVersionId> select_version(const Query& query) const;
@@ -123,6 +144,7 @@ class ModelResolver {
   const identity::SignatureVerifier& verifier_;
   const std::map<std::string, ModelVersionId> pinned_versions_;
   model::RecordSet records_;
+  std::map<std::string, std::array<RejectedActivation, 2>> rejected_activations_;  // The latest, by name and party.
   bool follows_all_names_ = false;
   std::map<Query, Entry> entries_;
   Lifetime lifetime_;

@@ -210,6 +210,35 @@ TEST_F(ModelResolverTest, ReturnsToALowerSequenceOnlyWhenTheSignerIsRevoked) {
   expect_active_version(resolve_model());
 }
 
+TEST_F(ModelResolverTest, RefusesTheCachedVersionWhileBothPartiesHaveALaterActivationThatItCannotVerify) {
+  start_fleet(1);
+  start_client();
+  expect_active_version(resolve_model());
+  for (const char* server_name : {"pair0-party0", "pair0-party1"}) {
+    edit_answers(server_name, [this](wire::ModelAnswer& answer, Buffer&) {
+      *answer.mutable_records(0) = testing::sign_record(*models_[0].version, RecordKind::kActivation, 3);
+      answer.mutable_records(0)->clear_signature();
+    });
+  }
+  loop_.run_for(10s);
+  expect_error(resolve_model(), ErrorCode::kUnavailable);
+  answer_edits_.clear();
+  expect_active_version(resolve_model());
+}
+
+TEST_F(ModelResolverTest, FindsTheOnlyPairOfALargeFleetThatHasTheShare) {
+  start_fleet(24);
+  for (const ErrorCode code : {ErrorCode::kUnavailable, ErrorCode::kNotFound}) {
+    for (size_t index = 2; index < 2 * entries_.size(); ++index) {
+      inject_error(entries_[index / 2].servers[index % 2].identity.name, code, {RecordKind::kActivation});
+    }
+    const auto version_id = code == ErrorCode::kNotFound ? std::optional(models_[1].version->id) : std::nullopt;
+    for (size_t run_index = 0; run_index < 4; ++run_index) {
+      expect_active_version(resolve_with_new_client(3s, version_id));
+    }
+  }
+}
+
 TEST_F(ModelResolverTest, APinnedNameResolvesToNoOtherVersion) {
   start_fleet(1);
   pairs_[0].activation_sequence = 1;

@@ -57,7 +57,12 @@ void PairPool::update_fleet() {
   }
 }
 
-void PairPool::update_channels(size_t request_count) {
+bool PairPool::is_listed(const config::PairEntry& pair) const {
+  const auto entry = listed_pairs_.find(pair.id);
+  return entry != listed_pairs_.end() && entry->second.servers == pair.servers;
+}
+
+void PairPool::update_channels(size_t request_count, bool needs_all_pairs) {
   const TimePoint now = loop_.get_time();
   for (PairChannel* channel : get_channels()) {
     channel->maintain_connections();
@@ -68,7 +73,9 @@ void PairPool::update_channels(size_t request_count) {
   }
   const size_t unready_count = replace_unready_channels();
 
-  const size_t target_count = std::min(pairs_.size(), admission::get_subset_size(request_count) + unready_count);
+  const size_t target_count = needs_all_pairs
+                                  ? pairs_.size()
+                                  : std::min(pairs_.size(), admission::get_subset_size(request_count) + unready_count);
   if (channels_.size() <= target_count) {
     next_shrink_time_ = now + kShrinkDelay;
   }

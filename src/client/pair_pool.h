@@ -25,13 +25,14 @@ class PairPool {
   Status set_pairs(std::vector<config::PairEntry> pairs);
   // Removes these pairs from the fleet, and ends their attempts through the observer.
   void set_excluded_pairs(std::set<PairId> pair_ids);
+  bool is_listed(const config::PairEntry& pair) const;
   // The pairs that are not excluded.
   size_t get_fleet_size() const { return pairs_.size(); }
   // A channel to a pair that has one of these versions is not closed for its cost, since other pairs may lack it.
   void set_retained_versions(std::set<ModelVersionId> version_ids) { retained_version_ids_ = std::move(version_ids); }
 
   // Checks the channels' timeouts, and opens and closes channels. Called periodically, never from an Observer.
-  void update_channels(size_t request_count);
+  void update_channels(size_t request_count, bool needs_all_pairs);
   // Its costs decide which pair is exchanged or closed.
   void set_routed_version(ModelVersionId version_id) { last_version_id_ = version_id; }
 

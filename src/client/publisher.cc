@@ -13,6 +13,7 @@ constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
 constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
 // An activation does not wait for the slowest of this many pairs, which clients then avoid.
 constexpr size_t kPairsPerUnpreparedPair = 8;
+constexpr size_t kMinCopiesPerOperator = 2;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
@@ -35,8 +36,13 @@ Error describe_failures(std::string summary, const ServerReport& report) {
 
 Publisher::Publisher(EventLoop& loop, transport::Network& network, const std::vector<config::PairEntry>& pairs,
                      std::string organisation, const identity::Signer& signer,
-                     const identity::SignatureVerifier& verifier)
-    : loop_(loop), network_(network), organisation_(std::move(organisation)), signer_(signer), verifier_(verifier) {
+                     const identity::SignatureVerifier& verifier, wire::ClusterScope scope)
+    : loop_(loop),
+      network_(network),
+      organisation_(std::move(organisation)),
+      signer_(signer),
+      verifier_(verifier),
+      scope_(std::move(scope)) {
   for (const config::PairEntry& pair : pairs) {
     servers_.push_back({{pair.id, 0}, pair.servers[0]});
     servers_.push_back({{pair.id, 1}, pair.servers[1]});
@@ -73,6 +79,7 @@ void Publisher::finish_server(Server& server, const Status& status) {
   server.poll_timer.reset();
   if (status.is_ok()) {
     ++report_.server_counts[server.party_index];
+    server.has_succeeded = true;
   } else if (server.was_connected && is_transient(status.get_error().code) && server.attempt_count < kMaxAttemptCount) {
     connect_server(server);
   } else {
@@ -83,17 +90,36 @@ void Publisher::finish_server(Server& server, const Status& status) {
   }
 }
 
-bool Publisher::has_quorum(const std::array<size_t, 2>& server_counts) const {
-  return std::ranges::min(server_counts) >= std::min<size_t>(2, servers_.size() / 2);
+Status Publisher::check_quorum(bool needs_majority) const {
+  // Servers copy only from their own operator.
+  std::map<std::string, std::pair<size_t, size_t>> counts;
+  for (const Server& server : servers_) {
+    auto& [success_count, server_count] = counts[server.endpoint.identity.organisation];
+    success_count += server.has_succeeded ? 1 : 0;
+    ++server_count;
+  }
+  for (const auto& [organisation, count] : counts) {
+    if (count.first < std::min(kMinCopiesPerOperator, count.second)) {
+      return make_error(ErrorCode::kUnavailable, "only {} of the {} servers of {} stored it", count.first, count.second,
+                        organisation);
+    }
+  }
+  // The leader with the lowest pair id decides between two halves.
+  const size_t success_count = std::ranges::count_if(servers_, &Server::has_succeeded);
+  const bool has_tie_breaker = std::ranges::min_element(servers_, {}, &Server::pair_id)->has_succeeded;
+  if (needs_majority && 2 * success_count + (has_tie_breaker ? 1 : 0) <= servers_.size()) {
+    return make_error(ErrorCode::kUnavailable, "only {} of {} servers stored it, which is no majority", success_count,
+                      servers_.size());
+  }
+  return {};
 }
 
-Result<ServerReport> Publisher::confirm_report(ServerReport report) const {
-  if (!has_quorum(report.server_counts)) {
+Result<ServerReport> Publisher::confirm_report(ServerReport report, bool needs_majority) const {
+  if (const Status quorum = check_quorum(needs_majority); !quorum.is_ok()) {
     const bool is_stored = std::ranges::max(report.server_counts) > 0;
     return describe_failures(
-        fmt::format("not confirmed: only {} servers of party 0 and {} of party 1 stored it, of {} each{}",
-                    report.server_counts[0], report.server_counts[1], servers_.size() / 2,
-                    is_stored ? "; the change is in force there and spreads from there" : ""),
+        fmt::format("not confirmed: {}{}", quorum.get_error().message,
+                    is_stored ? "; the change is in force where it is stored, and spreads from there" : ""),
         report);
   }
   return report;
@@ -102,13 +128,13 @@ Result<ServerReport> Publisher::confirm_report(ServerReport report) const {
 void Publisher::publish_version(const std::array<model::ModelShare, 2>& shares, ReportCallback on_done) {
   upload_version_ = shares[0].version;
   outgoing_records_ = {
-      model::sign_lifecycle_record({model::RecordKind::kClaim, upload_version_->manifest.name}, signer_)};
+      model::sign_lifecycle_record({model::RecordKind::kClaim, upload_version_->manifest.name}, signer_, scope_)};
   for (const model::ModelShare& share : shares) {
     share_files_[get_party_index(share.party)] = std::make_shared<const Buffer>(model::serialize_share(share));
   }
   run_on_servers([this](Server& server) { begin_upload(server); },
                  [this, on_done = std::move(on_done)](ServerReport report) mutable {
-                   on_done(confirm_report(std::move(report)));
+                   on_done(confirm_report(std::move(report), /*needs_majority=*/false));
                  });
 }
 
@@ -185,12 +211,19 @@ void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
       });
 }
 
-Status Publisher::check_activation(const VersionStatus& status, ModelVersionId version_id) const {
+Status Publisher::check_activation(const ModelListing& listing, ModelVersionId version_id) {
+  const VersionStatus status =
+      listing.versions.contains(version_id) ? listing.versions.at(version_id) : VersionStatus();
+  // An unreachable server must not prevent a rollback.
+  const auto has_enough_copies = [&](size_t party_index) {
+    return status.server_counts[party_index] >=
+           std::min(kMinCopiesPerOperator, listing.report.server_counts[party_index]);
+  };
   if (status.is_retired) {
     return make_error(ErrorCode::kFailedPrecondition, "version {} is retired; publish with --new-version",
                       version_id.to_hex());
   }
-  if (!has_quorum(status.server_counts) || status.ready_pair_ids.empty()) {
+  if (!has_enough_copies(0) || !has_enough_copies(1) || status.ready_pair_ids.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "version {} is on only {} reachable servers of party 0 and {} of party 1; publish it again",
                       version_id.to_hex(), status.server_counts[0], status.server_counts[1]);
@@ -209,7 +242,7 @@ Result<model::LifecycleRecord> Publisher::complete_change(const ModelListing& li
   }
   TWINFER_RETURN_IF_ERROR(check_owner(listing, change.model_name));
   if (change.kind == model::RecordKind::kActivation) {
-    TWINFER_RETURN_IF_ERROR(check_activation(version->second, change.version_id));
+    TWINFER_RETURN_IF_ERROR(check_activation(listing, change.version_id));
   } else if (const auto* retirement = listing.records.find_retirement(change.model_name, change.version_id)) {
     change.is_forced |= retirement->is_forced;
   }
@@ -228,7 +261,8 @@ void Publisher::post_error(const Error& error, ReportCallback on_done) {
   loop_.post(lifetime_.bind_callback([error, on_done = std::move(on_done)]() mutable { on_done(error); }));
 }
 
-void Publisher::change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done) {
+void Publisher::change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
+                               bool requires_bundles) {
   const Result<model::LifecycleRecord> record = complete_change(listing, std::move(change));
   if (!record.is_ok()) {
     post_error(record.get_error(), std::move(on_done));
@@ -238,46 +272,94 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
     return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
   };
   if (record->kind != model::RecordKind::kActivation || std::ranges::none_of(listing.versions, is_replaced)) {
-    send_change(*record, std::move(on_done));
+    const model::VerifiedRecord* activation = listing.records.find_activation(record->model_name);
+    const bool was_activated = activation != nullptr && activation->version_id == record->version_id;
+    const bool keeps_active_version = record->kind == model::RecordKind::kActivation ||
+                                      (record->has_version() && !record->is_forced && !was_activated);
+    send_change(*record, keeps_active_version, std::move(on_done));
     return;
   }
-  prepare_activation(
-      listing.versions.at(record->version_id), record->version_id,
-      [this, record = *record, on_done = std::move(on_done)]() mutable { send_change(record, std::move(on_done)); });
+  auto on_prepared = [this, requires_bundles, record = *record,
+                      on_done = std::move(on_done)](bool is_unprepared) mutable {
+    if (is_unprepared && requires_bundles) {
+      on_done(
+          make_error(ErrorCode::kUnavailable,
+                     "version {0} is not activated, because no pair got its bundles within {1} s; check the logs "
+                     "of the servers and dealers and repeat the command, or run `twinfer model activate {0} --force`",
+                     record.version_id.to_hex(), to_seconds(kPreparationTimeout)));
+      return;
+    }
+    // The version may have been retired during the preparation.
+    list_models([this, record, on_done = std::move(on_done)](const Result<ModelListing>& current) mutable {
+      const Status status = current.is_ok() ? check_activation(*current, record.version_id) : current.get_error();
+      status.is_ok() ? send_change(record, /*keeps_active_version=*/true, std::move(on_done))
+                     : on_done(status.get_error());
+    });
+  };
+  prepare_activation(listing.versions.at(record->version_id), record->version_id, std::move(on_prepared));
 }
 
-// A failure costs only latency, so the activation follows in any case.
-void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId version_id, Task on_done) {
-  const TimePoint deadline = loop_.get_time() + kPreparationTimeout;
-  run_on_servers([=, this](Server& server) { poll_preparation(server, version_id, deadline); },
-                 [on_done = std::move(on_done)](const ServerReport& /*report*/) mutable { on_done(); },
+void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId version_id,
+                                   Callback<void(bool)> on_done) {
+  loop_.post_after(kPreparationTimeout, preparation_timer_.bind_callback([this] { finish_open_servers(); }));
+  run_on_servers([=, this](Server& server) { poll_preparation(server, version_id); },
+                 [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
+                   preparation_timer_.cancel_callbacks();
+                   const auto count_answers = [this](bool has_bundles) {
+                     return std::ranges::count(servers_, std::optional(has_bundles), &Server::has_bundles);
+                   };
+                   on_done(count_answers(true) == 0 && count_answers(false) > 0);
+                 },
                  [&](const Server& server) {
                    return server.party_index != get_party_index(Party::kLeader) ||
                           std::ranges::count(status.ready_pair_ids, server.pair_id) == 0;
                  });
 }
 
-void Publisher::poll_preparation(Server& server, ModelVersionId version_id, TimePoint deadline) {
+void Publisher::finish_open_servers() {
+  for (Server& server : servers_) {
+    if (server.link != nullptr) {
+      finish_server(server, {});
+    }
+  }
+}
+
+void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
+    server.has_bundles = response.is_prepared() || !response.lacks_bundles();
+    if (response.is_prepared()) {
+      finish_server(server, {});
+    } else {
+      server.poll_timer = std::make_unique<Lifetime>();
+      loop_.post_after(kPreparationPollInterval,
+                       server.poll_timer->bind_callback([=, this, &server] { poll_preparation(server, version_id); }));
+    }
     const size_t open_count =
         std::ranges::count_if(servers_, [](const Server& entry) { return entry.link != nullptr; });
-    if (response.is_prepared() || loop_.get_time() >= deadline ||
-        open_count * kPairsPerUnpreparedPair <= servers_.size() / 2) {
-      finish_server(server, {});
-      return;
+    if (open_count * kPairsPerUnpreparedPair <= servers_.size() / 2 &&
+        std::ranges::count(servers_, std::optional(true), &Server::has_bundles) > 0) {
+      finish_open_servers();
     }
-    server.poll_timer = std::make_unique<Lifetime>();
-    loop_.post_after(kPreparationPollInterval, server.poll_timer->bind_callback([=, this, &server] {
-      poll_preparation(server, version_id, deadline);
-    }));
   });
 }
 
-void Publisher::send_change(const model::LifecycleRecord& record, ReportCallback on_done) {
-  outgoing_records_ = {model::sign_lifecycle_record(record, signer_)};
-  distribute_records([this, record, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
+void Publisher::send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done) {
+  outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
+  distribute_records([=, this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
+    if (report.is_ok() && keeps_active_version) {
+      const model::RecordSet records =
+          merge_inventories({servers_.begin(), servers_.end()}, organisation_, verifier_).records;
+      const model::VerifiedRecord* activation = records.find_activation(record.model_name);
+      if (activation != nullptr && activation->version_id == record.version_id &&
+          records.find_retirement(record.model_name, record.version_id) != nullptr) {
+        report = make_error(ErrorCode::kFailedPrecondition,
+                            "version {} is both activated and retired, so model {} is out of service; activate another "
+                            "version",
+                            record.version_id.to_hex(), record.model_name);
+      }
+    }
     if (report.is_ok() && record.kind == model::RecordKind::kRetirement) {
       report->retaining_server_count = std::ranges::count_if(servers_, [&](const Server& server) {
         return std::ranges::count(server.inventory.versions(), record.version_id.to_bytes(),
@@ -303,7 +385,7 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
     model::LifecycleRecord renewal = static_cast<const model::LifecycleRecord&>(record);
     // The smallest step, so that a later change that `listing` lacks still wins.
     renewal.sequence = std::min(record.sequence, listing.max_sequences.at(record.model_name)) + 1;
-    outgoing_records_.push_back(model::sign_lifecycle_record(renewal, signer_));
+    outgoing_records_.push_back(model::sign_lifecycle_record(renewal, signer_, scope_));
   }
   if (outgoing_records_.empty() && skipped_records.empty()) {
     post_error(make_error(ErrorCode::kNotFound,
@@ -331,7 +413,7 @@ void Publisher::distribute_records(ReportCallback on_done) {
                    if (std::ranges::any_of(servers_, &Server::has_superseding_record)) {
                      on_done(describe_failures("not in force: another record supersedes the change", report));
                    } else {
-                     on_done(confirm_report(std::move(report)));
+                     on_done(confirm_report(std::move(report), /*needs_majority=*/true));
                    }
                  });
 }

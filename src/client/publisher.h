@@ -15,8 +15,9 @@
 
 namespace twinfer::client {
 
-// Used on `loop`, one operation at a time. A change is confirmed once it is durable on two servers of each party, or on
-// one if there is only one pair. An unconfirmed change may have reached some servers, and can be repeated. A server
+// Used on `loop`, one operation at a time. A change is confirmed once it is durable on two servers of each operator, or
+// on its only one. A record also needs a majority of all servers, so that any two confirmed records meet on a server,
+// whatever the vendor's clocks say. An unconfirmed change may have reached some servers, and can be repeated. A server
 // counts for a record only if its inventory then shows that record in force.
 class Publisher {
  public:
@@ -24,7 +25,8 @@ class Publisher {
 
   // `signer` belongs to `organisation`. The references must outlive the publisher.
   Publisher(EventLoop& loop, transport::Network& network, const std::vector<config::PairEntry>& pairs,
-            std::string organisation, const identity::Signer& signer, const identity::SignatureVerifier& verifier);
+            std::string organisation, const identity::Signer& signer, const identity::SignatureVerifier& verifier,
+            wire::ClusterScope scope = {});
 
   // Claims the model's name, and sends each server what it lacks of its own party's share.
   void publish_version(const std::array<model::ModelShare, 2>& shares, ReportCallback on_done);
@@ -43,8 +45,9 @@ class Publisher {
   // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
   // the name of its version. `change.sequence` is a minimum. It should be the wall-clock time, which orders the record
   // after those that only unreachable servers hold. An activation that replaces another version first waits, for at
-  // most 30 s, until the pairs have bundles of the new one.
-  void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done);
+  // most 30 s, until the pairs have bundles of the new one. With `requires_bundles`, it fails if none has any.
+  void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
+                      bool requires_bundles = true);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
   // there is none. Without `includes_revoked`, it skips those of a revoked certificate, and then fails and names them.
   void renew_records(const ModelListing& listing, bool includes_revoked, ReportCallback on_done);
@@ -59,14 +62,19 @@ class Publisher {
     size_t sent_count = 0;  // Bytes of the share, or records.
     size_t received_byte_count = 0;
     bool has_superseding_record = false;
+    bool has_succeeded = false;
+    std::optional<bool> has_bundles;  // The last answer of a leader.
   };
 
   // A server for which `is_skipped` returns true counts as a success.
   void run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done,
                       const std::function<bool(const Server&)>& is_skipped = nullptr);
-  void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Task on_done);
-  void poll_preparation(Server& server, ModelVersionId version_id, TimePoint deadline);
-  void send_change(const model::LifecycleRecord& record, ReportCallback on_done);
+  // Passes on whether no leader has bundles of the version, although some have answered.
+  void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
+  void poll_preparation(Server& server, ModelVersionId version_id);
+  void finish_open_servers();
+  // With `keeps_active_version`, it fails if the record's version is afterwards both activated and retired.
+  void send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);
   void connect_server(Server& server);
   void finish_server(Server& server, const Status& status);
   void begin_upload(Server& server);
@@ -76,16 +84,17 @@ class Publisher {
   void post_error(const Error& error, ReportCallback on_done);
   void distribute_records(ReportCallback on_done);
   void send_records(Server& server);
-  Result<ServerReport> confirm_report(ServerReport report) const;
+  Result<ServerReport> confirm_report(ServerReport report, bool needs_majority) const;
   Status check_records_in_force(Server& server) const;
-  Status check_activation(const VersionStatus& status, ModelVersionId version_id) const;
-  bool has_quorum(const std::array<size_t, 2>& server_counts) const;
+  static Status check_activation(const ModelListing& listing, ModelVersionId version_id);
+  Status check_quorum(bool needs_majority) const;
 
   EventLoop& loop_;
   transport::Network& network_;
   const std::string organisation_;
   const identity::Signer& signer_;
   const identity::SignatureVerifier& verifier_;
+  const wire::ClusterScope scope_;
   std::vector<Server> servers_;  // Index 2 * pair + party.
 
   std::function<void(Server&)> start_server_;
@@ -94,6 +103,7 @@ class Publisher {
   std::shared_ptr<const model::ModelVersion> upload_version_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
   std::vector<wire::SignedRecord> outgoing_records_;
+  Lifetime preparation_timer_;
   Lifetime lifetime_;
 };
 

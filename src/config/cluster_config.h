@@ -52,6 +52,8 @@ struct ClusterConfig {
   std::string digest;                                // Of the file, to show which nodes have loaded a change.
   // Misspelt, or optional keys of a later release. Only `twinfer config check` refuses them.
   std::vector<Error> unknown_keys;
+  // The cluster file's addresses that `address_overrides` replaces, by node name.
+  std::map<std::string, Address> overridden_addresses;
 
   // Default client credentials. A local cluster has a vendor, a monitor and 40 hospitals; a shared file has none.
   std::optional<identity::CredentialFiles> vendor_credentials;

@@ -24,7 +24,7 @@ void apply_address_overrides(TableReader overrides, ClusterConfig& cluster) {
   for (const std::string& name : overrides.get_keys()) {
     const Address address = overrides.read_address(name);
     if (Endpoint* endpoint = find_endpoint(cluster, name)) {
-      endpoint->address = address;
+      cluster.overridden_addresses[name] = std::exchange(endpoint->address, address);
       cluster.address_overrides[name] = address;
     } else {
       overrides.report_error(name, "the cluster file has no node of this name");

@@ -188,6 +188,7 @@ Result<ClusterConfig> apply_pair_update(const ClusterConfig& cluster, const std:
     for (Endpoint& server : pair.servers) {
       servers.insert(server.identity);
       if (cluster.address_overrides.contains(server.identity.name)) {
+        updated.overridden_addresses[server.identity.name] = server.address;
         server.address = cluster.address_overrides.at(server.identity.name);
       }
     }

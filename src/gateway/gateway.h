@@ -23,7 +23,10 @@ class Gateway {
   Status check_readiness() const;
   // Samples the state for the metrics, the status page and /v2/health/ready.
   void publish_state();
-  Status set_pairs(std::vector<config::PairEntry> pairs) { return client_->set_pairs(std::move(pairs)); }
+  Status set_pairs(std::vector<config::PairEntry> pairs) {
+    record_storage_.handle_cluster_change();
+    return client_->set_pairs(std::move(pairs));
+  }
   // Refuses new requests, and calls `on_drained` once the running ones have ended, or after the drain timeout.
   void start_draining(Task on_drained);
 

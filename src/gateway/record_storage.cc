@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/cluster_scope.h"
+
 namespace twinfer::gateway {
 namespace {
 
@@ -24,10 +26,21 @@ Status restore_pair_update(Spool& spool, config::ClusterOwner& cluster_owner) {
 }
 
 Status RecordStorage::start_synchronization() {
+  scope_ = config::create_cluster_scope(cluster_owner_.get_cluster());
   TWINFER_ASSIGN_OR_RETURN(Documents documents, spool_->get_documents().list_documents(kLifecycleDocumentKind));
   adopt_documents(std::move(documents));
   synchronize_records();
   return {};
+}
+
+void RecordStorage::handle_cluster_change() {
+  const wire::ClusterScope previous_scope =
+      std::exchange(scope_, config::create_cluster_scope(cluster_owner_.get_cluster()));
+  if (!config::is_same_cluster(previous_scope, scope_)) {
+    spdlog::warn("the cluster file describes another cluster; dropping the lifecycle records of the previous one");
+    client_.clear_records();
+    stored_documents_.clear();
+  }
 }
 
 void RecordStorage::adopt_documents(Documents documents) {
@@ -39,7 +52,12 @@ void RecordStorage::adopt_documents(Documents documents) {
     if (key == kPairUpdateKey) {
       std::ignore = cluster_owner_.apply_pair_update(value);  // The next round replaces an older one.
     } else if (wire::SignedRecord record; record.ParseFromString(value)) {
-      records.push_back(std::move(record));
+      if (config::is_same_cluster(record.source(), scope_)) {
+        record.clear_source();
+        records.push_back(std::move(record));
+      } else if (const auto unconfirmed = model::parse_lifecycle_record(record); unconfirmed.is_ok()) {
+        client_.follow_name(unconfirmed->model_name);  // The record applies once a server sends it too.
+      }
     }
   }
   client_.restore_records(records);
@@ -48,11 +66,18 @@ void RecordStorage::adopt_documents(Documents documents) {
 
 // If another gateway overwrites a record with an older one, the next round restores it.
 void RecordStorage::synchronize_records() {
+  // The stored source follows the changes of a cluster's pairs, one at a time.
+  const std::string serialized_scope = scope_.SerializeAsString();
+  const bool is_scope_new = std::exchange(written_scope_, serialized_scope) != serialized_scope;
   Documents changes;
   for (const auto& [key, record] : client_.list_records()) {
     wire::SignedRecord stored;
-    if (!stored.ParseFromString(stored_documents_[key]) || stored.record() != record.record()) {
-      changes.emplace(key, record.SerializeAsString());
+    if (!stored.ParseFromString(stored_documents_[key]) || stored.record() != record.record() ||
+        !config::is_same_cluster(stored.source(), scope_) ||
+        (is_scope_new && stored.source().SerializeAsString() != serialized_scope)) {
+      stored = record;
+      *stored.mutable_source() = scope_;
+      changes.emplace(key, stored.SerializeAsString());
     }
   }
   if (const config::PairUpdate& update = cluster_owner_.get_cluster().pair_update;

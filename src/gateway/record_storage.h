@@ -1,5 +1,6 @@
 // Keeps the client's signed lifecycle records and pair update in the spool, so that no restart and no stale pair takes
 // a gateway back to an earlier version or to earlier pairs. Gateways that share a spool learn each other's records.
+// A stored record applies only if it came from a server of the present cluster.
 #pragma once
 
 #include "client/client.h"
@@ -23,6 +24,8 @@ class RecordStorage {
 
   // Blocks until the client has the stored records, and then keeps both up to date.
   Status start_synchronization();
+  // If the cluster file now describes another cluster, the client forgets the records of the previous one.
+  void handle_cluster_change();
 
  private:
   using Documents = std::map<std::string, std::string>;
@@ -35,6 +38,8 @@ class RecordStorage {
   client::Client& client_;
   config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
+  wire::ClusterScope scope_;
+  std::string written_scope_;   // `scope_` of the last round, serialized.
   Documents stored_documents_;  // As last read.
   TimePoint next_read_time_;
   Lifetime lifetime_;

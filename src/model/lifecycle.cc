@@ -10,10 +10,16 @@ namespace {
 // Version 2 adds claims, restrictions and forced retirements. Other records are written in version 1.
 constexpr Format kFirstRecordFormat{"lifecycle record", "TWINLIFE", 1};
 constexpr Format kRecordFormat{"lifecycle record", "TWINLIFE", 2};
+constexpr Format kScopeFormat{"record scope", "TWINSCOP", 1};
+
+std::string encode_scoped_record(const wire::SignedRecord& record) {
+  return encode_header(kScopeFormat, record.scope()) + record.record();
+}
 
 }  // namespace
 
-wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer) {
+wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer,
+                                         const wire::ClusterScope& scope) {
   wire::LifecycleRecord message;
   message.set_kind(static_cast<wire::LifecycleRecord::Kind>(record.kind));
   message.set_model_name(record.model_name);
@@ -25,6 +31,8 @@ wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const id
   wire::SignedRecord signed_record;
   signed_record.set_record(encode_header(format, message.SerializeAsString()));
   signed_record.set_signature(signer.sign_record(signed_record.record()));
+  signed_record.set_scope(scope.SerializeAsString());
+  signed_record.set_scope_signature(signer.sign_record(encode_scoped_record(signed_record)));
   return signed_record;
 }
 
@@ -71,6 +79,16 @@ Result<VerifiedRecord> verify_lifecycle_record(const wire::SignedRecord& signed_
   }
   TWINFER_ASSIGN_OR_RETURN(LifecycleRecord record, parse_lifecycle_record(signed_record));
   return VerifiedRecord{std::move(record), std::move(signer), signed_record};
+}
+
+Status verify_record_scope(const VerifiedRecord& record, const identity::SignatureVerifier& verifier) {
+  TWINFER_ASSIGN_OR_RETURN(const auto signer, verifier.identify_signer(encode_scoped_record(record.signed_record),
+                                                                       record.signed_record.scope_signature()));
+  if (signer.identity != record.signer.identity || signer.serial_number != record.signer.serial_number) {
+    return make_error(ErrorCode::kPermissionDenied, "the record's scope is signed by {}, expected {}",
+                      signer.to_string(), record.signer.to_string());
+  }
+  return {};
 }
 
 std::string get_record_key(const LifecycleRecord& record) {

@@ -2,6 +2,7 @@
 // versions.
 #pragma once
 
+#include <chrono>
 #include <set>
 #include <string>
 
@@ -16,6 +17,10 @@ inline constexpr size_t kUploadChunkBytes = size_t{1} << 20;
 // The largest header that a server takes from a hospital. It holds a record with several RSA-4096 certificates.
 inline constexpr size_t kMaxHospitalHeaderBytes = size_t{8} << 10;
 inline constexpr size_t kMaxRestrictionHospitalCount = 512;
+
+// How long the share of a retired version stays, unless the retirement is forced. No server can know that a version has
+// no accepted request, since a gateway also accepts requests while it is disconnected.
+inline constexpr std::chrono::hours kShareRetentionDuration{24};
 
 enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3, kRestriction = 4 };
 
@@ -36,7 +41,9 @@ struct VerifiedRecord : LifecycleRecord {
   wire::SignedRecord signed_record;
 };
 
-wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer);
+// `scope` has a signature of its own, so that a release without scopes can read the record.
+wire::SignedRecord sign_lifecycle_record(const LifecycleRecord& record, const identity::Signer& signer,
+                                         const wire::ClusterScope& scope = {});
 
 Status validate_hospital_names(const std::set<std::string>& hospital_names);
 
@@ -46,6 +53,9 @@ Result<LifecycleRecord> parse_lifecycle_record(const wire::SignedRecord& signed_
 // Parses an untrusted record, and checks that a vendor signed it. The vendor's certificate may be revoked.
 Result<VerifiedRecord> verify_lifecycle_record(const wire::SignedRecord& signed_record,
                                                const identity::SignatureVerifier& verifier);
+
+// Fails unless the signer of `record` also signed its scope.
+Status verify_record_scope(const VerifiedRecord& record, const identity::SignatureVerifier& verifier);
 
 // "<name>.claim", "<name>.restriction", "<name>.activation" or "<name>.<version id>.retirement".
 // Only the latest record of each key matters.

@@ -93,9 +93,24 @@ bool has_common_key(const AuthorityKeys& first, const AuthorityKeys& second) {
   return std::ranges::any_of(first, [&](const std::string& key) { return second.contains(key); });
 }
 
+std::array<AuthorityKeys, 2> list_party_keys(const PublicationTarget& target) {
+  std::array<AuthorityKeys, 2> party_keys;
+  for (const size_t party_index : {0, 1}) {
+    for (const AuthorityKeys& keys : target.operator_keys[party_index]) {
+      party_keys[party_index].insert(keys.begin(), keys.end());
+    }
+  }
+  return party_keys;
+}
+
 bool belongs_to_target(const Sharing& sharing, const PublicationTarget& target) {
+  const bool is_stored = target.stored_version_ids.contains(sharing.version_id);
   if (sharing.keys[0].empty()) {
-    return target.stored_version_ids.contains(sharing.version_id);
+    return is_stored;
+  }
+  // A CA certificate is public, so a common key beside a different one does not prove that the operator is the same.
+  if (!is_stored && list_party_keys(target) != sharing.keys) {
+    return false;
   }
   return std::ranges::all_of(std::array{0, 1}, [&](size_t party_index) {
     return std::ranges::all_of(target.operator_keys[party_index], [&](const AuthorityKeys& keys) {
@@ -106,12 +121,9 @@ bool belongs_to_target(const Sharing& sharing, const PublicationTarget& target) 
 }
 
 void bind_to_target(Sharing& sharing, const PublicationTarget& target) {
-  sharing.keys = {};
+  sharing.keys = list_party_keys(target);
   for (const size_t party_index : {0, 1}) {
-    for (const AuthorityKeys& keys : target.operator_keys[party_index]) {
-      sharing.keys[party_index].insert(keys.begin(), keys.end());
-      sharing.all_keys[party_index].insert(keys.begin(), keys.end());
-    }
+    sharing.all_keys[party_index].insert(sharing.keys[party_index].begin(), sharing.keys[party_index].end());
   }
 }
 

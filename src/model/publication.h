@@ -21,8 +21,8 @@ using AuthorityKeys = std::set<std::string>;
 struct PublicationTarget {
   // By party: the keys of each organisation that runs that party's servers.
   std::array<std::vector<AuthorityKeys>, 2> operator_keys;
-  // The versions of which both parties already hold a share. Only such a version of a format 1 record, which names no
-  // keys, is published again.
+  // The versions of which both parties already hold a share. Only such a version is published again to
+  // other keys than the recorded ones. A record of format 1 has none.
   std::set<ModelVersionId> stored_version_ids;
 };
 

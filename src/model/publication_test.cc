@@ -45,11 +45,18 @@ TEST_F(PublicationTest, ASharingFollowsAnOverlappingReplacementOfACa) {
   const ModelVersionId version_id = publish_to({"a"}, {"b"});
   publish_to({"c"}, {"d"});
   EXPECT_EQ(publish_to({"a"}, {"b"}), version_id);
-  EXPECT_EQ(publish_to({"a", "new"}, {"b"}), version_id);
-  EXPECT_EQ(publish_to({"new"}, {"b"}), version_id);
+  EXPECT_EQ(publish_to({"a", "new"}, {"b"}, {version_id}), version_id);
+  EXPECT_EQ(publish_to({"new"}, {"b"}, {version_id}), version_id);
   // The removed key gets neither share again.
   EXPECT_NE(publish_to({"a"}, {"b"}), version_id);
   EXPECT_NE(publish_to({"new"}, {"b", "a"}), version_id);
+}
+
+TEST_F(PublicationTest, AClusterThatOnlyListsTheOperatorsCasGetsAnotherSharing) {
+  const ModelVersionId version_id = publish_to({"a"}, {"b"});
+  EXPECT_NE(publish_to({"a", "c"}, {"b"}), version_id);
+  EXPECT_NE(publish_to({"a", "d"}, {"b", "e"}), version_id);
+  EXPECT_EQ(publish_to({"a"}, {"b"}), version_id);
 }
 
 TEST_F(PublicationTest, ANewVersionReplacesTheOperatorsSharing) {

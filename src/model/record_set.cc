@@ -17,7 +17,7 @@ auto get_precedence(const VerifiedRecord& record) {
 }  // namespace
 
 RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& records,
-                                     const identity::SignatureVerifier& verifier) {
+                                     const identity::SignatureVerifier& verifier, NameStates names) {
   RecordSet set;
   std::vector<VerifiedRecord> verified_records;
   for (const wire::SignedRecord& signed_record : records) {
@@ -25,14 +25,16 @@ RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& reco
       verified_records.push_back(*std::move(record));
     } else {
       set.rejected_records_.emplace_back(signed_record, record.get_error());
-      if (const auto parsed = parse_lifecycle_record(signed_record);
-          parsed.is_ok() && parsed->kind == RecordKind::kRestriction) {
-        set.unverified_restriction_names_.insert(parsed->model_name);
-      }
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
+  set.add_names(std::move(names));
   return set;
+}
+
+void RecordSet::add_names(NameStates names) {
+  names_.owners.merge(names.owners);
+  names_.restricted_names.merge(names.restricted_names);
 }
 
 void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const identity::SignatureVerifier& verifier) {
@@ -40,6 +42,9 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
   for (VerifiedRecord& record : records) {
     if (const Status status = check_owner(record.model_name, record.signer.identity.organisation, verifier);
         !status.is_ok()) {
+      if (record.kind == RecordKind::kRetirement && !record.signer.is_revoked) {
+        previous_owner_retirements_.emplace(get_record_key(record), record);
+      }
       rejected_records_.emplace_back(std::move(record.signed_record), status.get_error());
     } else if (is_newer(record)) {
       put_record(std::move(record));
@@ -56,7 +61,7 @@ RecordSet RecordSet::verify_records(const identity::SignatureVerifier& verifier)
   for (const auto& [record, cause] : rejected_records_) {
     records.push_back(record);
   }
-  return restore_records(records, verifier);
+  return restore_records(records, verifier, names_);
 }
 
 Status RecordSet::check_owner(const std::string& model_name, const std::string& organisation,
@@ -84,19 +89,22 @@ bool RecordSet::is_newer(const VerifiedRecord& record) const {
 }
 
 void RecordSet::put_record(VerifiedRecord record) {
-  owners_[record.model_name] = record.signer.identity.organisation;
+  names_.owners[record.model_name] = record.signer.identity.organisation;
+  if (record.kind == RecordKind::kRestriction) {
+    names_.restricted_names.insert(record.model_name);
+  }
   const std::string key = get_record_key(record);
   records_[key] = std::move(record);
 }
 
 void RecordSet::remove_name(const std::string& model_name) {
-  owners_.erase(model_name);
+  names_.owners.erase(model_name);
   std::erase_if(records_, [&](const auto& entry) { return entry.second.model_name == model_name; });
 }
 
 std::optional<std::string> RecordSet::find_owner(const std::string& model_name) const {
-  const auto entry = owners_.find(model_name);
-  return entry == owners_.end() ? std::nullopt : std::optional(entry->second);
+  const auto entry = names_.owners.find(model_name);
+  return entry == names_.owners.end() ? std::nullopt : std::optional(entry->second);
 }
 
 const VerifiedRecord* RecordSet::find_record(const LifecycleRecord& key) const {
@@ -113,23 +121,31 @@ const VerifiedRecord* RecordSet::find_restriction(const std::string& model_name)
 }
 
 const VerifiedRecord* RecordSet::find_retirement(const std::string& model_name, ModelVersionId version_id) const {
-  return find_record({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id});
+  const LifecycleRecord key = {.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id};
+  if (const VerifiedRecord* retirement = find_record(key)) {
+    return retirement;
+  }
+  const auto entry = previous_owner_retirements_.find(get_record_key(key));
+  return entry == previous_owner_retirements_.end() ? nullptr : &entry->second;
 }
 
 Status RecordSet::check_access(const std::string& model_name, const std::string& hospital_name) const {
-  const LifecycleRecord key = {.kind = RecordKind::kRestriction, .model_name = model_name};
-  if (const VerifiedRecord* restriction = find_record(key)) {
+  if (const VerifiedRecord* restriction = find_restriction(model_name)) {
     if (!restriction->hospital_names.empty() && !restriction->hospital_names.contains(hospital_name)) {
       return make_error(ErrorCode::kPermissionDenied, "vendor {} does not allow hospital {} to use model {}",
                         restriction->signer.identity.organisation, hospital_name, model_name);
     }
-  } else if (records_.contains(get_record_key(key)) || unverified_restriction_names_.contains(model_name)) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "no hospital may use model {} until its vendor renews its restriction, whose signature is "
-                      "revoked or rejected",
+  } else if (is_suspended(model_name)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no hospital may use model {} until its vendor renews its restriction, which is revoked, "
+                      "rejected or lost",
                       model_name);
   }
   return {};
+}
+
+bool RecordSet::is_suspended(const std::string& model_name) const {
+  return names_.restricted_names.contains(model_name) && find_restriction(model_name) == nullptr;
 }
 
 bool RecordSet::contains_record(const wire::SignedRecord& record) const {

@@ -4,7 +4,9 @@
 // - A name belongs to the organisation to which the cluster file assigns it, or else to the signer of its first record.
 // - Of the records with one key, the highest sequence wins, in any order of arrival. A forced retirement wins over an
 //   unforced one.
-// - A record whose certificate is revoked has no effect and loses against any other, but keeps the name for its owner.
+// - A record whose certificate is revoked has no effect and loses against any other.
+// - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital.
+// - A retirement outlasts the transfer of its name.
 #pragma once
 
 #include <map>
@@ -15,11 +17,21 @@
 
 namespace twinfer::model {
 
+// What outlasts the validity of the records.
+struct NameStates {
+  std::map<std::string, std::string> owners;  // By model name.
+  std::set<std::string> restricted_names;
+};
+
 class RecordSet {
  public:
-  // Verifies the records of a node's own storage, and passes them to add_stored_records().
+  // Verifies the records of a node's own storage, and passes them to add_stored_records(). An owner in `names` applies
+  // if no record of the name is accepted.
   static RecordSet restore_records(const std::vector<wire::SignedRecord>& records,
-                                   const identity::SignatureVerifier& verifier);
+                                   const identity::SignatureVerifier& verifier, NameStates names = {});
+  // Replaces no owner.
+  void add_names(NameStates names);
+  const NameStates& get_names() const { return names_; }
   // Unlike check_record(), it accepts revoked signers. If several organisations signed records of one name, the signer
   // of its first activation owns it.
   void add_stored_records(std::vector<VerifiedRecord> records, const identity::SignatureVerifier& verifier);
@@ -37,14 +49,16 @@ class RecordSet {
 
   // The signer of the name's records.
   std::optional<std::string> find_owner(const std::string& model_name) const;
-  const std::map<std::string, std::string>& get_owners() const { return owners_; }
+  const std::map<std::string, std::string>& get_owners() const { return names_.owners; }
   // Null unless such a record is in force.
   const VerifiedRecord* find_activation(const std::string& model_name) const;
   const VerifiedRecord* find_restriction(const std::string& model_name) const;
   const VerifiedRecord* find_retirement(const std::string& model_name, ModelVersionId version_id) const;
-  // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`. A restriction whose
-  // signature is revoked or no longer verifies admits no hospital.
+  // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`, and
+  // kUnavailable if is_suspended().
   Status check_access(const std::string& model_name, const std::string& hospital_name) const;
+  // Whether the name's restriction is revoked, rejected or lost.
+  bool is_suspended(const std::string& model_name) const;
   // Whether `record` is in force, byte for byte. Verifies nothing.
   bool contains_record(const wire::SignedRecord& record) const;
 
@@ -64,9 +78,9 @@ class RecordSet {
   bool is_newer(const VerifiedRecord& record) const;
 
   std::map<std::string, VerifiedRecord> records_;
-  std::map<std::string, std::string> owners_;  // By model name.
+  NameStates names_;
   std::vector<std::pair<wire::SignedRecord, Error>> rejected_records_;
-  std::set<std::string> unverified_restriction_names_;
+  std::map<std::string, VerifiedRecord> previous_owner_retirements_;  // By key. Also in `rejected_records_`.
 };
 
 }  // namespace twinfer::model

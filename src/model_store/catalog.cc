@@ -53,6 +53,11 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
       names.insert(activation.model_name);
     }
   }
+  for (const std::string& name : records_.get_names().restricted_names) {
+    if (records_.is_suspended(name) && find_active_version(name) != nullptr) {
+      names.insert(name);
+    }
+  }
   return names;
 }
 

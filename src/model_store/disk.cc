@@ -36,6 +36,15 @@ class DirectoryDisk final : public ModelDisk {
     return sizes;
   }
 
+  Result<size_t> get_available_bytes() override {
+    std::error_code error;
+    const size_t byte_count = std::filesystem::space(directory_, error).available;
+    if (error) {
+      return make_disk_error("get the free space of", directory_, error);
+    }
+    return byte_count;
+  }
+
   Result<std::string> read_file(const std::string& name) override {
     return twinfer::read_file(directory_ / name, model::kMaxModelFileBytes);
   }

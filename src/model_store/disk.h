@@ -18,6 +18,7 @@ class ModelDisk {
 
   // The size of each file, by name.
   virtual Result<std::map<std::string, size_t>> list_files() = 0;
+  virtual Result<size_t> get_available_bytes() = 0;
   virtual Result<std::string> read_file(const std::string& name) = 0;
   // Fills `output`, or fails.
   virtual Status read_at(const std::string& name, size_t offset, MutableBytes output) = 0;

@@ -61,6 +61,9 @@ void ModelReplicator::start_round() {
 
 void ModelReplicator::fail_round(const Error& error) {
   const bool is_copying = round_->byte_count > 0;
+  if (is_copying) {
+    ++failure_counts_[round_->version_id];
+  }
   spdlog::log(is_copying ? spdlog::level::warn : spdlog::level::debug, "cannot copy models from {}: {}",
               round_->source_name, error.message);
   // This server's own disk or limits do not change quickly.
@@ -76,11 +79,11 @@ void ModelReplicator::compare_inventories(const wire::ModelInventory& own, const
   }
   std::ranges::copy_if(offered.records(), std::back_inserter(round_->missing_records),
                        [&](const wire::SignedRecord& record) { return !own_records.contains(record.record()); });
-  round_->offered_versions.assign(offered.versions().begin(), offered.versions().end());
+  round_->offered = offered;
   copy_next_item();
 }
 
-// Records go first, so that no retired version is copied.
+// Records and names go first, so that no share is served without its retirement or its restriction.
 void ModelReplicator::copy_next_item() {
   if (!round_->missing_records.empty()) {
     store_.apply_record(
@@ -89,29 +92,39 @@ void ModelReplicator::copy_next_item() {
             spdlog::warn("ignoring a lifecycle record of {}: {}", round_->source_name, status.get_error().message);
           }
           copy_next_item();
-        }));
+        }),
+        RecordSource::kOwnOperator);
     round_->missing_records.pop_front();
     return;
   }
-  std::deque<wire::StoredVersion>& versions = round_->offered_versions;
-  for (const bool must_be_active : {true, false}) {
-    for (const wire::StoredVersion& version : versions) {
-      const auto version_id = ModelVersionId::parse_bytes(version.version_id());
-      if (version_id.is_ok() && store_.lacks_version(version.model_name(), *version_id) &&
-          version.share_byte_count() > 0 &&
-          (!must_be_active || store_.is_activated(version.model_name(), *version_id))) {
-        copy_share(version.model_name(), *version_id, version.share_byte_count());
-        return;
-      }
+  store_.copy_names(round_->offered, round_->lifetime.bind_callback([this](const Status& status) {
+    status.is_ok() ? copy_next_share() : fail_round(status.get_error());
+  }));
+}
+
+// A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first.
+void ModelReplicator::copy_next_share() {
+  std::map<std::tuple<size_t, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
+  for (const wire::StoredVersion& version : round_->offered.versions()) {
+    const auto version_id = ModelVersionId::parse_bytes(version.version_id());
+    if (version_id.is_ok() && store_.lacks_version(version.model_name(), *version_id) &&
+        version.share_byte_count() > 0 && (!version.is_retired() || store_.is_retained(*version_id))) {
+      const bool is_active = store_.is_activated(version.model_name(), *version_id);
+      candidates[{failure_counts_[*version_id], !is_active, *version_id}] = &version;
     }
   }
-  schedule_round(kRoundInterval);
+  if (candidates.empty()) {
+    schedule_round(kRoundInterval);
+    return;
+  }
+  const auto& [order, version] = *candidates.begin();
+  copy_share(version->model_name(), std::get<ModelVersionId>(order), version->share_byte_count());
 }
 
 void ModelReplicator::copy_share(const std::string& model_name, ModelVersionId version_id, size_t byte_count) {
   round_->version_id = version_id;
   round_->byte_count = byte_count;
-  store_.begin_upload(model_name, version_id, byte_count,
+  store_.begin_upload(model_name, version_id, byte_count, /*is_copy=*/true,
                       round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
                         if (!progress.is_ok()) {
                           fail_round(progress.get_error());
@@ -150,7 +163,12 @@ void ModelReplicator::store_chunk(size_t offset, Buffer chunk) {
 void ModelReplicator::finish_share() {
   store_.finish_upload(round_->version_id, /*vendor_organisation=*/std::nullopt,
                        round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
-                         progress.is_ok() ? copy_next_item() : fail_round(progress.get_error());
+                         if (!progress.is_ok()) {
+                           fail_round(progress.get_error());
+                           return;
+                         }
+                         failure_counts_.erase(round_->version_id);
+                         copy_next_share();
                        }));
 }
 

@@ -23,7 +23,7 @@ class ModelReplicator {
     std::string source_name;
     std::unique_ptr<transport::ModelStoreLink> link;
     std::deque<wire::SignedRecord> missing_records;
-    std::deque<wire::StoredVersion> offered_versions;
+    wire::ModelInventory offered;
     // Of the share that is being copied.
     ModelVersionId version_id;
     size_t byte_count = 0;
@@ -37,6 +37,7 @@ class ModelReplicator {
   void fail_round(const Error& error);
   void compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered);
   void copy_next_item();
+  void copy_next_share();
   void copy_share(const std::string& model_name, ModelVersionId version_id, size_t byte_count);
   void request_chunks();
   void store_chunk(size_t offset, Buffer chunk);
@@ -48,6 +49,7 @@ class ModelReplicator {
   const config::NodeConfig& config_;
   ModelStore& store_;
   std::unique_ptr<Round> round_;
+  std::map<ModelVersionId, size_t> failure_counts_;  // Of the copies that have not succeeded.
   Lifetime lifetime_;
 };
 

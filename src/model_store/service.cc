@@ -112,7 +112,8 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   });
   if (request.has_begin_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
-    store_.begin_upload(request.begin_upload().model_name(), version_id, request.begin_upload().byte_count(), on_done);
+    store_.begin_upload(request.begin_upload().model_name(), version_id, request.begin_upload().byte_count(),
+                        /*is_copy=*/false, on_done);
   } else if (request.has_upload_chunk()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.upload_chunk().version_id()));
     store_.write_chunk(version_id, request.upload_chunk().byte_count(), std::move(payload), on_done);
@@ -139,6 +140,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
     response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
+    response.set_lacks_bundles(!response.is_prepared() && !has_bundles_(version_id));
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "config/cluster_scope.h"
 #include "model/model_file.h"
 
 namespace twinfer::model_store {
@@ -17,6 +18,22 @@ wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   progress.set_received_byte_count(received_byte_count);
   progress.set_is_stored(is_stored);
   return progress;
+}
+
+// Tells the vendor how to free the resources whose lack `error` reports.
+Error mention_retained_versions(Error error, const ModelCatalog& catalog) {
+  const auto retained_count = std::ranges::count_if(catalog.get_versions(), [&](const auto& entry) {
+    return catalog.find_retirement(*entry.second->version) != nullptr;
+  });
+  if (error.code == ErrorCode::kResourceExhausted && retained_count > 0) {
+    error.message += fmt::format("; {} retired versions count for 24 hours, or until `twinfer model retire --force`",
+                                 retained_count);
+  }
+  return error;
+}
+
+void log_suspension(const std::string& model_name) {
+  spdlog::error("serving model {} to no hospital until its vendor runs `twinfer model restrict` again", model_name);
 }
 
 }  // namespace
@@ -102,8 +119,14 @@ void ModelStore::adopt_contents(StoreContents contents) {
     share_byte_counts_[share.model->version->id] = share.byte_count;
     catalog_.add_version(share.model);
   }
-  adopt_records(model::RecordSet::restore_records(contents.records, verifier_));
-  update_retention(ShareRetention::kStartGracePeriod, contents.retention_start_times);
+  for (const auto& [version_id, start_time] : contents.retention_start_times) {
+    if (const auto age = std::chrono::floor<std::chrono::seconds>(get_wall_time_()) - start_time; age.count() >= 0) {
+      retention_deadlines_[version_id] = loop_.get_time() + model::kShareRetentionDuration - age;
+    }
+  }
+  saved_owners_ = contents.names.owners;
+  adopt_records(model::RecordSet::restore_records(contents.records, verifier_, std::move(contents.names)));
+  update_retention();
   is_loaded_ = true;
   catalog_.mark_loaded();
   flush_changes([](const Status& /*status*/) {});
@@ -123,48 +146,93 @@ void ModelStore::adopt_records(model::RecordSet records) {
       spdlog::error("ignoring {}: {}", model::describe_record(*record), cause.message);
     }
   }
+  for (const std::string& name : records.get_names().restricted_names) {
+    if (records.is_suspended(name)) {
+      log_suspension(name);
+    }
+  }
   catalog_.set_records(std::move(records));
+  save_owners();
 }
 
 void ModelStore::adopt_record(model::VerifiedRecord record) {
   spdlog::info("applied {}, sequence {}, signed by {}", model::describe_record(record), record.sequence,
                record.signer.to_string());
   catalog_.put_record(std::move(record));
+  save_owners();
+}
+
+void ModelStore::save_owners() {
+  for (const auto& [name, owner] : catalog_.get_records().get_owners()) {
+    if (std::exchange(saved_owners_[name], owner) != owner) {
+      unsaved_files_[get_owner_file_name(name)] = owner;
+    }
+  }
+}
+
+void ModelStore::copy_names(const wire::ModelInventory& inventory, Callback<void(Status)> on_done) {
+  enqueue_operation(std::move(on_done), [this, states = inventory.names()](Callback<void(Status)>& on_done) -> Status {
+    model::NameStates missing;
+    for (const wire::NameState& state : states) {
+      const std::string& name = state.model_name();
+      const std::optional<std::string> owner = catalog_.get_records().find_owner(name);
+      const bool has_owner = identity::validate_name(state.owner()).is_ok();
+      const bool has_other_owner = has_owner && owner && *owner != state.owner();
+      // Otherwise a vendor that wins a name on one empty server could suspend the owner's model on all others.
+      if (!model::validate_model_name(name).is_ok() || (has_other_owner && !verifier_.find_assigned_owner(name))) {
+        continue;
+      }
+      if (has_owner && !owner) {
+        missing.owners.emplace(name, state.owner());
+      }
+      if (state.has_restriction() && !catalog_.get_records().get_names().restricted_names.contains(name)) {
+        log_suspension(name);
+        missing.restricted_names.insert(name);
+        unsaved_files_[model::get_record_key({model::RecordKind::kRestriction, name})] = "";
+      }
+    }
+    if (missing.owners.empty() && missing.restricted_names.empty()) {
+      on_done({});
+      return {};
+    }
+    model::RecordSet records = catalog_.get_records();
+    records.add_names(std::move(missing));
+    catalog_.set_records(std::move(records));
+    save_owners();
+    flush_changes(std::move(on_done));
+    return {};
+  });
 }
 
 void ModelStore::verify_records() {
   enqueue_operation([](const Status& /*status*/) {},
                     [this](auto& on_done) {
                       adopt_records(catalog_.get_records().verify_records(verifier_));
-                      update_retention(ShareRetention::kGracePeriod);
+                      update_retention();
                       flush_changes(std::move(on_done));
                       return Status();
                     });
 }
 
-void ModelStore::update_retention(Duration grace_period,
-                                  const std::map<std::string, std::chrono::sys_seconds>& start_times) {
-  const TimePoint now = loop_.get_time();
-  const auto wall_time = std::chrono::floor<std::chrono::seconds>(get_wall_time_());
+void ModelStore::update_retention() {
   for (const auto versions = catalog_.get_versions(); const auto& [version_id, model] : versions) {
     const model::VerifiedRecord* retirement = catalog_.find_retirement(*model->version);
     if (retirement == nullptr) {
-      retention_.remove_version(version_id);
+      retention_deadlines_.erase(version_id);
     } else if (retirement->is_forced) {
       delete_version(version_id);
-    } else if (!retention_.contains_version(version_id)) {
-      const std::string name = get_retention_name(version_id);
-      const auto start_time = start_times.find(name);
-      Duration age = {};
-      if (start_time != start_times.end() && start_time->second <= wall_time) {
-        age = wall_time - start_time->second;
-      } else {
-        unsaved_files_[name] = std::to_string(wall_time.time_since_epoch().count());
-      }
-      retention_.add_version(version_id, now + grace_period, now + ShareRetention::kMaxDuration - age);
+    } else {
+      start_retention(version_id);
     }
   }
-  delete_expired_versions(/*ignores_grace_period=*/false);
+  delete_expired_versions();
+}
+
+void ModelStore::start_retention(ModelVersionId version_id) {
+  if (retention_deadlines_.try_emplace(version_id, loop_.get_time() + model::kShareRetentionDuration).second) {
+    unsaved_files_[get_retention_name(version_id)] =
+        std::to_string(get_wall_time_().time_since_epoch() / std::chrono::seconds(1));
+  }
 }
 
 void ModelStore::delete_version(ModelVersionId version_id) {
@@ -172,15 +240,17 @@ void ModelStore::delete_version(ModelVersionId version_id) {
     spdlog::info("deleting the share of retired version {}", version_id.to_hex());
   }
   upload_byte_counts_.erase(version_id);
-  retention_.remove_version(version_id);
+  retention_deadlines_.erase(version_id);
   unsaved_files_.erase(get_retention_name(version_id));
   deleted_version_ids_.insert(version_id);
   catalog_.remove_version(version_id);
 }
 
-void ModelStore::delete_expired_versions(bool ignores_grace_period) {
-  for (const ModelVersionId version_id : retention_.list_expired_versions(loop_.get_time(), ignores_grace_period)) {
-    delete_version(version_id);
+void ModelStore::delete_expired_versions() {
+  for (auto next = retention_deadlines_.begin(); next != retention_deadlines_.end();) {
+    if (const auto [version_id, deadline] = *next++; loop_.get_time() >= deadline) {
+      delete_version(version_id);
+    }
   }
 }
 
@@ -198,12 +268,6 @@ void ModelStore::flush_changes(Callback<void(Status)> on_done) {
       [this, on_done = std::move(on_done)](Status status) mutable {
         if (status.is_ok()) {
           unsaved_files_.clear();
-        } else {
-          delete_expired_versions(/*ignores_grace_period=*/true);  // The disk may be full.
-        }
-        if (!deleted_version_ids_.empty()) {
-          flush_changes(std::move(on_done));
-          return;
         }
         schedule_maintenance();
         on_done(std::move(status));
@@ -211,32 +275,43 @@ void ModelStore::flush_changes(Callback<void(Status)> on_done) {
 }
 
 void ModelStore::schedule_maintenance() {
-  if ((retention_.is_empty() && unsaved_files_.empty()) || std::exchange(is_maintenance_scheduled_, true)) {
+  if ((retention_deadlines_.empty() && unsaved_files_.empty()) || std::exchange(is_maintenance_scheduled_, true)) {
     return;
   }
   loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] {
     is_maintenance_scheduled_ = false;
     enqueue_operation([this](const Status& /*status*/) { schedule_maintenance(); },
                       [this](auto& on_done) {
-                        delete_expired_versions(/*ignores_grace_period=*/false);
-                        flush_changes(std::move(on_done));
+                        delete_expired_versions();
+                        deleted_version_ids_.empty() && unsaved_files_.empty() ? on_done(Status())
+                                                                               : flush_changes(std::move(on_done));
                         return Status();
                       });
   }));
 }
 
-Status ModelStore::record_pending_versions(const identity::Identity& gateway, const wire::PendingVersions& report) {
-  std::set<ModelVersionId> version_ids;
-  for (const std::string& encoded_id : report.version_ids()) {
-    TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(encoded_id));
-    version_ids.insert(version_id);
-  }
-  retention_.record_report(gateway, version_ids, loop_.get_time());
-  return {};
+void ModelStore::verify_stored_share(ModelVersionId version_id) {
+  enqueue_operation(
+      [](const Status& /*status*/) {},
+      [this, version_id](auto& /*on_done*/) {
+        if (share_byte_counts_.contains(version_id)) {
+          run_on_disk(
+              [version_id, party = party_](ModelDisk& disk) { return verify_share_file(disk, version_id, party); },
+              [this, version_id](const Status& status) {
+                if (!status.is_ok()) {
+                  spdlog::error("version {} is only in memory until it is copied or published again: {}",
+                                version_id.to_hex(), status.get_error().message);
+                  share_byte_counts_.erase(version_id);
+                }
+              });
+        }
+        return Status();
+      });
 }
 
-Status ModelStore::check_not_retired(const std::string& model_name, ModelVersionId version_id) const {
-  if (catalog_.get_records().find_retirement(model_name, version_id) != nullptr) {
+Status ModelStore::check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const {
+  if (catalog_.get_records().find_retirement(model_name, version_id) != nullptr &&
+      !(is_copy && retention_deadlines_.contains(version_id))) {
     return make_error(ErrorCode::kInvalidArgument, "version {} is retired; publish with --new-version",
                       version_id.to_hex());
   }
@@ -250,7 +325,7 @@ Status ModelStore::check_share(const model::ModelVersion& version,
     return make_error(ErrorCode::kPermissionDenied, "organisation {} has no claim of model name {}",
                       *vendor_organisation, name);
   }
-  return check_not_retired(name, version.id);
+  return check_not_retired(name, version.id, /*is_copy=*/!vendor_organisation);
 }
 
 Status ModelStore::check_capacity(size_t byte_count) const {
@@ -263,9 +338,10 @@ Status ModelStore::check_capacity(size_t byte_count) const {
     total_byte_count += stored_byte_count;
   }
   if (share_byte_counts_.size() >= limits_.max_version_count || total_byte_count > limits_.max_share_bytes) {
-    return make_error(ErrorCode::kResourceExhausted,
-                      "the server holds at most {} versions and {} bytes; retire a version", limits_.max_version_count,
-                      limits_.max_share_bytes);
+    return mention_retained_versions(
+        make_error(ErrorCode::kResourceExhausted, "the server holds at most {} versions and {} bytes; retire a version",
+                   limits_.max_version_count, limits_.max_share_bytes),
+        catalog_);
   }
   return {};
 }
@@ -285,15 +361,13 @@ bool ModelStore::report_if_stored(ModelVersionId version_id, ProgressCallback& o
   return entry != share_byte_counts_.end();
 }
 
-void ModelStore::begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count,
+void ModelStore::begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
                               ProgressCallback on_done) {
+  verify_stored_share(version_id);
   enqueue_operation(std::move(on_done), [=, this](ProgressCallback& on_done) -> Status {
-    TWINFER_RETURN_IF_ERROR(check_not_retired(model_name, version_id));
+    TWINFER_RETURN_IF_ERROR(check_not_retired(model_name, version_id, is_copy));
     if (report_if_stored(version_id, on_done)) {
       return {};
-    }
-    if (!check_capacity(byte_count).is_ok()) {
-      delete_expired_versions(/*ignores_grace_period=*/true);  // The scheduled maintenance removes their files.
     }
     TWINFER_RETURN_IF_ERROR(check_capacity(byte_count));
     if (!upload_byte_counts_.contains(version_id) && upload_byte_counts_.size() >= limits_.max_partial_upload_count) {
@@ -327,7 +401,11 @@ void ModelStore::write_chunk(ModelVersionId version_id, size_t offset, Buffer ch
         ProgressCallback on_written = pace_completion(chunk.size(), std::move(on_done));
         run_on_disk(
             [version_id, offset, chunk = std::move(chunk)](ModelDisk& disk) -> Result<wire::UploadProgress> {
-              TWINFER_RETURN_IF_ERROR(disk.write_at(get_partial_name(version_id), offset, chunk));
+              const Status status = disk.write_at(get_partial_name(version_id), offset, chunk);
+              if (!status.is_ok() && status.get_error().code == ErrorCode::kIoFailure) {
+                std::ignore = disk.remove_file(get_partial_name(version_id));  // It may have filled the disk.
+              }
+              TWINFER_RETURN_IF_ERROR(status);
               return make_progress(offset + chunk.size(), false);
             },
             std::move(on_written));
@@ -347,7 +425,9 @@ void ModelStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     const std::string name = get_partial_name(version_id);
     ServedModels models;
     for (const auto& [stored_id, model] : catalog_.get_versions()) {
-      models.push_back(model);
+      if (stored_id != version_id) {
+        models.push_back(model);
+      }
     }
     auto load_and_check = [name, party = party_, limits = limits_, models](ModelDisk& disk) -> Result<LoadedShare> {
       TWINFER_ASSIGN_OR_RETURN(LoadedShare share, load_share(disk, name, party, limits.mode, limits.plan));
@@ -358,8 +438,8 @@ void ModelStore::finish_upload(ModelVersionId version_id, std::optional<std::str
     };
     run_on_disk(std::move(load_and_check),
                 [this, name, vendor_organisation, on_done = std::move(on_done)](Result<LoadedShare> share) mutable {
-                  const Status status =
-                      share.is_ok() ? check_share(*share->model->version, vendor_organisation) : share.get_error();
+                  const Status status = share.is_ok() ? check_share(*share->model->version, vendor_organisation)
+                                                      : mention_retained_versions(share.get_error(), catalog_);
                   if (status.is_ok()) {
                     commit_share(*std::move(share), std::move(on_done));
                     return;
@@ -388,6 +468,7 @@ void ModelStore::commit_share(LoadedShare share, ProgressCallback on_done) {
         spdlog::info("stored version {} of {}", version_id.to_hex(), share.model->version->manifest.name);
         share_byte_counts_[version_id] = share.byte_count;
         catalog_.add_version(share.model);
+        update_retention();  // A retirement under another name may have started one.
         on_done(make_progress(share.byte_count, true));
       });
 }
@@ -405,13 +486,21 @@ void ModelStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<v
           TWINFER_RETURN_IF_ERROR(disk.read_at(get_share_name(version_id), offset, chunk));
           return chunk;
         },
-        pace_completion(byte_count, std::move(on_done)));
+        [this, version_id, is_last = offset + byte_count == entry->second,
+         on_done = pace_completion(byte_count, std::move(on_done))](Result<Buffer> chunk) mutable {
+          // The reader discards a corrupt copy, and does not report it.
+          if (is_last || !chunk.is_ok()) {
+            verify_stored_share(version_id);
+          }
+          on_done(std::move(chunk));
+        });
     return {};
   });
 }
 
 bool ModelStore::lacks_version(const std::string& model_name, ModelVersionId version_id) const {
-  return !share_byte_counts_.contains(version_id) && check_not_retired(model_name, version_id).is_ok();
+  return !share_byte_counts_.contains(version_id) &&
+         check_not_retired(model_name, version_id, /*is_copy=*/true).is_ok();
 }
 
 bool ModelStore::is_owner(const std::string& organisation, ModelVersionId version_id) const {
@@ -424,9 +513,30 @@ bool ModelStore::is_activated(const std::string& model_name, ModelVersionId vers
   return activation != nullptr && activation->version_id == version_id;
 }
 
-void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(Status)> on_done) {
+Status ModelStore::check_record_limit(const model::VerifiedRecord& record) const {
+  const auto& records = catalog_.get_records().get_records();
+  const bool is_retirement = record.kind == model::RecordKind::kRetirement;
+  const auto is_affected = [&](const auto& entry) {
+    return entry.second->version->manifest.name == record.model_name &&
+           (!is_retirement || entry.first == record.version_id);
+  };
+  const auto is_counted = [&](const auto& entry) {
+    return !entry.second.signer.is_revoked && (entry.second.kind == model::RecordKind::kRetirement) == is_retirement;
+  };
+  if (records.contains(model::get_record_key(record)) || std::ranges::any_of(catalog_.get_versions(), is_affected) ||
+      static_cast<size_t>(std::ranges::count_if(records, is_counted)) < limits_.max_record_count) {
+    return {};
+  }
+  return make_error(ErrorCode::kResourceExhausted, "the server holds at most {} lifecycle records",
+                    limits_.max_record_count);
+}
+
+void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(Status)> on_done, RecordSource source) {
   enqueue_operation(std::move(on_done), [=, this](Callback<void(Status)>& on_done) -> Status {
     TWINFER_ASSIGN_OR_RETURN(const auto record, model::verify_lifecycle_record(signed_record, verifier_));
+    if (source == RecordSource::kHospital) {
+      TWINFER_RETURN_IF_ERROR(model::verify_record_scope(record, verifier_));
+    }
     const model::RecordSet& records = catalog_.get_records();
     TWINFER_ASSIGN_OR_RETURN(const bool is_newer, records.check_record(record, verifier_));
     const std::string key = model::get_record_key(record);
@@ -434,17 +544,20 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
       unsaved_files_.contains(key) ? flush_changes(std::move(on_done)) : on_done({});
       return {};
     }
-    if (!records.get_records().contains(key) && records.get_records().size() >= limits_.max_record_count) {
-      return make_error(ErrorCode::kResourceExhausted, "the server holds at most {} lifecycle records",
-                        limits_.max_record_count);
+    if (source != RecordSource::kOwnOperator) {
+      TWINFER_RETURN_IF_ERROR(check_record_limit(record));
     }
-    if (record.kind == model::RecordKind::kRetirement) {
+    if (record.kind == model::RecordKind::kRetirement && catalog_.find_version(record.version_id) == nullptr) {
+      if (record.is_forced) {
+        delete_version(record.version_id);  // A partial or corrupt share.
+      } else if (!records.get_records().contains(key)) {
+        start_retention(record.version_id);  // This server may replace one that retains the share.
+      }
+    }
+    if (record.kind == model::RecordKind::kRetirement || record.kind == model::RecordKind::kRestriction) {
       adopt_record(record);
       unsaved_files_[key] = signed_record.SerializeAsString();
-      if (catalog_.find_version(record.version_id) == nullptr) {
-        delete_version(record.version_id);  // A partial or corrupt share.
-      }
-      update_retention(ShareRetention::kGracePeriod);
+      update_retention();
       flush_changes(std::move(on_done));
       return {};
     }
@@ -454,23 +567,30 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
                   if (status.is_ok()) {
                     adopt_record(record);
                   }
-                  on_done(std::move(status));
+                  const bool has_new_owner =
+                      status.is_ok() && unsaved_files_.contains(get_owner_file_name(record.model_name));
+                  has_new_owner ? flush_changes(std::move(on_done)) : on_done(std::move(status));
                 });
     return {};
   });
 }
 
-void ModelStore::apply_forwarded_record(wire::SignedRecord record) {
-  if (forwarded_record_count_ >= limits_.max_forwarded_record_count) {
+void ModelStore::apply_forwarded_record(wire::SignedRecord record, const config::ClusterConfig& cluster) {
+  wire::ClusterScope scope;
+  if (forwarded_record_count_ >= limits_.max_forwarded_record_count || !scope.ParseFromString(record.scope()) ||
+      !config::is_same_cluster(scope, config::create_cluster_scope(cluster))) {
     return;
   }
   ++forwarded_record_count_;
-  apply_record(std::move(record), [this](const Status& status) {
-    --forwarded_record_count_;
-    if (!status.is_ok()) {
-      spdlog::debug("ignoring a hospital's lifecycle record: {}", status.get_error().message);
-    }
-  });
+  apply_record(
+      std::move(record),
+      [this](const Status& status) {
+        --forwarded_record_count_;
+        if (!status.is_ok()) {
+          spdlog::debug("ignoring a hospital's lifecycle record: {}", status.get_error().message);
+        }
+      },
+      RecordSource::kHospital);
 }
 
 wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>& vendor_organisation) const {
@@ -479,6 +599,7 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
+    version.set_is_retired(catalog_.find_retirement(*model->version) != nullptr);
     if (const auto entry = share_byte_counts_.find(version_id); entry != share_byte_counts_.end()) {
       version.set_share_byte_count(entry->second);
     }
@@ -489,6 +610,18 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
       continue;
     }
     *(record.signer.is_revoked ? inventory.add_revoked_records() : inventory.add_records()) = record.signed_record;
+  }
+  if (!vendor_organisation) {
+    model::NameStates names = catalog_.get_records().get_names();
+    for (const std::string& name : names.restricted_names) {
+      names.owners.try_emplace(name);
+    }
+    for (const auto& [name, owner] : names.owners) {
+      wire::NameState& state = *inventory.add_names();
+      state.set_model_name(name);
+      state.set_owner(owner);
+      state.set_has_restriction(names.restricted_names.contains(name));
+    }
   }
   return inventory;
 }

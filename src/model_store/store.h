@@ -1,5 +1,5 @@
 // One server's durable model shares and lifecycle records. The catalog shows only what is verified and, except
-// for a retirement, durable: a retirement takes effect even on a full disk.
+// for a retirement or a restriction, durable: those take effect even on a full disk.
 #pragma once
 
 #include <cmath>
@@ -9,20 +9,23 @@
 #include <memory>
 #include <string>
 
+#include "config/cluster_config.h"
 #include "identity/signature.h"
 #include "model/lifecycle.h"
 #include "model_store/catalog.h"
-#include "model_store/retention.h"
 #include "model_store/store_files.h"
 #include "publish.pb.h"
 
 namespace twinfer::model_store {
+
+enum class RecordSource { kVendorOrPartner, kOwnOperator, kHospital };
 
 struct ModelStoreLimits {
   size_t max_version_count = 32;
   // Of all share files. A prepared version takes a small multiple of its file's size in memory.
   size_t max_share_bytes = size_t{2} << 30;
   size_t max_partial_upload_count = 4;
+  // Of retirements, and separately of other records. It does not apply to the records of a stored version.
   size_t max_record_count = 4096;
   size_t max_queued_operation_count = 8192;
   size_t max_forwarded_record_count = 32;  // Queued, of all hospitals.
@@ -47,19 +50,21 @@ class ModelStore {
              const identity::SignatureVerifier& verifier, Party party, ModelCatalog& catalog,
              ModelStoreLimits limits = {}, WallClock get_wall_time = std::chrono::system_clock::now);
 
-  // Reports how much of the share file, which has `byte_count` bytes, is already here.
-  void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count,
+  // Reports how much of the share file, which has `byte_count` bytes, is already here. Verifies a stored file.
+  void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
                     ProgressCallback on_done);
   void write_chunk(ModelVersionId version_id, size_t offset, Buffer chunk, ProgressCallback on_done);
   // Verifies the share, makes it durable and adds it to the catalog. Discards a share that fails verification, is
-  // retired, or has a name that `vendor_organisation` does not own. That is empty for a copy from this operator.
+  // retired, or has a name that `vendor_organisation` does not own. That is empty for a copy from this operator, which
+  // may be of a retained version.
   void finish_upload(ModelVersionId version_id, std::optional<std::string> vendor_organisation,
                      ProgressCallback on_done);
 
   // Up to model::kUploadChunkBytes of a stored share file.
   void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
-  // Whether the version is neither stored nor retired.
+  // Whether the version has no intact share file, and is either retained or not retired.
   bool lacks_version(const std::string& model_name, ModelVersionId version_id) const;
+  bool is_retained(ModelVersionId version_id) const { return retention_deadlines_.contains(version_id); }
   // False for a version that is not stored.
   bool is_owner(const std::string& organisation, ModelVersionId version_id) const;
   bool is_activated(const std::string& model_name, ModelVersionId version_id) const;
@@ -67,12 +72,15 @@ class ModelStore {
   // Verifies the vendor's signature and ownership, makes the record durable and applies it. A superseded record
   // succeeds without effect. Passing a partner's records here keeps a server with an old disk from serving an old
   // version.
-  void apply_record(wire::SignedRecord record, Callback<void(Status)> on_done);
-  // The same for a record from a hospital, which is dropped if too many are queued.
-  void apply_forwarded_record(wire::SignedRecord record);
+  void apply_record(wire::SignedRecord record, Callback<void(Status)> on_done,
+                    RecordSource source = RecordSource::kVendorOrPartner);
+  // The same for a record from a hospital, which is dropped if the vendor did not sign it for `cluster`, or if too many
+  // are queued.
+  void apply_forwarded_record(wire::SignedRecord record, const config::ClusterConfig& cluster);
+  // Adopts the owners and the suspensions in the inventory of a server of the same operator.
+  void copy_names(const wire::ModelInventory& inventory, Callback<void(Status)> on_done);
   // Applies the verifier's new revocations and owners to the stored records.
   void verify_records();
-  Status record_pending_versions(const identity::Identity& gateway, const wire::PendingVersions& report);
 
   // The current state, and the state after all earlier operations.
   // For a vendor, they omit the restrictions of other organisations.
@@ -95,15 +103,22 @@ class ModelStore {
   void adopt_contents(StoreContents contents);
   void adopt_records(model::RecordSet records);
   void adopt_record(model::VerifiedRecord record);
-  // Starts or ends the retention of each stored version according to the records. The times are by file name.
-  void update_retention(Duration grace_period, const std::map<std::string, std::chrono::sys_seconds>& start_times = {});
+  // Adds each changed owner to `unsaved_files_`.
+  void save_owners();
+  Status check_record_limit(const model::VerifiedRecord& record) const;
+  // Starts or ends the retention of each stored version according to the records.
+  void update_retention();
+  void start_retention(ModelVersionId version_id);
   void delete_version(ModelVersionId version_id);
-  void delete_expired_versions(bool ignores_grace_period);
+  void delete_expired_versions();
+  // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
+  void verify_stored_share(ModelVersionId version_id);
   // Removes the files of deleted versions, and then writes `unsaved_files_`. Runs inside an operation.
   void flush_changes(Callback<void(Status)> on_done);
   void schedule_maintenance();
   void commit_share(LoadedShare share, ProgressCallback on_done);
-  Status check_not_retired(const std::string& model_name, ModelVersionId version_id) const;
+  // With `is_copy`, a retained version passes.
+  Status check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const;
   Status check_share(const model::ModelVersion& version, const std::optional<std::string>& vendor_organisation) const;
   Status check_capacity(size_t byte_count) const;
   Status check_upload_begun(ModelVersionId version_id) const;
@@ -124,9 +139,10 @@ class ModelStore {
   std::map<ModelVersionId, size_t> share_byte_counts_;
   std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   size_t forwarded_record_count_ = 0;
-  ShareRetention retention_;
-  std::set<ModelVersionId> deleted_version_ids_;      // Their files are still on the disk.
-  std::map<std::string, std::string> unsaved_files_;  // Retirements and retention times, by file name.
+  std::map<ModelVersionId, TimePoint> retention_deadlines_;  // Also of shares that have yet to be copied.
+  std::map<std::string, std::string> saved_owners_;          // By model name.
+  std::set<ModelVersionId> deleted_version_ids_;             // Their files are still on the disk.
+  std::map<std::string, std::string> unsaved_files_;         // By file name.
   bool is_maintenance_scheduled_ = false;
   TimePoint transfer_end_time_;
   Lifetime lifetime_;

@@ -8,10 +8,7 @@ namespace {
 
 constexpr const char* kRecordTemporaryName = "record.tmp";
 
-}  // namespace
-
-Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
-                               const PlanLimits& limits) {
+Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, const std::string& name, Party party) {
   TWINFER_ASSIGN_OR_RETURN(std::string file, disk.read_file(name));
   Result<model::ModelShare> share = model::parse_share(model::view_as_bytes(file));
   explicit_bzero(file.data(), file.size());
@@ -22,33 +19,63 @@ Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party p
     return make_error(ErrorCode::kInvalidArgument, "{} holds the share of party {} of version {}; this is party {}",
                       name, get_party_index(share->party), share->version->id.to_hex(), get_party_index(party));
   }
-  TWINFER_ASSIGN_OR_RETURN(auto model, create_served_model(*std::move(share), mode, limits));
-  return LoadedShare{std::move(model), file.size()};
+  return std::pair(*std::move(share), file.size());
+}
+
+// Ignores a file of another kind than a record, an owner or a retention time.
+Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContents& contents) {
+  const std::string stem = std::filesystem::path(name).stem();
+  if (name.ends_with(".restriction")) {
+    contents.names.restricted_names.insert(stem);
+  }
+  if (name.ends_with(".activation") || name.ends_with(".retirement") || name.ends_with(".claim") ||
+      name.ends_with(".restriction")) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
+    wire::SignedRecord record;
+    if (!record.ParseFromString(file) || file.empty()) {
+      return make_error(ErrorCode::kDataLoss, "it is corrupt or empty");
+    }
+    contents.records.push_back(std::move(record));
+  } else if (name.ends_with(".owner")) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string owner, disk.read_file(name));
+    TWINFER_RETURN_IF_ERROR(identity::validate_name(owner));
+    contents.names.owners.emplace(stem, owner);
+  } else if (name.ends_with(".retained")) {
+    TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_hex(stem));
+    TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
+    if (uint32_t time_s = 0; absl::SimpleAtoi(file, &time_s)) {
+      contents.retention_start_times.emplace(version_id, std::chrono::seconds(time_s));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
+                               const PlanLimits& limits) {
+  TWINFER_ASSIGN_OR_RETURN(auto file, read_share_file(disk, name, party));
+  TWINFER_ASSIGN_OR_RETURN(auto model, create_served_model(std::move(file.first), mode, limits));
+  return LoadedShare{std::move(model), file.second};
+}
+
+Status verify_share_file(ModelDisk& disk, ModelVersionId version_id, Party party) {
+  const auto file = read_share_file(disk, get_share_name(version_id), party);
+  return file.is_ok() ? Status() : file.get_error();
 }
 
 Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, protocol::Mode mode, const PlanLimits& limits) {
   TWINFER_ASSIGN_OR_RETURN(const auto sizes, disk.list_files());
   StoreContents contents;
   for (const auto& [name, size] : sizes) {
-    if (name.ends_with(".activation") || name.ends_with(".retirement") || name.ends_with(".claim") ||
-        name.ends_with(".restriction")) {
-      TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
-      if (wire::SignedRecord record; record.ParseFromString(file)) {
-        contents.records.push_back(std::move(record));
-      } else {
-        spdlog::error("ignoring {}: it is corrupt", name);
-      }
-    } else if (name.ends_with(".retained")) {
-      TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
-      if (uint32_t time_s = 0; absl::SimpleAtoi(file, &time_s)) {
-        contents.retention_start_times.emplace(name, std::chrono::seconds(time_s));
-      }
-    } else if (name.ends_with(".share")) {
+    if (name.ends_with(".share")) {
       if (Result<LoadedShare> share = load_share(disk, name, party, mode, limits); share.is_ok()) {
         contents.shares.push_back(*std::move(share));
       } else {
         spdlog::error("not serving {} until it is copied or published again: {}", name, share.get_error().message);
       }
+    } else if (const Status status = read_metadata_file(disk, name, contents); !status.is_ok()) {
+      spdlog::error("ignoring {}: {}", name, status.get_error().message);
     }
   }
   return contents;
@@ -71,6 +98,15 @@ Result<size_t> prepare_partial_file(ModelDisk& disk, ModelVersionId version_id,
     for (const auto& [name, size] : sizes) {
       TWINFER_RETURN_IF_ERROR(disk.remove_file(name));
     }
+  }
+  const size_t share_bytes = upload_byte_counts.at(version_id);
+  const size_t needed_bytes = 2 * share_bytes - received_byte_count;
+  TWINFER_ASSIGN_OR_RETURN(const size_t available_bytes, disk.get_available_bytes());
+  if (available_bytes < needed_bytes) {
+    TWINFER_RETURN_IF_ERROR(disk.remove_file(get_partial_name(version_id)));
+    return make_error(ErrorCode::kResourceExhausted,
+                      "a share of {} bytes needs {} free bytes in the data directory, which has {}", share_bytes,
+                      needed_bytes, available_bytes);
   }
   return received_byte_count;
 }

@@ -12,6 +12,8 @@ inline std::string get_share_name(ModelVersionId version_id) { return version_id
 inline std::string get_partial_name(ModelVersionId version_id) { return version_id.to_hex() + ".partial"; }
 // Holds the Unix time in seconds at which the retention of a retired version's share began.
 inline std::string get_retention_name(ModelVersionId version_id) { return version_id.to_hex() + ".retained"; }
+// Holds the organisation that last signed a valid record of the model.
+inline std::string get_owner_file_name(const std::string& model_name) { return model_name + ".owner"; }
 
 struct LoadedShare {
   std::shared_ptr<const ServedModel> model;
@@ -22,16 +24,21 @@ struct LoadedShare {
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
                                const PlanLimits& limits);
 
+// Fails unless the share file would load at the next start.
+Status verify_share_file(ModelDisk& disk, ModelVersionId version_id, Party party);
+
 struct StoreContents {
   std::vector<wire::SignedRecord> records;
   std::vector<LoadedShare> shares;
-  std::map<std::string, std::chrono::sys_seconds> retention_start_times;  // By file name.
+  model::NameStates names;
+  std::map<ModelVersionId, std::chrono::sys_seconds> retention_start_times;
 };
 
-// Logs and skips each corrupt file.
+// Logs and skips each corrupt or unreadable file.
 Result<StoreContents> read_store_contents(ModelDisk& disk, Party party, protocol::Mode mode, const PlanLimits& limits);
 
 // Returns the received bytes of one upload. Above `max_partial_count`, removes the partial files of abandoned uploads.
+// Fails unless the share leaves as many bytes free as it takes, since the ledger needs the same disk.
 Result<size_t> prepare_partial_file(ModelDisk& disk, ModelVersionId version_id,
                                     const std::map<ModelVersionId, size_t>& upload_byte_counts,
                                     size_t max_partial_count);

@@ -217,12 +217,12 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
     return {};
   }
   if (request.has_lifecycle_record()) {
-    server_.model_store.apply_forwarded_record(request.lifecycle_record());
+    server_.model_store.apply_forwarded_record(request.lifecycle_record(), server_.config.node.cluster);
     return {};
   }
   if (request.has_pending_versions()) {
     client.has_pending_versions = true;
-    return server_.model_store.record_pending_versions(client.connection->get_peer(), request.pending_versions());
+    return {};
   }
   if (request.has_description()) {
     return handle_description(client, request.description());

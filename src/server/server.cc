@@ -50,10 +50,17 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                             ? HUGE_VAL
                             : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
                }}),
-      model_service_(resources.loop, model_store_, config_.node.identity.organisation,
-                     [this](ModelVersionId version_id) {
-                       return !check_readiness().is_ok() || session_->prepare_activation(version_id);
-                     }),
+      model_service_(
+          resources.loop, model_store_, config_.node.identity.organisation,
+          [this](ModelVersionId version_id) {
+            return !check_readiness().is_ok() || session_->prepare_activation(version_id);
+          },
+          [this](ModelVersionId version_id) {
+            const wire::LoadReport report = report_load();
+            return std::ranges::any_of(report.versions(), [&](const wire::VersionLoad& version) {
+              return version.version_id() == version_id.to_bytes() && version.bundle_count() > 0;
+            });
+          }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),

@@ -6,7 +6,7 @@ namespace twinfer::transport {
 namespace {
 
 // Holds the inventory of a full server.
-constexpr size_t kMaxResponseBytes = size_t{16} << 20;
+constexpr size_t kMaxResponseBytes = size_t{64} << 20;
 
 }  // namespace
 

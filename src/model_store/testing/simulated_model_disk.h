@@ -15,7 +15,11 @@ class SimulatedModelDisk final : public ModelDisk {
     }
     return sizes;
   }
+  Result<size_t> get_available_bytes() override { return available_bytes; }
   Result<std::string> read_file(const std::string& name) override {
+    if (name == unreadable_name) {
+      return make_error(ErrorCode::kIoFailure, "cannot read {}", name);
+    }
     if (!files.contains(name)) {
       return make_error(ErrorCode::kNotFound, "{} does not exist", name);
     }
@@ -55,6 +59,8 @@ class SimulatedModelDisk final : public ModelDisk {
   std::map<std::string, std::string> files;
   std::map<std::string, std::string> durable_files;
   bool is_full = false;
+  size_t available_bytes = SIZE_MAX;  // Only reported.
+  std::string unreadable_name;
 };
 
 }  // namespace twinfer::model_store::testing

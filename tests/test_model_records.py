@@ -1,0 +1,138 @@
+"""Lifecycle records across clusters, outages and replaced CAs, on real processes."""
+
+import contextlib
+import json
+import re
+import shutil
+import signal
+import time
+
+import pytest
+from conftest import edit_file, wait_until
+from gateway_client import Gateway
+from local_organisations import add_vendor, issue_certificate, revoke_certificate
+from small_models import compile_linear_model, write_scans
+
+CLUSTER_FLAGS = {"dealers": 1, "round_trip_ms": 0}
+SERVER_NAMES = ["pair0-party0", "pair0-party1"]
+
+
+@pytest.fixture
+def models(run_twinfer, tmp_path):
+    return [compile_linear_model(run_twinfer, tmp_path, "chest", seed=seed) for seed in (0, 1)]
+
+
+@pytest.fixture
+def scan(tmp_path):
+    return write_scans(tmp_path / "scans", 1) / "000.png"
+
+
+def run_model_command(cluster, *arguments, check=True):
+    return cluster.run_twinfer("model", *arguments, "--cluster", cluster.file, check=check)
+
+
+def classify_scan(cluster, scan):
+    return Gateway(cluster).send_request("/v1/models/chest/infer", scan.read_bytes()).json
+
+
+def add_vendor_authority(cluster):
+    """Returns the previous CA's certificate, and the flags that select credentials of the new CA."""
+    path = cluster.directory / "credentials/vendor-ca.crt"
+    previous_authority = path.read_text().strip()
+    path.unlink()
+    path.with_suffix(".key").unlink()
+    files = ["--certificate", path, "--private-key", path.with_suffix(".key")]
+    cluster.run_twinfer("certificate", "create-authority", "--organisation", "vendor", *files)
+    edit_file(cluster.file, re.escape(previous_authority), f"{previous_authority}\n{path.read_text().strip()}")
+    cluster.run_command("reload")
+    return previous_authority, issue_certificate(cluster, "vendor", "renewed")
+
+
+@contextlib.contextmanager
+def start_trial_cluster(production, directory):
+    """A cluster with a gateway and with the CAs of `production`."""
+    (directory / "credentials").mkdir(parents=True)
+    for path in production.directory.glob("credentials/*-ca.*"):
+        shutil.copy(path, directory / "credentials")
+    cluster = type(production)(production.program, directory)
+    with cluster.run_nodes("--dealers", 1, "--gateways", 1, "--round-trip-ms", 0):
+        yield cluster
+
+
+@pytest.mark.parametrize("restarts", [True, False])
+def test_a_gateway_carries_no_record_to_another_cluster(start_cluster, models, scan, tmp_path, restarts):
+    with start_cluster(**CLUSTER_FLAGS) as production, start_trial_cluster(production, tmp_path / "trial") as trial:
+        version = production.publish_model(models[0])
+        assert trial.publish_model(models[0]) == version
+        trial_version = trial.publish_model(models[1])
+        run_model_command(trial, "retire", version, "--force")
+        assert classify_scan(trial, scan)["model_version"] == trial_version
+        time.sleep(1)  # The gateway stores the records within 0.1 s.
+
+        edit_file(Gateway(trial).config_file, r"cluster_file = .*", f"cluster_file = '{production.file}'")
+        if restarts:
+            trial.kill_node("gateway0")
+            trial.restart_node("gateway0")
+        else:
+            trial.send_signal(["gateway0"], signal.SIGHUP)
+        wait_until(lambda: classify_scan(trial, scan).get("model_version") == version)
+        (entry,) = json.loads(run_model_command(production, "list", "--json").stdout)["versions"]
+        assert (entry["state"], entry["ready_pair_count"]) == ("active", 1)
+
+
+def test_scans_that_were_accepted_during_an_outage_outlive_a_retirement(start_cluster, models, scan):
+    with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
+        old_version = cluster.publish_model(models[0])
+        expected_logits = classify_scan(cluster, scan)["logits_fixed_point"]
+        cluster.stop_nodes(SERVER_NAMES, signal.SIGKILL)
+        request_id = Gateway(cluster).submit_scan(scan).json["request_id"]
+        cluster.kill_node("gateway0")
+        cluster.restart_nodes(SERVER_NAMES)
+        cluster.publish_model(models[1])
+        run_model_command(cluster, "retire", old_version)
+        time.sleep(6)  # Release 0.2.0 deleted an unreported share after 5 s.
+        cluster.restart_node("gateway0")
+        assert Gateway(cluster).wait_for_result(request_id).get("logits_fixed_point") == expected_logits
+
+
+def test_accepted_scans_wait_while_their_restriction_is_revoked(start_cluster, models, scan):
+    restriction = ["restrict", "chest", "--hospitals", "hospital0"]
+    with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
+        run_model_command(cluster, *restriction)
+        cluster.publish_model(models[0])
+        gateway, expected_logits = Gateway(cluster), classify_scan(cluster, scan)["logits_fixed_point"]
+        cluster.kill_node("dealer0")
+        request_ids = [gateway.submit_scan(scan).json["request_id"] for _ in range(60)]
+        credentials = issue_certificate(cluster, "vendor", "renewed")
+        revoke_certificate(cluster, "vendor", "vendor")
+        cluster.restart_node("dealer0")
+        time.sleep(5)  # Enough for the ten refusals that end a request whose error is final.
+        run_model_command(cluster, *restriction, *credentials)
+        results = map(gateway.wait_for_result, request_ids)
+        assert [result.get("logits_fixed_point") for result in results] == [expected_logits] * 60
+
+
+def test_a_name_keeps_its_owner_without_the_ca_of_its_records(start_cluster, models):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        rival = add_vendor(cluster, "rival")
+        version = cluster.publish_model(models[0])
+        previous_authority, owner = add_vendor_authority(cluster)
+        cluster.stop_nodes(SERVER_NAMES, signal.SIGKILL)
+        edit_file(cluster.file, re.escape(previous_authority), "")
+        cluster.restart_nodes(SERVER_NAMES)
+        result = run_model_command(cluster, "activate", version, *rival, check=False)
+        assert "belongs to organisation vendor" in result.stderr
+        run_model_command(cluster, "activate", version, *owner)
+
+
+def test_a_gateway_without_the_vendors_new_ca_stops_using_a_rolled_back_version(start_cluster, models, scan):
+    with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
+        good_version, bad_version = (cluster.publish_model(model) for model in models)
+        hospital_file = shutil.copy(cluster.file, cluster.directory / "hospital.toml")
+        edit_file(Gateway(cluster).config_file, r"cluster\.toml", "hospital.toml")
+        assert classify_scan(cluster, scan)["model_version"] == bad_version
+        run_model_command(cluster, "activate", good_version, *add_vendor_authority(cluster)[1])
+        wait_until(lambda: "get the current cluster file" in classify_scan(cluster, scan).get("error", ""))
+        shutil.copy(cluster.file, hospital_file)
+        cluster.run_command("reload")
+        assert classify_scan(cluster, scan)["model_version"] == good_version
