@@ -75,7 +75,7 @@ class ModelLifecycleTest : public ::testing::Test {
     process.service = std::make_unique<model_store::ModelService>(
         loop_, *process.store, endpoint.identity.organisation,
         [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; },
-        [this](ModelVersionId) { return has_bundles_; });
+        [this](ModelVersionId) { return !has_bundles_; });
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
   }
@@ -679,6 +679,19 @@ TEST_F(ModelLifecycleTest, TheRecordLimitBlocksNoRecordOfAStoredVersionAndNoCopy
   replace_disk(2);
   loop_.run_for(1min);
   EXPECT_EQ(processes_[2]->store->get_inventory().records_size(), processes_[0]->store->get_inventory().records_size());
+}
+
+TEST_F(ModelLifecycleTest, ARestartedServerDoesNotNameAVersionThatWasReplacedDuringItsOutage) {
+  publish_versions();
+  set_isolated({0}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({0}, false);
+  set_isolated({2}, true);
+  internet_.set_default_conditions({.delay = 15ms});
+  start_process(0);
+  start_replication(0);
+  EXPECT_FALSE(loop_.run_until([&] { return is_serving(0, first_); }, 1100ms));
+  EXPECT_TRUE(is_serving(0, second_));
 }
 
 class FourPairLifecycleTest : public ModelLifecycleTest {

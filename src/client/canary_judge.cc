@@ -4,6 +4,24 @@
 
 namespace twinfer::client {
 
+CanaryJudge::CanaryJudge(const CanaryBaseline& baseline) {
+  for (const PairId pair_id : baseline.pair_ids) {
+    results_[pair_id] = {baseline.result};
+  }
+}
+
+std::optional<CanaryBaseline> CanaryJudge::find_baseline() const {
+  CanaryBaseline baseline;
+  for (const auto& [pair_id, results] : results_) {
+    if (results.size() > 1 || results != results_.begin()->second) {
+      return std::nullopt;
+    }
+    baseline.result = *results.begin();
+    baseline.pair_ids.insert(pair_id);
+  }
+  return baseline;
+}
+
 bool CanaryJudge::add_result(PairId pair_id, std::span<const int64_t> logits_fixed_point) {
   const model::Digest result = model::compute_digest(
       {Bytes(reinterpret_cast<const uint8_t*>(logits_fixed_point.data()), logits_fixed_point.size_bytes())});

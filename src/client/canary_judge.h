@@ -16,14 +16,25 @@ enum class CanaryVerdict {
   kDropped,   // At least two other pairs agree against it, and they are the majority.
 };
 
+// The result on which all of these pairs agree.
+struct CanaryBaseline {
+  model::Digest result{};
+  std::set<PairId> pair_ids;
+};
+
 class CanaryJudge {
  public:
+  CanaryJudge() = default;
+  explicit CanaryJudge(const CanaryBaseline& baseline);
+
   // Returns whether this is the first result of its kind, and differs from an earlier one.
   bool add_result(PairId pair_id, std::span<const int64_t> logits_fixed_point);
   void remove_pair(PairId pair_id) { results_.erase(pair_id); }
 
   // Empty while all results agree, and while `open_canary_count` further results could change the verdicts.
   std::map<PairId, CanaryVerdict> judge_pairs(size_t open_canary_count) const;
+  // Empty if two results differ.
+  std::optional<CanaryBaseline> find_baseline() const;
 
  private:
   // At most two results per pair, which already prove a fault.

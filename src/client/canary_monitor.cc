@@ -70,9 +70,22 @@ void CanaryMonitor::readmit_pair(PairId pair_id) {
       state.pairs[judged_id].next_check_time = {};
     }
   }
+  for (auto& [key, baseline] : restored_baselines_) {
+    std::erase_if(baseline.pair_ids, [this](PairId id) { return verdicts_.contains(id); });
+  }
   verdicts_.erase(pair_id);
   extra_canary_budget_ = kMaxExtraCanaryCount;
   update_exclusions();
+}
+
+CanaryBaselines CanaryMonitor::list_baselines() const {
+  CanaryBaselines baselines = restored_baselines_;
+  for (const auto& [version_id, state] : versions_) {
+    if (const auto baseline = state.judge.find_baseline(); baseline && !state.baseline_key.empty()) {
+      baselines[state.baseline_key] = *baseline;
+    }
+  }
+  return baselines;
 }
 
 void CanaryMonitor::update_exclusions() {
@@ -152,6 +165,14 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
   if (!input.is_ok()) {
     spdlog::error("cannot create the canary of version {}: {}", state.version->id.to_hex(), input.get_error().message);
     return;
+  }
+  if (state.baseline_key.empty()) {
+    // Another release may quantize the input differently.
+    const Bytes input_bytes(reinterpret_cast<const uint8_t*>(input->data()), input->size() * sizeof(uint32_t));
+    state.baseline_key =
+        fmt::format("{:02x}", fmt::join(model::compute_digest({state.version->id.bytes, input_bytes}), ""));
+    state.judge = CanaryJudge(restored_baselines_[state.baseline_key]);
+    restored_baselines_.erase(state.baseline_key);
   }
   ++sent_count_;
   client_.submit_request(

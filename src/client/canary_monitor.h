@@ -20,6 +20,9 @@ struct PairVerdict {
   bool operator==(const PairVerdict&) const = default;
 };
 
+// By a digest of the version id and the canary's input, in hexadecimal.
+using CanaryBaselines = std::map<std::string, CanaryBaseline>;
+
 // The fixed input of a version.
 Result<RingArray> create_canary_input(const model::Manifest& manifest);
 
@@ -44,6 +47,9 @@ class CanaryMonitor {
   void readmit_pair(PairId pair_id);
   const std::map<PairId, PairVerdict>& get_verdicts() const { return verdicts_; }
   uint64_t get_sent_count() const { return sent_count_; }
+  // The baselines of an earlier process. Each applies from its version's first scan on.
+  void restore_baselines(CanaryBaselines baselines) { restored_baselines_ = std::move(baselines); }
+  CanaryBaselines list_baselines() const;
 
  private:
   struct PairState {
@@ -57,6 +63,7 @@ class CanaryMonitor {
     TimePoint last_scan_time;
     std::map<PairId, PairState> pairs;
     CanaryJudge judge;
+    std::string baseline_key;  // Empty before the first canary.
   };
 
   void record_scan(const std::shared_ptr<const model::ModelVersion>& version, PairId pair_id);
@@ -72,6 +79,7 @@ class CanaryMonitor {
   const double fraction_;
   Callback<void(PairId)> on_verdict_;
   std::map<ModelVersionId, VersionState> versions_;
+  CanaryBaselines restored_baselines_;  // Of the versions that have had no canary yet.
   std::map<PairId, PairVerdict> verdicts_;
   double due_canary_count_ = 0;
   size_t extra_canary_budget_ = 0;

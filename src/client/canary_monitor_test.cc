@@ -94,6 +94,27 @@ TEST(CanaryMonitorTest, ChecksAQuietGatewaysPairAfterTheMaximumInterval) {
   EXPECT_EQ(fleet.monitor->get_sent_count(), 2);
 }
 
+TEST(CanaryMonitorTest, FindsASinglePairThatChangesDuringARestart) {
+  for (const int64_t error : {0, 1}) {
+    CanaryFleet fleet(1);
+    fleet.run_scans(1);
+    const CanaryBaselines baselines = fleet.monitor->list_baselines();
+    fleet.corrupt_pair(0, error);
+    fleet.monitor.emplace(fleet.loop, *fleet.client, CanaryMonitor::kDefaultFraction, [](PairId) {});
+    fleet.monitor->restore_baselines(baselines);
+    fleet.run_scans(1);
+    EXPECT_EQ(fleet.get_verdicts().size(), error);
+  }
+}
+
+TEST(CanaryMonitorTest, ChecksTheBacklogOfARetiredVersion) {
+  CanaryFleet fleet(3);
+  fleet.client->restore_records({testing::sign_record(*fleet.models[0].version, model::RecordKind::kRetirement, 2)});
+  fleet.corrupt_pair(1);
+  fleet.run_scans(100);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(1, CanaryVerdict::kDropped)));
+}
+
 TEST(CanaryMonitorTest, DropsAPairThatTwoOthersAgreeAgainstUntilItIsReadmitted) {
   size_t max_wrong_count = 0;
   size_t total_wrong_count = 0;

@@ -305,10 +305,10 @@ void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId v
   run_on_servers([=, this](Server& server) { poll_preparation(server, version_id); },
                  [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
                    preparation_timer_.cancel_callbacks();
-                   const auto count_answers = [this](bool has_bundles) {
-                     return std::ranges::count(servers_, std::optional(has_bundles), &Server::has_bundles);
+                   const auto count_answers = [this](bool lacks_bundles) {
+                     return std::ranges::count(servers_, std::optional(lacks_bundles), &Server::lacks_bundles);
                    };
-                   on_done(count_answers(true) == 0 && count_answers(false) > 0);
+                   on_done(count_answers(false) == 0 && count_answers(true) > 0);
                  },
                  [&](const Server& server) {
                    return server.party_index != get_party_index(Party::kLeader) ||
@@ -328,7 +328,7 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
-    server.has_bundles = response.is_prepared() || !response.lacks_bundles();
+    server.lacks_bundles = response.lacks_bundles();
     if (response.is_prepared()) {
       finish_server(server, {});
     } else {
@@ -339,7 +339,7 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
     const size_t open_count =
         std::ranges::count_if(servers_, [](const Server& entry) { return entry.link != nullptr; });
     if (open_count * kPairsPerUnpreparedPair <= servers_.size() / 2 &&
-        std::ranges::count(servers_, std::optional(true), &Server::has_bundles) > 0) {
+        std::ranges::count(servers_, std::optional(false), &Server::lacks_bundles) > 0) {
       finish_open_servers();
     }
   });

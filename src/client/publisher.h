@@ -63,13 +63,13 @@ class Publisher {
     size_t received_byte_count = 0;
     bool has_superseding_record = false;
     bool has_succeeded = false;
-    std::optional<bool> has_bundles;  // The last answer of a leader.
+    std::optional<bool> lacks_bundles;  // The last answer of a leader.
   };
 
   // A server for which `is_skipped` returns true counts as a success.
   void run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done,
                       const std::function<bool(const Server&)>& is_skipped = nullptr);
-  // Passes on whether no leader has bundles of the version, although some have answered.
+  // Passes on whether leaders have answered, and all of them with `lacks_bundles`.
   void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
   void poll_preparation(Server& server, ModelVersionId version_id);
   void finish_open_servers();

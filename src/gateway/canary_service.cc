@@ -17,6 +17,23 @@ constexpr std::string_view kCanaryDocumentKind = "canary";
 constexpr std::string_view kReadmission = "readmitted";
 constexpr Duration kSynchronizationInterval = std::chrono::milliseconds(500);
 
+// A document's value is the result's digest, followed by the pair ids, which are separated by spaces.
+constexpr std::string_view kBaselineDocumentKind = "canary baseline";
+
+client::CanaryBaselines parse_baselines(const std::map<std::string, std::string>& documents) {
+  client::CanaryBaselines baselines;
+  for (const auto& [key, value] : documents) {
+    client::CanaryBaseline& baseline = baselines[key];
+    const size_t digest_bytes = value.copy(reinterpret_cast<char*>(baseline.result.data()), baseline.result.size());
+    for (const auto field : absl::StrSplit(value.substr(digest_bytes), ' ')) {
+      if (PairId pair_id = 0; absl::SimpleAtoi(field, &pair_id)) {
+        baseline.pair_ids.insert(pair_id);
+      }
+    }
+  }
+  return baselines;
+}
+
 Verdicts parse_verdicts(const std::map<std::string, std::string>& documents) {
   Verdicts verdicts;
   for (const auto& [key, value] : documents) {
@@ -71,7 +88,36 @@ Status CanaryService::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
   adopt_documents(documents);
   synchronize_verdicts();
+  TWINFER_ASSIGN_OR_RETURN(saved_baselines_, spool_->get_documents().list_documents(kBaselineDocumentKind));
+  monitor_.restore_baselines(parse_baselines(saved_baselines_));
+  save_baselines();
   return {};
+}
+
+void CanaryService::save_baselines() {
+  Documents changes;
+  for (const auto& [key, baseline] : monitor_.list_baselines()) {
+    std::string value = fmt::format("{}{}", model::view_as_text(baseline.result), fmt::join(baseline.pair_ids, " "));
+    if (value != saved_baselines_[key]) {
+      changes.emplace(key, std::move(value));
+    }
+  }
+  const auto schedule_round = [this] {
+    loop_.post_after(kSynchronizationInterval, lifetime_.bind_callback([this] { save_baselines(); }));
+  };
+  if (changes.empty()) {
+    schedule_round();
+    return;
+  }
+  run_in_background(
+      disk_executor_, 0, loop_,
+      [spool = spool_, changes] { return spool->get_documents().update_documents(kBaselineDocumentKind, changes); },
+      lifetime_.bind_callback([this, changes, schedule_round](const Result<Documents>& documents) {
+        for (const auto& [key, value] : documents.is_ok() ? changes : Documents()) {
+          saved_baselines_[key] = value;
+        }
+        schedule_round();
+      }));
 }
 
 void CanaryService::adopt_documents(const Documents& documents) {

@@ -1,4 +1,5 @@
-// Runs a gateway's canaries, and keeps their verdicts in the spool and the metrics.
+// Runs a gateway's canaries, and keeps their verdicts in the spool and the metrics. The spool also has the digests of
+// their results, so that a pair that changes during a restart of the gateway is found.
 #pragma once
 
 #include <prometheus/counter.h>
@@ -32,6 +33,7 @@ class CanaryService {
 
   void adopt_documents(const Documents& documents);
   void synchronize_verdicts();
+  void save_baselines();
   void update_metrics();
 
   EventLoop& loop_;
@@ -39,6 +41,7 @@ class CanaryService {
   const std::shared_ptr<Spool> spool_;
   client::CanaryMonitor monitor_;
   std::set<client::PairId> unsaved_pair_ids_;
+  Documents saved_baselines_;
   prometheus::Counter& sent_canaries_;
   prometheus::Family<prometheus::Gauge>& verdict_family_;
   std::set<prometheus::Gauge*> verdict_gauges_;

@@ -61,6 +61,13 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
   return names;
 }
 
+Status ModelCatalog::check_caught_up() const {
+  if (is_catching_up_) {
+    return make_error(ErrorCode::kUnavailable, "the server is copying lifecycle records from its operator's servers");
+  }
+  return {};
+}
+
 void ModelCatalog::add_change_listener(Callback<void()> listener) { listeners_.push_back(std::move(listener)); }
 
 void ModelCatalog::add_version(std::shared_ptr<const ServedModel> model) {

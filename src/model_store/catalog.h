@@ -65,11 +65,15 @@ class ModelCatalog {
   void add_change_listener(Callback<void()> listener);
 
   void add_version(std::shared_ptr<const ServedModel> model);
+  void replace_version(const std::shared_ptr<const ServedModel>& model) { versions_.at(model->version->id) = model; }
   void remove_version(ModelVersionId version_id);
   // Requires that RecordSet::check_record() returned true.
   void put_record(model::VerifiedRecord record);
   void set_records(model::RecordSet records);
   void mark_loaded() { is_loaded_ = true; }
+  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  // kUnavailable while a starting server copies the records that it has missed.
+  Status check_caught_up() const;
 
  private:
   void notify_listeners();
@@ -77,6 +81,7 @@ class ModelCatalog {
   std::map<ModelVersionId, std::shared_ptr<const ServedModel>> versions_;
   model::RecordSet records_;
   bool is_loaded_ = false;
+  bool is_catching_up_ = false;
   std::vector<Callback<void()>> listeners_;
 };
 

@@ -13,13 +13,82 @@ constexpr Duration kRoundInterval = 3s;
 constexpr Duration kRetryInterval = 500ms;
 constexpr Duration kResponseTimeout = 3s;
 constexpr size_t kMaxPendingChunkCount = 4;
+constexpr size_t kCatchUpSourceCount = 8;
+// Longer than a handshake and a query. A pair must serve even if no other pair is reachable.
+constexpr Duration kCatchUpTimeout = 1s;
 
 }  // namespace
 
 ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random,
                                  const config::NodeConfig& config, ModelStore& store)
     : loop_(loop), network_(network), random_(random), config_(config), store_(store) {
-  schedule_round(0s);
+  start_catch_up();
+}
+
+std::vector<const config::Endpoint*> ModelReplicator::list_sources() const {
+  std::vector<const config::Endpoint*> sources;
+  for (const config::PairEntry& pair : config_.cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      if (server.identity.organisation == config_.identity.organisation && server.identity != config_.identity) {
+        sources.push_back(&server);
+      }
+    }
+  }
+  return sources;
+}
+
+void ModelReplicator::start_catch_up() {
+  std::vector<const config::Endpoint*> sources = list_sources();
+  if (sources.empty()) {
+    schedule_round(0s);
+    return;
+  }
+  while (sources.size() > kCatchUpSourceCount) {
+    sources.erase(sources.begin() + static_cast<ptrdiff_t>(random_.generate_uint64() % sources.size()));
+  }
+  store_.set_catching_up(true);
+  catch_up_ = std::make_unique<CatchUp>();
+  for (size_t index = 0; index < sources.size(); ++index) {
+    request_records(index, *sources[index]);
+  }
+  loop_.post_after(kCatchUpTimeout, catch_up_->lifetime.bind_callback([this] { finish_catch_up(); }));
+}
+
+void ModelReplicator::request_records(size_t link_index, const config::Endpoint& source) {
+  const auto close_link = [this, link_index] {
+    catch_up_->links.erase(link_index);
+    if (catch_up_->links.empty()) {
+      finish_catch_up();
+    }
+  };
+  const auto handle_inventory = [this, close_link](const wire::VendorResponse& response, Buffer) {
+    for (const wire::SignedRecord& record : response.inventory().records()) {
+      if (catch_up_->seen_records.insert(record.record()).second) {
+        // The rounds repeat a failed record, and log it.
+        store_.apply_record(
+            record, [](const Status& /*status*/) {}, RecordSource::kOwnOperator);
+      }
+    }
+    catch_up_->offered.mutable_names()->MergeFrom(response.inventory().names());
+    close_link();
+  };
+  const auto request_inventory = [this, link_index, handle_inventory] {
+    wire::VendorRequest request;
+    request.set_get_inventory(true);
+    catch_up_->links.at(link_index)->send_request(request, {}, handle_inventory);
+  };
+  catch_up_->links[link_index] =
+      std::make_unique<transport::ModelStoreLink>(loop_, network_, source, kResponseTimeout, request_inventory,
+                                                  [close_link](const Error& /*error*/) { close_link(); });
+}
+
+void ModelReplicator::finish_catch_up() {
+  // The store runs this after the records.
+  store_.copy_names(catch_up_->offered, lifetime_.bind_callback([this](const Status& /*status*/) {
+    store_.set_catching_up(false);
+    schedule_round(0s);
+  }));
+  catch_up_.reset();
 }
 
 void ModelReplicator::schedule_round(Duration mean_delay) {
@@ -29,14 +98,7 @@ void ModelReplicator::schedule_round(Duration mean_delay) {
 }
 
 void ModelReplicator::start_round() {
-  std::vector<const config::Endpoint*> sources;
-  for (const config::PairEntry& pair : config_.cluster.pairs) {
-    for (const config::Endpoint& server : pair.servers) {
-      if (server.identity.organisation == config_.identity.organisation && server.identity != config_.identity) {
-        sources.push_back(&server);
-      }
-    }
-  }
+  const std::vector<const config::Endpoint*> sources = list_sources();
   if (sources.empty()) {
     schedule_round(kRoundInterval);
     return;

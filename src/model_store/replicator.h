@@ -11,7 +11,8 @@
 namespace twinfer::model_store {
 
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
-// log(n) rounds. Used on the server's event loop.
+// log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
+// servers at once, since any one of them may have been down too. Used on the server's event loop.
 class ModelReplicator {
  public:
   // The references outlive the replicator. Each round reads the current cluster from `config`.
@@ -32,6 +33,17 @@ class ModelReplicator {
     Lifetime lifetime;
   };
 
+  struct CatchUp {
+    std::map<size_t, std::unique_ptr<transport::ModelStoreLink>> links;  // Those that have not answered.
+    std::set<std::string> seen_records;
+    wire::ModelInventory offered;  // Only the names.
+    Lifetime lifetime;
+  };
+
+  std::vector<const config::Endpoint*> list_sources() const;
+  void start_catch_up();
+  void request_records(size_t link_index, const config::Endpoint& source);
+  void finish_catch_up();
   void schedule_round(Duration mean_delay);
   void start_round();
   void fail_round(const Error& error);
@@ -48,6 +60,7 @@ class ModelReplicator {
   RandomSource& random_;
   const config::NodeConfig& config_;
   ModelStore& store_;
+  std::unique_ptr<CatchUp> catch_up_;
   std::unique_ptr<Round> round_;
   std::map<ModelVersionId, size_t> failure_counts_;  // Of the copies that have not succeeded.
   Lifetime lifetime_;

@@ -28,6 +28,7 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
                                                               const wire::ModelQuery& query) {
   const std::string& name = query.model_name();
   TWINFER_RETURN_IF_ERROR(model::validate_model_name(name));
+  TWINFER_RETURN_IF_ERROR(catalog.check_caught_up());
   if (query.version_id().empty()) {
     if (auto model = catalog.find_active_version(name)) {
       return model;
@@ -140,7 +141,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
     response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
-    response.set_lacks_bundles(!response.is_prepared() && !has_bundles_(version_id));
+    response.set_lacks_bundles(!response.is_prepared() && lacks_bundles_(version_id));
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,

@@ -20,12 +20,12 @@ class ModelService {
   ModelService(
       EventLoop& loop, ModelStore& store, std::string organisation,
       Callback<bool(ModelVersionId)> prepare_activation = [](ModelVersionId) { return true; },
-      Callback<bool(ModelVersionId)> has_bundles = [](ModelVersionId) { return true; })
+      Callback<bool(ModelVersionId)> lacks_bundles = [](ModelVersionId) { return false; })
       : loop_(loop),
         store_(store),
         organisation_(std::move(organisation)),
         prepare_activation_(std::move(prepare_activation)),
-        has_bundles_(std::move(has_bundles)) {}
+        lacks_bundles_(std::move(lacks_bundles)) {}
 
   bool serves_peer(const identity::Identity& peer) const;
 
@@ -48,7 +48,7 @@ class ModelService {
   ModelStore& store_;
   std::string organisation_;
   Callback<bool(ModelVersionId)> prepare_activation_;
-  Callback<bool(ModelVersionId)> has_bundles_;
+  Callback<bool(ModelVersionId)> lacks_bundles_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
 };

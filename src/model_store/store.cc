@@ -309,6 +309,30 @@ void ModelStore::verify_stored_share(ModelVersionId version_id) {
       });
 }
 
+void ModelStore::reload_version(ModelVersionId version_id) {
+  enqueue_operation([](const Status& /*status*/) {},
+                    [this, version_id, corrupt = catalog_.find_version(version_id)](auto& /*on_done*/) {
+                      if (corrupt == nullptr || corrupt != catalog_.find_version(version_id)) {
+                        return Status();
+                      }
+                      run_on_disk(
+                          [version_id, party = party_, limits = limits_](ModelDisk& disk) {
+                            return load_share(disk, get_share_name(version_id), party, limits.mode, limits.plan);
+                          },
+                          [this, version_id](const Result<LoadedShare>& share) {
+                            if (share.is_ok()) {
+                              catalog_.replace_version(share->model);
+                              return;
+                            }
+                            spdlog::error("not serving version {} until it is copied or published again: {}",
+                                          version_id.to_hex(), share.get_error().message);
+                            share_byte_counts_.erase(version_id);
+                            catalog_.remove_version(version_id);
+                          });
+                      return Status();
+                    });
+}
+
 Status ModelStore::check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const {
   if (catalog_.get_records().find_retirement(model_name, version_id) != nullptr &&
       !(is_copy && retention_deadlines_.contains(version_id))) {
@@ -533,6 +557,10 @@ Status ModelStore::check_record_limit(const model::VerifiedRecord& record) const
 
 void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(Status)> on_done, RecordSource source) {
   enqueue_operation(std::move(on_done), [=, this](Callback<void(Status)>& on_done) -> Status {
+    if (source == RecordSource::kOwnOperator && catalog_.get_records().contains_record(signed_record)) {
+      on_done({});
+      return {};
+    }
     TWINFER_ASSIGN_OR_RETURN(const auto record, model::verify_lifecycle_record(signed_record, verifier_));
     if (source == RecordSource::kHospital) {
       TWINFER_RETURN_IF_ERROR(model::verify_record_scope(record, verifier_));

@@ -60,6 +60,10 @@ class ModelStore {
   void finish_upload(ModelVersionId version_id, std::optional<std::string> vendor_organisation,
                      ProgressCallback on_done);
 
+  // Replaces a version whose memory may be corrupt by the contents of its file. If that fails too, the version is not
+  // served until it is copied or published again.
+  void reload_version(ModelVersionId version_id);
+
   // Up to model::kUploadChunkBytes of a stored share file.
   void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
   // Whether the version has no intact share file, and is either retained or not retired.
@@ -79,6 +83,7 @@ class ModelStore {
   void apply_forwarded_record(wire::SignedRecord record, const config::ClusterConfig& cluster);
   // Adopts the owners and the suspensions in the inventory of a server of the same operator.
   void copy_names(const wire::ModelInventory& inventory, Callback<void(Status)> on_done);
+  void set_catching_up(bool is_catching_up) { catalog_.set_catching_up(is_catching_up); }
   // Applies the verifier's new revocations and owners to the stored records.
   void verify_records();
 

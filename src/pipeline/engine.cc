@@ -416,6 +416,11 @@ void Engine::advance_due_time(const WeightMaskId& id, TimePoint due_time) {
   }
 }
 
+std::shared_ptr<const protocol::OpenedWeights> Engine::find_weights(const WeightMaskId& id) const {
+  const WeightMask* mask = state_->find_weight_mask(id);
+  return mask == nullptr ? nullptr : mask->flow.weights;
+}
+
 void Engine::release_weight_mask(const WeightMaskId& id) {
   if (WeightMask* mask = state_->find_weight_mask(id)) {
     mask->is_released = true;

@@ -120,6 +120,8 @@ class Engine {
   Status open_weight_mask(const WeightMaskId& id, Task on_opened, TimePoint due_time = {});
   // Does nothing unless `due_time` is earlier than the mask's.
   void advance_due_time(const WeightMaskId& id, TimePoint due_time);
+  // Null unless the mask is announced and not yet freed.
+  std::shared_ptr<const protocol::OpenedWeights> find_weights(const WeightMaskId& id) const;
   // No later batch may name `id`. The mask is freed once its exchange, if started, and its batches are complete.
   void release_weight_mask(const WeightMaskId& id);
 

@@ -6,13 +6,28 @@
 
 #include "protocol/layout.h"
 #include "protocol/steps/plan_builder.h"
+#include "protocol/tensor_store.h"
 #include "protocol/weight_mask_stream.h"
 #include "ring/elementwise.h"
 
 namespace twinfer::protocol {
+namespace {
+
+uint64_t compute_share_checksum(const model::Parameters& shares, RingArray model::NodeParameters::*member) {
+  uint64_t checksum = 0;
+  for (const model::NodeParameters& share : shares) {
+    checksum += ring::compute_checksum(share.*member);
+  }
+  return checksum;
+}
+
+}  // namespace
 
 PartyModel::PartyModel(std::shared_ptr<const Plan> plan, model::Parameters shares)
-    : plan_(std::move(plan)), shares_(std::move(shares)) {
+    : plan_(std::move(plan)),
+      shares_(std::move(shares)),
+      weight_checksum_(compute_share_checksum(shares_, &model::NodeParameters::weights)),
+      bias_checksum_(compute_share_checksum(shares_, &model::NodeParameters::bias)) {
   TWINFER_CHECK(shares_.size() == plan_->program.nodes.size());
   for (model::TensorIndex index = 0; index < shares_.size(); ++index) {
     TWINFER_CHECK(shares_[index].weights.size() == model::get_weight_count(plan_->program, index));
@@ -26,6 +41,14 @@ size_t PartyModel::get_share_bytes() const {
     byte_count += (share.weights.size() + share.bias.size()) * sizeof(uint32_t);
   }
   return byte_count;
+}
+
+bool PartyModel::has_intact_weights() const {
+  return compute_share_checksum(shares_, &model::NodeParameters::weights) == weight_checksum_;
+}
+
+bool PartyModel::has_intact_biases() const {
+  return compute_share_checksum(shares_, &model::NodeParameters::bias) == bias_checksum_;
 }
 
 struct OpenedWeights::State {
@@ -68,6 +91,14 @@ struct OpenedWeights::State {
     return layer.factors;
   }
 
+  // The pieces arrive in any order, so the digest of F is the XOR of theirs.
+  void add_to_digest(size_t layer_index, ring::Range piece, std::span<const uint32_t> opened) {
+    const std::array position{static_cast<uint32_t>(layer_index), static_cast<uint32_t>(piece.begin)};
+    const model::Digest digest = model::compute_digest({view_bytes(position), view_bytes(opened)});
+    const std::lock_guard lock(digest_mutex);
+    std::ranges::transform(opened_digest, digest, opened_digest.begin(), std::bit_xor());
+  }
+
   void finish_prg_uses(size_t use_count) {
     if ((remaining_prg_use_count -= use_count) == 0) {
       prg.reset();
@@ -80,6 +111,8 @@ struct OpenedWeights::State {
   std::optional<ring::Prg> prg;
   std::atomic<size_t> remaining_prg_use_count = 0;
   std::vector<Layer> layers;
+  std::mutex digest_mutex;
+  model::Digest opened_digest{};
 };
 
 OpenedWeights::OpenedWeights(std::shared_ptr<const PartyModel> model, const Seed& own_mask_seed)
@@ -111,6 +144,7 @@ void OpenedWeights::receive_message(size_t layer_index, ring::Range units, Bytes
     ring::unpack_bits(select_units(message, relative_piece, ring_bits * ring::kBlockBytesPerBit), ring_bits,
                       partner_share);
     ring::multiply_add(partner_share, 1, opened);
+    state_->add_to_digest(layer_index, piece, opened);  // Before the secret mask is added.
     if (factors.size() == 1) {
       ring::multiply_add(mask, 2, opened);
     } else {
@@ -131,6 +165,22 @@ void OpenedWeights::finish_layer(size_t layer_index) {
 std::span<const ring::Convolution> OpenedWeights::get_factors(size_t layer_index) const {
   TWINFER_CHECK(state_->layers[layer_index].is_finished);
   return state_->layers[layer_index].factors;
+}
+
+const PartyModel& OpenedWeights::get_model() const { return *state_->model; }
+
+model::Digest OpenedWeights::get_opened_digest() const {
+  TWINFER_CHECK(std::ranges::all_of(state_->layers, &State::Layer::is_finished));
+  return state_->opened_digest;
+}
+
+bool OpenedWeights::has_intact_factors() const {
+  for (size_t layer_index = 0; layer_index < state_->layers.size(); ++layer_index) {
+    if (!std::ranges::all_of(get_factors(layer_index), &ring::Convolution::has_intact_weights)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace twinfer::protocol

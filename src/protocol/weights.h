@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "model/digest.h"
 #include "model/program.h"
 #include "protocol/plan.h"
 #include "ring/convolution.h"
@@ -22,10 +23,15 @@ class PartyModel {
   const Plan& get_plan() const { return *plan_; }
   const model::Parameters& get_shares() const { return shares_; }
   size_t get_share_bytes() const;
+  // Whether the shares still have the checksums that they had at the construction.
+  bool has_intact_weights() const;
+  bool has_intact_biases() const;
 
  private:
   std::shared_ptr<const Plan> plan_;
   model::Parameters shares_;
+  uint64_t weight_checksum_;
+  uint64_t bias_checksum_;
 };
 
 // For each of Plan::weight_layers: both parties write and exchange the messages of all units, then finish the layer.
@@ -43,6 +49,12 @@ class OpenedWeights {
 
   // F + 2 B_i, or B_i and F in a ring of 32 bits. Requires finish_layer(layer_index).
   std::span<const ring::Convolution> get_factors(size_t layer_index) const;
+
+  const PartyModel& get_model() const;
+  // These two require that every layer is finished. The digest depends only on the messages and on their ranges of
+  // units, so it is equal at both parties and reveals nothing to either.
+  model::Digest get_opened_digest() const;
+  bool has_intact_factors() const;
 
  private:
   struct State;

@@ -1,8 +1,11 @@
 #include "ring/convolution.h"
 
+#include <atomic>
+
 #include "base/buffer.h"
 #include "base/check.h"
 #include "ring/direct_convolution.h"
+#include "ring/elementwise.h"
 #include "ring/weight_panels.h"
 #include "ring/winograd_convolution.h"
 
@@ -39,6 +42,7 @@ struct Convolution::State {
   ConvolutionShape shape;
   Algorithm algorithm;
   RingArray weights;
+  uint64_t checksum = 0;  // Updated atomically. The panels are a permutation of the weights, padded with zeros.
 };
 
 Convolution::Convolution(const ConvolutionShape& shape, Algorithm algorithm)
@@ -59,9 +63,12 @@ Convolution::~Convolution() = default;
 void Convolution::write_weights(size_t first_index, std::span<const uint32_t> weights) {
   const size_t weight_count = state_->shape.get_weight_count();
   TWINFER_CHECK(first_index <= weight_count);
-  write_panels(state_->shape, state_->algorithm, first_index,
-               weights.first(std::min(weights.size(), weight_count - first_index)), state_->weights.data());
+  weights = weights.first(std::min(weights.size(), weight_count - first_index));
+  write_panels(state_->shape, state_->algorithm, first_index, weights, state_->weights.data());
+  std::atomic_ref(state_->checksum) += compute_checksum(weights);
 }
+
+bool Convolution::has_intact_weights() const { return compute_checksum(state_->weights) == state_->checksum; }
 
 void Convolution::accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output,
                                     const OutputRegion& region) const {

@@ -44,6 +44,8 @@ class Convolution {
   // hold whole tensors. Reads only the input rows in get_input_rows() and touches no output outside `region`.
   void accumulate_region(std::span<const uint32_t> input, std::span<uint32_t> output, const OutputRegion& region) const;
 
+  // Whether the stored weights still have the checksum of the written ones. Requires that each was written once.
+  bool has_intact_weights() const;
   size_t get_byte_count() const;
 
  private:

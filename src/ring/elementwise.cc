@@ -1,6 +1,7 @@
 #include "ring/elementwise.h"
 
 #include <bit>
+#include <numeric>
 
 #include "base/check.h"
 
@@ -45,6 +46,10 @@ void multiply_add(std::span<const uint32_t> values, uint32_t multiplier, std::sp
 void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std::span<uint32_t> difference) {
   TWINFER_CHECK(values.size() == difference.size() && ring_bits >= 1 && ring_bits <= 32);
   HWY_DYNAMIC_DISPATCH(multiply_add_values)(values, kMinusOne, UINT32_MAX >> (32 - ring_bits), difference.data());
+}
+
+uint64_t compute_checksum(std::span<const uint32_t> values) {
+  return std::accumulate(values.begin(), values.end(), uint64_t{0});
 }
 
 }  // namespace twinfer::ring

@@ -14,4 +14,7 @@ void multiply_add(std::span<const uint32_t> values, uint32_t multiplier, std::sp
 // difference[i] = (difference[i] - values[i]) modulo 2^ring_bits, with zeros above. The spans have equal sizes.
 void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std::span<uint32_t> difference);
 
+// The sum modulo 2^64, which any change within one value alters. It is as secret as the values.
+uint64_t compute_checksum(std::span<const uint32_t> values);
+
 }  // namespace twinfer::ring

@@ -55,12 +55,7 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           [this](ModelVersionId version_id) {
             return !check_readiness().is_ok() || session_->prepare_activation(version_id);
           },
-          [this](ModelVersionId version_id) {
-            const wire::LoadReport report = report_load();
-            return std::ranges::any_of(report.versions(), [&](const wire::VersionLoad& version) {
-              return version.version_id() == version_id.to_bytes() && version.bundle_count() > 0;
-            });
-          }),
+          [this](ModelVersionId version_id) { return lacks_bundles(version_id); }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
@@ -159,6 +154,7 @@ Status Server::check_readiness() const {
   if (session_ == nullptr) {
     return make_error(ErrorCode::kUnavailable, "no session: {}", connector_->get_last_failure().message);
   }
+  TWINFER_RETURN_IF_ERROR(catalog_.check_caught_up());
   return session_->check_readiness();
 }
 
@@ -178,6 +174,18 @@ wire::LoadReport Server::report_load() const {
     report.set_unready_reason(readiness.get_error().message);
   }
   return report;
+}
+
+bool Server::lacks_bundles(ModelVersionId version_id) const {
+  const wire::LoadReport report = report_load();
+  bool serves_other_version = report.running_scan_count() > 0;
+  for (const wire::VersionLoad& version : report.versions()) {
+    if (version.bundle_count() > 0 && version.version_id() == version_id.to_bytes()) {
+      return false;
+    }
+    serves_other_version |= version.bundle_count() > 0;
+  }
+  return serves_other_version;
 }
 
 void Server::describe_evaluation(wire::NodeStatus& status) const {

@@ -58,6 +58,8 @@ class Server {
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   void start_session(Handshake handshake);
   void submit_attempt(std::unique_ptr<Attempt> attempt);
+  // Whether the pair serves another version, and has no bundle of this one.
+  bool lacks_bundles(ModelVersionId version_id) const;
   void poll_drain(TimePoint deadline, Task on_drained);
 
   config::ServerConfig config_;

@@ -1,9 +1,10 @@
-"""Gateways stop using a pair with a flipped bit in F. A tap on the pair's link flips it."""
+"""Servers find a flipped bit in F, and canaries find one in a scan's messages. A tap on the pair's link flips it."""
 
 import signal
+import time
 
 import pytest
-from conftest import parse_logits
+from conftest import parse_json_lines, parse_logits
 from gateway_client import Gateway
 from harness.cluster import get_server_names
 from harness.faults.cluster import start_fault_cluster
@@ -43,7 +44,7 @@ def test_a_gateway_drops_a_pair_with_a_flipped_bit_until_a_person_readmits_it(
 
         assert count_wrong_results(10) == 0
         cluster.stop_nodes(server_names, signal.SIGKILL)
-        cluster.insert_tap(FAULTY_PAIR, ["--flip-masked-weight-bit"])
+        cluster.insert_tap(FAULTY_PAIR, ["--flip-scan-bits"])
         cluster.restart_nodes(server_names)
         wait_until(lambda: cluster.can_serve(FAULTY_PAIR))
         count_wrong_results(150)
@@ -74,3 +75,39 @@ def test_a_gateway_drops_a_pair_with_a_flipped_bit_until_a_person_readmits_it(
         wait_until(lambda: count_wrong_results(1) == 0 and count_attempts() >= 3)
         assert count_wrong_results(10) == 0
         assert gateway.send_request("/v1/canaries").json == {"verdicts": []}
+
+
+@pytest.mark.parametrize("dealer_count", [1, 0])
+def test_a_pair_with_a_flipped_bit_in_its_masked_weights_returns_no_result(
+    twinfer_binary, run_twinfer, tmp_path, dealer_count
+):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 4)
+    flags = ["--dealers", dealer_count, "--round-trip-ms", 2]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 1, flags, tap_arguments=None) as cluster:
+        cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        cluster.insert_tap(0, ["--flip-masked-weight-bit"])
+        cluster.restart_nodes(get_server_names(0))
+        arguments = ["--cluster", cluster.file, "--model", "linear", "--deadline-s", 4, "--json"]
+        results = parse_json_lines(run_twinfer("infer", scans, *arguments, check=False).stdout)
+        assert [result["status"] in ("failed", "refused") for result in results] == [True] * 4
+        log = cluster.get_node_directory("pair0-party0") / "log"
+        wait_until(lambda: "masked weights differ" in log.read_text())
+
+
+def test_a_gateway_finds_a_single_pair_that_changed_during_its_restart(twinfer_binary, run_twinfer, tmp_path):
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    flags = ["--dealers", 1, "--gateways", 1, "--round-trip-ms", 2]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 1, flags, tap_arguments=None) as cluster:
+        gateway, names = Gateway(cluster), [*get_server_names(0), "gateway0"]
+
+        def classify_scan():
+            return gateway.send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+
+        # A pair's second canary follows the result of its first.
+        wait_until(lambda: classify_scan() and cluster.get_metric("gateway0", "twinfer_gateway_canaries_total") >= 2)
+        time.sleep(2)  # The gateway stores the digest within 0.5 s.
+        cluster.stop_nodes(names, signal.SIGKILL)
+        cluster.insert_tap(0, ["--flip-scan-bits"])
+        cluster.restart_nodes(names)
+        assert classify_scan()
+        wait_until(lambda: gateway.send_request("/v1/canaries").json["verdicts"])

@@ -29,6 +29,7 @@ struct TapOptions {
   std::vector<std::pair<std::string, uint16_t>> routes;
   size_t replaced_bundle_index = 0;
   bool flips_masked_weight_bit = false;
+  bool flips_scan_bits = false;
 };
 
 // Plants a memory error: the receiver's F differs from the sender's in the lowest bit of the first weight.
@@ -37,6 +38,15 @@ void flip_masked_weight_bit(transport::Message& message) {
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage &&
       std::holds_alternative<WeightMaskId>(frame->flow) && frame->gate_index == 0 && frame->tile_index == 0 &&
       frame->fragment_index == 0) {
+    message.payload[0] ^= 1;
+  }
+}
+
+// Plants a fault that no server can detect: the lowest bit of each of a scan's exchanges is flipped.
+void flip_scan_bit(transport::Message& message) {
+  const auto frame = parse_frame(message);
+  if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage && !message.payload.empty() &&
+      std::holds_alternative<pipeline::ScanId>(frame->flow) && frame->tile_index == 0 && frame->fragment_index == 0) {
     message.payload[0] ^= 1;
   }
 }
@@ -136,6 +146,9 @@ class WireTap {
       if (options_.flips_masked_weight_bit && &source == relay->connections[0].get()) {
         flip_masked_weight_bit(message);
       }
+      if (options_.flips_scan_bits && &source == relay->connections[0].get()) {
+        flip_scan_bit(message);
+      }
       recorder_.record_message(direction, message);
       destination.send_serialized(std::move(message.header), std::move(message.payload));
       source.set_receiving_paused(destination.get_queued_byte_count() > kMaxQueuedBytes);
@@ -176,6 +189,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--log-prefix", options.log_prefix, "The path of the log files, without suffix")->required();
   app.add_option("--route", options.routes, "NODE_NAME:TARGET_PORT")->delimiter(':')->required();
   app.add_option("--replace-bundle", options.replaced_bundle_index, "Replace this bundle's contents with the first's");
+  app.add_flag("--flip-scan-bits", options.flips_scan_bits, "Flip one bit of the follower's messages of each scan");
   app.add_flag("--flip-masked-weight-bit", options.flips_masked_weight_bit, "Flip one bit of the follower's F");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("wire_tap"));  // The harness reads only one line of stdout.

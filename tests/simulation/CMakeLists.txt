@@ -27,6 +27,9 @@ target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmoc
 add_executable(simulated_routing_test simulated_routing_test.cc)
 target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
 
+add_executable(simulated_lifecycle_test simulated_lifecycle_test.cc)
+target_link_libraries(simulated_lifecycle_test PRIVATE twinfer_simulation GTest::gmock_main)
+
 add_executable(fleet_model_test fleet_model_test.cc)
 target_link_libraries(fleet_model_test PRIVATE twinfer_admission_testing GTest::gmock_main)
 
@@ -42,6 +45,10 @@ add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filt
 foreach(seed 0 1 2)
   add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
+add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
+add_test(NAME simulated_lifecycle_known_issue COMMAND simulated_lifecycle_test --gtest_also_run_disabled_tests
+         --gtest_filter=*DISABLED_*)
+set_tests_properties(simulated_lifecycle_known_issue PROPERTIES WILL_FAIL TRUE)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)

@@ -80,6 +80,8 @@ class Cluster {
   // Starts every node.
   Cluster(Environment& environment, const Scenario& scenario);
 
+  // That of all servers. Server::set_cluster() applies a change.
+  identity::testing::FakeSignatureVerifier& get_verifier() { return verifier_; }
   const config::ClusterConfig& get_config() const { return config_; }
   // By 2 * pair index + party index.
   std::vector<ServerNode>& get_servers() { return servers_; }

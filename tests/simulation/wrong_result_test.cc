@@ -48,7 +48,7 @@ TEST_F(SimulationTest, NoByteToAServerNorItsTimeDependsOnAPatientsOutputShares) 
   }
 }
 
-TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInItsMaskedWeights) {
+TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInTheMessagesOfItsScans) {
   scenario_.pair_count = 3;
   for (uint64_t seed = 0; seed < 12; ++seed) {
     scenario_.seed = seed;
@@ -61,12 +61,11 @@ TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInItsMaskedWeights) {
     const size_t server_index = seed / 2;
     Environment& environment = simulation_->get_environment();
     environment.expects_exact_results = false;
-    // The partner's copy of F gets the flipped bit when the restarted server opens a new weight mask.
     environment.edit_payload = [seed, name = get_node(server_index).get_name()](
                                    const std::string& sender, const std::string& header, MutableBytes payload) {
       const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
-      if (sender == name && frame.is_ok() && std::holds_alternative<WeightMaskId>(frame->flow) &&
-          frame->gate_index == 0 && !payload.empty()) {
+      if (sender == name && frame.is_ok() && std::holds_alternative<pipeline::ScanId>(frame->flow) &&
+          !payload.empty()) {
         payload[seed % payload.size()] ^= 1;
       }
     };
@@ -81,6 +80,43 @@ TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInItsMaskedWeights) {
     offer_load(5, 4s);
     simulation_->run_for(3s);
     EXPECT_EQ(count_successes(start_time), 20) << "seed " << seed;
+    EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
+  }
+}
+
+TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASession) {
+  enum class Target { kMaskedWeights, kWeightShare, kBiasShare };
+  scenario_.server.scans_per_weight_mask = 4;
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    scenario_.seed = seed;
+    scenario_.dealer_count = seed % 2 == 0 ? 2 : 0;
+    start_simulation();
+    const ServerNode& node = get_node(seed / 2 % 2);
+    for (const size_t index : {0, 1}) {
+      get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+    }
+    const auto target = static_cast<Target>(seed / 4);
+    bool is_flipped = false;
+    simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
+                                                      MutableBytes payload) {
+      const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+      if (sender == node.get_name() && frame.is_ok() && std::holds_alternative<WeightMaskId>(frame->flow) &&
+          !payload.empty() && !std::exchange(is_flipped, true)) {
+        payload[0] ^= 1;
+      }
+    };
+    const auto& versions = node.process->server->get_catalog().get_versions();
+    for (const model::NodeParameters& share : versions.begin()->second->party_model->get_shares()) {
+      const RingArray& values = target == Target::kBiasShare ? share.bias : share.weights;
+      if (target != Target::kMaskedWeights && !values.empty() && !std::exchange(is_flipped, true)) {
+        const_cast<uint32_t&>(values[0]) ^= 1U << 14;
+      }
+    }
+    offer_load(5, 12s, 20s);
+    simulation_->run_for(10s);
+    simulation_->get_environment().edit_payload = nullptr;
+    EXPECT_TRUE(is_flipped) << "seed " << seed;
+    EXPECT_EQ(count_successes(), 60) << "seed " << seed;
     EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
   }
 }

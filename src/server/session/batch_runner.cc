@@ -27,7 +27,7 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   for (AdmittedScan& scan : batch.scans) {
     inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
   }
-  auto on_complete = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
+  auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
     for (size_t index = 0; index < outputs.size(); ++index) {
       mask_output_share(batch.plan->program, output_mask_key_, batch.scans[index].bundle_id, party_, outputs[index]);
       batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index]);
@@ -35,6 +35,14 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
     scan_count_ -= batch.scans.size();
     batches_.erase(id);
     on_finished();
+  };
+  auto check_weights =
+      weight_verifier_.prepare_batch_check(batch.weight_mask_id, batch.scans.front().attempt->get_request().version_id);
+  auto on_complete = [check_weights = std::move(check_weights),
+                      send_outputs = std::move(send_outputs)](std::vector<RingArray> outputs) mutable {
+    check_weights([send_outputs = std::move(send_outputs), outputs = std::move(outputs)]() mutable {
+      send_outputs(std::move(outputs));
+    });
   };
   return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));
 }

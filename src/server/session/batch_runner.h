@@ -7,6 +7,7 @@
 
 #include "pipeline/engine.h"
 #include "server/attempt.h"
+#include "server/session/weight_verifier.h"
 
 namespace twinfer::server {
 
@@ -28,8 +29,8 @@ struct Batch {
 
 class BatchRunner {
  public:
-  BatchRunner(pipeline::Engine& engine, Party party, const Seed& output_mask_key)
-      : engine_(engine), party_(party), output_mask_key_(output_mask_key) {}
+  BatchRunner(pipeline::Engine& engine, WeightVerifier& weight_verifier, Party party, const Seed& output_mask_key)
+      : engine_(engine), weight_verifier_(weight_verifier), party_(party), output_mask_key_(output_mask_key) {}
 
   // Makes the partner's frames for `batch` valid. Sends nothing.
   Status announce_batch(Batch batch);
@@ -40,6 +41,7 @@ class BatchRunner {
 
  private:
   pipeline::Engine& engine_;
+  WeightVerifier& weight_verifier_;
   Party party_;
   const Seed& output_mask_key_;
   std::map<BatchId, Batch> batches_;

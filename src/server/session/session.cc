@@ -28,17 +28,20 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       generation_parameters_{
           handshake.small_lpn_table ? &ot::get_ferret_b11_parameters() : server.generation_parameters.ot,
           server.generation_parameters.lattice},
+      compares_weights_(handshake.compares_weights),
       link_(server, std::move(handshake), create_link_callbacks()),
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
+      weight_verifier_(server, link_, engine_, compares_weights_, [this](const Error& error) { end_session(error); }),
       source_(create_source()),
       catch_up_(server.ledger_writer, link_, [this](const Error& error) { end_session(error); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
-      batch_runner_(engine_, server.config.location.party, output_mask_key_) {
+      batch_runner_(engine_, weight_verifier_, server.config.location.party, output_mask_key_) {
   SessionContext context{server,
                          id_,
                          link_,
                          engine_,
+                         weight_verifier_,
                          *source_,
                          record_log_,
                          batch_runner_,
@@ -110,6 +113,9 @@ Status Session::handle_control_message(const wire::PeerMessage& message) {
   if (!catch_up_.is_complete()) {
     return make_error(ErrorCode::kProtocolViolation, "the partner sent a message of kind {} during the ledger catch-up",
                       static_cast<int>(message.kind_case()));
+  }
+  if (message.has_weight_digest()) {
+    return weight_verifier_.handle_digest(message.weight_digest());
   }
   if (message.has_version_outcome() && !message.version_outcome().has_error()) {
     if (const Status status = check_partner_plan(message.version_outcome()); !status.is_ok()) {

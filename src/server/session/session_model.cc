@@ -18,6 +18,7 @@ Result<WeightMask> announce_weight_mask(const SessionContext& session, WeightMas
   WeightMask mask{.id = id, .model = std::move(model), .seed = session.server.random.generate_seed()};
   SeedRecorder(session.server, session.id).record_seed(mask.seed.bytes);
   TWINFER_RETURN_IF_ERROR(session.engine.announce_weight_mask(id, mask.model->tiled, mask.seed));
+  session.weight_verifier.announce_weight_mask(id);
   return mask;
 }
 
@@ -30,7 +31,13 @@ Status open_weight_mask(const SessionContext& session, const WeightMask& mask, T
   session.server.metrics.weight_masks.Increment();
   const Duration pacing_duration = get_mask_pacing_duration(*mask.model);
   TWINFER_RETURN_IF_ERROR(session.source.prepare_weight_mask(mask, pacing_duration, std::move(on_prepared)));
-  return session.engine.open_weight_mask(mask.id, std::move(on_opened),
+  auto on_exchanged = [check_opening =
+                           session.weight_verifier.prepare_opening_check(mask.id, mask.model->served->version->id),
+                       on_opened = std::move(on_opened)]() mutable {
+    check_opening();
+    on_opened();
+  };
+  return session.engine.open_weight_mask(mask.id, std::move(on_exchanged),
                                          session.server.loop.get_time() + pacing_duration);
 }
 

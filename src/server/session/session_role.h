@@ -18,6 +18,7 @@ struct SessionContext {
   SessionId id;
   PeerLink& link;
   pipeline::Engine& engine;
+  WeightVerifier& weight_verifier;
   supply::BundleSource& source;
   RecordLog& record_log;
   BatchRunner& batch_runner;

@@ -1,0 +1,54 @@
+// Finds corrupt weights before an output share that depends on them leaves the server.
+//
+// - After a mask's opening, each server checks its share of the weights, and the two compare their digests of F.
+// - After each batch, a server checks the factors and the biases that the batch has read.
+// The checksums of shares and factors are secret, and never leave the server.
+#pragma once
+
+#include <map>
+
+#include "pipeline/engine.h"
+#include "server/session/peer_link.h"
+
+namespace twinfer::server {
+
+class WeightVerifier {
+ public:
+  // `compares_digests` is false with a partner of release 0.2.0. `on_failure` must end the session.
+  WeightVerifier(ServerContext& server, PeerLink& link, const pipeline::Engine& engine, bool compares_digests,
+                 Callback<void(const Error&)> on_failure)
+      : server_(server),
+        link_(link),
+        engine_(engine),
+        compares_digests_(compares_digests),
+        on_failure_(std::move(on_failure)) {}
+
+  // Makes the partner's digest of the mask valid.
+  void announce_weight_mask(WeightMaskId mask_id) { unverified_masks_.try_emplace(mask_id); }
+  // Returns the task to run once the announced mask is opened.
+  Task prepare_opening_check(WeightMaskId mask_id, ModelVersionId version_id);
+  // Returns the function to call once an announced batch is complete. Its argument runs only if the weights are intact.
+  Callback<void(Task)> prepare_batch_check(WeightMaskId mask_id, ModelVersionId version_id);
+  Status handle_digest(const wire::PeerWeightDigest& message);
+
+ private:
+  struct UnverifiedMask {
+    std::optional<std::string> own_digest;
+    std::optional<std::string> partner_digest;
+    std::vector<Task> waiting_batches;
+  };
+
+  void send_digest(WeightMaskId mask_id, const model::Digest& digest);
+  Status compare_digests(WeightMaskId mask_id);
+  void report_corruption(ModelVersionId version_id);
+
+  ServerContext& server_;
+  PeerLink& link_;
+  const pipeline::Engine& engine_;
+  const bool compares_digests_;
+  Callback<void(const Error&)> on_failure_;
+  std::map<WeightMaskId, UnverifiedMask> unverified_masks_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::server
