@@ -112,6 +112,15 @@ def test_accepted_scans_wait_while_their_restriction_is_revoked(start_cluster, m
         assert [result.get("logits_fixed_point") for result in results] == [expected_logits] * 60
 
 
+def test_a_revoked_retirement_can_be_repeated(start_cluster, models):
+    with start_cluster(**CLUSTER_FLAGS) as cluster:
+        retirement = ["retire", cluster.publish_model(models[0]), "--force"]
+        run_model_command(cluster, *retirement)
+        credentials = issue_certificate(cluster, "vendor", "renewed")
+        revoke_certificate(cluster, "vendor", "vendor")
+        assert "is retired on 2 of 2 servers" in run_model_command(cluster, *retirement, *credentials).stdout
+
+
 def test_a_name_keeps_its_owner_without_the_ca_of_its_records(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         rival = add_vendor(cluster, "rival")

@@ -1,0 +1,27 @@
+# One flipped bit in the weights made every later result of a pair wrong
+
+**Found by.** A review of the documents' stated limits (by a model).
+
+**Symptom.** With one bit of `F` flipped, `infer` returned wrong scores without an error, and a gateway delivered up to 37
+before a canary's verdict.
+
+**Cause.** Nothing verified the weights after the share was loaded.
+
+**Fix.** [Three checks](../docs/sessions.md#corrupt-weights) precede each output share. The checksum of the prepared weights
+is summed from the values as they are written, so it also covers the time of a paced opening. The check follows the batch,
+since one before it would miss a flip during the scan. A server checks its share before it sends the digest of `F`, which
+could otherwise reveal the flipped bit.
+
+**Rejected.** Equal digests alone miss a corrupt share, which gives both servers the same wrong `F`, and any later flip. A
+periodic check would let results through between two passes. A flag in the hello replaces a new evaluation version, so a
+partner without the message still gets a session.
+
+**Not fixable.** A fault that does not last, or one in a scan's own random values, leaves nothing to compare. That needs
+authenticated shares.
+
+**Cost.** One pass over the prepared weights per batch, and a SHA-256 of `F` and a pass over the share per weight mask.
+
+**Test.** `test_a_pair_with_a_flipped_bit_in_its_masked_weights_returns_no_result` in `tests/faults/test_canaries.py`, and
+`AFlippedBitInMaskedWeightsOrInALoadedShare…` in `tests/simulation/wrong_result_test.cc`, both with and without dealers. The
+canaries' tests used this fault. They now flip a bit of each scan's messages, which no server can notice, and keep their
+assertions.

@@ -1,0 +1,17 @@
+# A retired version had no canaries, and a restart erased their results
+
+**Found by.** An independent tester of the model lifecycle (a model). A review of the documents' stated limits (by a model).
+
+**Symptom.** In the backlog of a retired version, 210 to 307 of 900 results of a corrupt pair were delivered without a
+verdict. A single pair that became wrong during its gateway's restart was never found.
+
+**Cause.** The monitor dropped a version at its retirement, and kept its digests only in memory.
+
+**Fix.** It keeps a retired version until 24 hours after its last scan. The spool stores the digest on which the pairs agree,
+under a hash of the version and the canary's input, so a release with another input raises no false alarm.
+
+**Cost.** One small document per version. The tester's script flipped a bit of `F`, which [no longer gives a
+result](bug-flipped-weight-bit.md), so the first test replaces it.
+
+**Test.** `ChecksTheBacklogOfARetiredVersion` in `src/client/canary_monitor_test.cc`;
+`test_a_gateway_finds_a_single_pair_that_changed_during_its_restart` in `tests/faults/test_canaries.py`.
