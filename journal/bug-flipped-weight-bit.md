@@ -13,8 +13,7 @@ since one before it would miss a flip during the scan. A server checks its share
 could otherwise reveal the flipped bit.
 
 **Rejected.** Equal digests alone miss a corrupt share, which gives both servers the same wrong `F`, and any later flip. A
-periodic check would let results through between two passes. A flag in the hello replaces a new evaluation version, so a
-partner without the message still gets a session.
+periodic check would let results through between two passes.
 
 **Not fixable.** A fault that does not last, or one in a scan's own random values, leaves nothing to compare. That needs
 authenticated shares.

@@ -80,7 +80,7 @@ class ModelLifecycleTest : public ::testing::Test {
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
   }
   std::chrono::system_clock::time_point get_wall_time() const {
-    return std::chrono::system_clock::time_point(loop_.get_time().time_since_epoch());
+    return std::chrono::system_clock::time_point(loop_.get_time().time_since_epoch() + clock_offset_);
   }
   void restart_server(size_t index) {
     start_process(index);
@@ -193,6 +193,7 @@ class ModelLifecycleTest : public ::testing::Test {
   identity::testing::FakeSignatureVerifier vendor_verifier_;
   double transfer_bytes_per_s_ = HUGE_VAL;
   std::vector<TimePoint> preparation_times_{server_count_};
+  Duration clock_offset_{};
   bool has_bundles_ = true;
   size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
   testing::SeededRandom random_{1};
@@ -692,6 +693,69 @@ TEST_F(ModelLifecycleTest, ARestartedServerDoesNotNameAVersionThatWasReplacedDur
   start_replication(0);
   EXPECT_FALSE(loop_.run_until([&] { return is_serving(0, first_); }, 1100ms));
   EXPECT_TRUE(is_serving(0, second_));
+}
+
+TEST_F(ModelLifecycleTest, AnOldDiskRevivesNoRecordThatARevokedOneReplaced) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
+  const auto old_files = disks_[0]->files;
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok() && change_version(RecordKind::kActivation, second_).is_ok());
+  verifier_.revoked_names = {renewed_vendor_.name};
+  disks_[0]->durable_files = old_files;
+  cut_power();
+  for (size_t index = 0; index < server_count_; ++index) {
+    start_replication(index);
+  }
+  loop_.run_for(30s);
+  for (size_t index = 0; index < server_count_; ++index) {
+    EXPECT_FALSE(check_access(index, "south").is_ok() || is_serving(index, first_)) << index;
+  }
+  use_vendor(vendor_);
+  ASSERT_TRUE(renew_records(list_models(), /*includes_revoked=*/true).is_ok());
+  EXPECT_TRUE(check_access(0, "north").is_ok() && is_serving(0, second_));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelLifecycleTest, NeitherAWrongClockNorACorruptShareAtAStartChangesTheEndOfARetention) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  disks_[1]->durable_files.at(model_store::get_share_name(second_[0].version->id)).back() ^= 1;
+  clock_offset_ = 25h;
+  cut_power();
+  loop_.run_for(1min);
+  clock_offset_ = 0h;
+  loop_.run_for(23h);
+  EXPECT_TRUE(has_share_file(0, second_));
+  loop_.run_for(1h);
+  EXPECT_FALSE(has_share_file(0, second_) || has_share_file(1, second_));
+}
+
+TEST_F(ModelLifecycleTest, ANewUploadEvictsTheUploadThatHasBeenIdleLongest) {
+  model_store::ModelStore& store = *processes_[0]->store;
+  for (uint8_t index = 9; index > 0; --index) {
+    store.begin_upload("tiny", ModelVersionId{{index}}, 100, /*is_copy=*/false, [](const auto& /*progress*/) {});
+    loop_.run_for(1s);
+  }
+  EXPECT_TRUE(wait_for_result<Result<wire::UploadProgress>>([&](auto on_done) {
+                store.write_chunk(ModelVersionId{{2}}, 0, Buffer::create_zeroed(10), on_done);
+              }).is_ok());
+}
+
+// Needs unbounded storage.
+TEST_F(ModelLifecycleTest, DISABLED_ARetiredShareOutlastsAnyOutageOfAGateway) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  loop_.run_for(25h);
+  EXPECT_TRUE(has_share_file(0, second_));
+}
+
+// No server can distinguish the vendor's signature from a thief's.
+TEST_F(ModelLifecycleTest, DISABLED_AModelStaysInServiceAfterARevocation) {
+  publish_versions();
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  EXPECT_TRUE(is_serving(0, first_));
 }
 
 class FourPairLifecycleTest : public ModelLifecycleTest {

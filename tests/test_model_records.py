@@ -1,11 +1,13 @@
 """Lifecycle records across clusters, outages and replaced CAs, on real processes."""
 
 import contextlib
+import fcntl
 import json
 import re
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import edit_file, wait_until
@@ -145,3 +147,13 @@ def test_a_gateway_without_the_vendors_new_ca_stops_using_a_rolled_back_version(
         shutil.copy(cluster.file, hospital_file)
         cluster.run_command("reload")
         assert classify_scan(cluster, scan)["model_version"] == good_version
+
+
+def test_publications_of_one_file_update_its_record_in_turn(start_cluster, models):
+    with start_cluster(**CLUSTER_FLAGS) as cluster, ThreadPoolExecutor() as executor:
+        with models[0].open() as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            outputs = executor.map(lambda _: run_model_command(cluster, "publish", models[0]).stdout, range(2))
+            time.sleep(1)
+            assert not models[0].with_suffix(".twm.publication").exists()
+        assert len(set(outputs)) == 1

@@ -1,4 +1,10 @@
 // twinfer model publish, list, activate, retire, restrict and renew-records.
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <absl/cleanup/cleanup.h>
+
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "cli/vendor_runtime.h"
@@ -49,14 +55,22 @@ void print_outcome(const VendorOptions& options, const std::string& name, ModelV
                {{"name", name}, {"model_version", version_id.to_hex()}, {"state", state}}, report);
 }
 
+// The lock on the model file serializes concurrent updates of its publication record.
+Result<std::array<model::ModelShare, 2>> prepare_shares(const PublishOptions& options,
+                                                        const model::CompiledModel& model,
+                                                        const model::PublicationTarget& target) {
+  const int descriptor = open(options.model_path.c_str(), O_RDONLY | O_CLOEXEC);
+  const absl::Cleanup release_lock = [descriptor] { close(descriptor); };
+  flock(descriptor, LOCK_EX);  // A file system without locks must not prevent a publication.
+  return model::prepare_publication(options.model_path, model, target, options.needs_new_version, get_system_random());
+}
+
 Status run_publish(const PublishOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto model, model::read_model_file(options.model_path));
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(auto listing, runtime->list_models());
   TWINFER_RETURN_IF_ERROR(runtime->check_owner(listing, model.manifest.name));
-  TWINFER_ASSIGN_OR_RETURN(const auto shares,
-                           model::prepare_publication(options.model_path, model, runtime->describe_target(listing),
-                                                      options.needs_new_version, get_system_random()));
+  TWINFER_ASSIGN_OR_RETURN(const auto shares, prepare_shares(options, model, runtime->describe_target(listing)));
   const ModelVersionId version_id = shares[0].version->id;
   TWINFER_ASSIGN_OR_RETURN(auto report, runtime->publish_version(shares));
   if (options.activates) {

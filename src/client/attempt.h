@@ -43,6 +43,7 @@ class Attempt {
 
   // Fails unless the shares' sizes, versions and bundle ids match.
   Status add_output_share(Party party, const wire::OutputShare& header, Bytes payload);
+  bool has_output_share(Party party) const { return has_output_share_[get_party_index(party)]; }
   bool has_output() const { return has_output_share_[0] && has_output_share_[1]; }
   // Requires has_output(), and that add_output_share() has not failed.
   OutputShares take_output() { return std::move(output_); }

@@ -128,12 +128,13 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   }
 }
 
-void Client::handle_disconnection(PairChannel& channel, const Error& error) {
+void Client::handle_disconnection(PairChannel& channel, std::optional<Party> party, const Error& error) {
   const Error cause = {ErrorCode::kUnavailable, error.message};
   for (auto next = requests_.begin(); next != requests_.end();) {
     PendingRequest& pending = next++->second;
     const auto attempt = pending.attempts.find(channel.get_pair().id);
-    if (attempt != pending.attempts.end() && &attempt->second->get_channel() == &channel) {
+    if (attempt != pending.attempts.end() && &attempt->second->get_channel() == &channel &&
+        !(party && attempt->second->has_output_share(*party))) {
       retry_request(pending, attempt->first, cause, loop_.get_time() + kFailureRetryDelay);
     }
   }
@@ -176,8 +177,10 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
 void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party party, const Error& error,
                             Duration retry_delay) {
   PairChannel& channel = attempt.get_channel();
-  if ((error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied) &&
-      pending.attempts.size() == 1) {
+  // One pair's restriction may be outdated.
+  const bool is_denied =
+      error.code == ErrorCode::kPermissionDenied && ++pending.denial_count >= PairPool::kMinPairCount;
+  if ((error.code == ErrorCode::kInvalidArgument || is_denied) && pending.attempts.size() == 1) {
     finish_request(pending, error);
     return;
   }

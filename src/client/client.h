@@ -134,6 +134,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     std::optional<Error> last_error;
     std::map<PairId, TimePoint> earliest_retry_times;
     std::set<PairId> pair_ids_without_version;
+    size_t denial_count = 0;
   };
   struct OpenAttempt {
     RequestIndex request_index = 0;
@@ -146,7 +147,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                        Buffer payload) override;
   void handle_connection(PairChannel& channel, Party party) override { reporter_.handle_connection(channel, party); }
-  void handle_disconnection(PairChannel& channel, const Error& error) override;
+  void handle_disconnection(PairChannel& channel, std::optional<Party> party, const Error& error) override;
   void handle_update(PendingRequest& pending, Attempt& attempt, Party party, const wire::AttemptUpdate& update,
                      Bytes payload);
   void handle_refusal(PendingRequest& pending, Attempt& attempt, Party party, const Error& error, Duration retry_delay);

@@ -172,6 +172,33 @@ TEST_F(ClientTest, FindsAndKeepsTheOnlyPairOfALargeFleetThatRetainsARetiredVersi
   EXPECT_EQ(wait_for_responses(2s).attempt_count, 1);
 }
 
+TEST_F(ClientTest, ADenialIsFinalOnlyIfOtherPairsRepeatIt) {
+  start_fleet(3);
+  wire::AttemptRefused denial;
+  denial.mutable_error()->set_code(static_cast<uint32_t>(ErrorCode::kPermissionDenied));
+  pairs_[0]->refusal = pairs_[1]->refusal = denial;
+  for (size_t index = 0; index < 12; ++index) {
+    submit_scan();
+  }
+  wait_for_responses(5s);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 12);
+  pairs_[2]->refusal = denial;
+  submit_scan();
+  EXPECT_EQ(wait_for_responses(1s).result.get_error().code, ErrorCode::kPermissionDenied);
+}
+
+TEST_F(ClientTest, AnAttemptOutlivesTheConnectionThatHasDeliveredItsOutputShare) {
+  internet_.set_link_conditions("client", "pair0-party1", {.delay = 100ms});
+  start_fleet(1);
+  loop_.run_for(1s);
+  submit_scan();
+  loop_.run_for(pairs_[0]->service_time + 150ms);
+  ASSERT_TRUE(responses_.empty());
+  internet_.reset_connections("client", "pair0-party0");
+  EXPECT_EQ(wait_for_responses(5s).attempt_count, 1);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 1);
+}
+
 TEST_F(ClientTest, RejectsAManifestOfAnotherVersion) {
   start_fleet(1);
   pairs_[0]->forged_description = models_[1].version->description;

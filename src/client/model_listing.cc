@@ -7,10 +7,6 @@
 namespace twinfer::client {
 namespace {
 
-// A new record also exceeds a revoked one, so that it wins on a node that has not loaded the revocation. Above this
-// limit it does not, since a stolen key could otherwise use up the name's sequence numbers.
-constexpr uint64_t kMaxRevokedSequence = uint64_t{1} << 62;
-
 void merge_records(const std::vector<ServerInventory>& inventories, const std::string& organisation,
                    const identity::SignatureVerifier& verifier, ModelListing& listing) {
   std::set<std::string> seen_records;
@@ -44,7 +40,7 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
   for (model::VerifiedRecord& record : records) {
     record.signer.is_revoked |= !records_in_force.contains(record.signed_record.SerializeAsString());
     uint64_t& max_sequence = listing.max_sequences[record.model_name];
-    if (!record.signer.is_revoked || record.sequence <= kMaxRevokedSequence) {
+    if (!record.signer.is_revoked || record.sequence <= model::kMaxRevokedSequence) {
       max_sequence = std::max(max_sequence, record.sequence);
     }
   }

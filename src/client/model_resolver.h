@@ -64,8 +64,12 @@ class ModelResolver {
   void clear_records();
   // Adds records from the client's own storage. From then on, every name with a record is polled, used or not.
   void restore_records(const std::vector<wire::SignedRecord>& records);
-  // Applies the verifier's new revocations and owners.
-  void verify_records() { records_ = records_.verify_records(verifier_); }
+  // Applies the verifier's new revocations and owners. Forgets revoked records, since the vendor cannot list a
+  // client's.
+  void verify_records() {
+    records_ = records_.verify_records(verifier_);
+    records_.remove_revoked_records();
+  }
   // The records in force, by key, except those of a name whose owner is still being resolved.
   std::map<std::string, wire::SignedRecord> list_records() const;
   const model::VerifiedRecord* find_retirement(const model::ModelVersion& version) const {

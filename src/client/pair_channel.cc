@@ -228,7 +228,7 @@ void PairChannel::fail_link(Party party, const Error& error) {
   link = {.reconnect_time = loop_.get_time() + from_seconds(to_seconds(backoff) * (0.5 + random_.generate_fraction())),
           .failure_count = link.failure_count + 1,
           .last_error = cause};
-  observer_.handle_disconnection(*this, cause);
+  observer_.handle_disconnection(*this, party, cause);
 }
 
 }  // namespace twinfer::client

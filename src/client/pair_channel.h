@@ -32,8 +32,8 @@ class PairChannel {
     virtual void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                                  Buffer payload) = 0;
     virtual void handle_connection(PairChannel& channel, Party party) = 0;
-    // No open attempt of `channel` can finish.
-    virtual void handle_disconnection(PairChannel& channel, const Error& error) = 0;
+    // No further output share arrives from `party`, or from either server if it is empty.
+    virtual void handle_disconnection(PairChannel& channel, std::optional<Party> party, const Error& error) = 0;
   };
 
   // Starts to connect.

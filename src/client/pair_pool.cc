@@ -41,7 +41,8 @@ void PairPool::set_excluded_pairs(std::set<PairId> pair_ids) {
   update_fleet();
   for (const auto& channel : retired_channels_) {
     if (const PairId pair_id = channel->get_pair().id; excluded_pair_ids_.contains(pair_id)) {
-      observer_.handle_disconnection(*channel, make_error(ErrorCode::kUnavailable, "pair {} failed a canary", pair_id));
+      observer_.handle_disconnection(*channel, std::nullopt,
+                                     make_error(ErrorCode::kUnavailable, "pair {} failed a canary", pair_id));
     }
   }
 }

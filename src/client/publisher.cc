@@ -119,7 +119,7 @@ Result<ServerReport> Publisher::confirm_report(ServerReport report, bool needs_m
     const bool is_stored = std::ranges::max(report.server_counts) > 0;
     return describe_failures(
         fmt::format("not confirmed: {}{}", quorum.get_error().message,
-                    is_stored ? "; the change is in force where it is stored, and spreads from there" : ""),
+                    is_stored ? "; the change is in force where it is stored, so repeat the command" : ""),
         report);
   }
   return report;

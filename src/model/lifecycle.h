@@ -33,6 +33,8 @@ struct LifecycleRecord {
   std::set<std::string> hospital_names;  // Of a restriction: organisations. Empty admits every hospital.
 
   bool has_version() const { return kind == RecordKind::kActivation || kind == RecordKind::kRetirement; }
+  // Whether a later record of the same key can reverse it.
+  bool is_replaceable() const { return kind == RecordKind::kActivation || kind == RecordKind::kRestriction; }
   bool operator==(const LifecycleRecord&) const = default;
 };
 

@@ -10,7 +10,9 @@ namespace {
 constexpr size_t kMaxListedRetirementCount = 8;
 
 auto get_precedence(const VerifiedRecord& record) {
-  return std::tuple(!record.signer.is_revoked, record.is_forced, record.sequence, record.version_id,
+  const bool is_ordered =
+      !record.signer.is_revoked || (record.is_replaceable() && record.sequence <= kMaxRevokedSequence);
+  return std::tuple(is_ordered, record.is_forced, record.sequence, !record.signer.is_revoked, record.version_id,
                     record.hospital_names);
 }
 
@@ -74,8 +76,9 @@ Status RecordSet::check_owner(const std::string& model_name, const std::string& 
   return {};
 }
 
-Result<bool> RecordSet::check_record(const VerifiedRecord& record, const identity::SignatureVerifier& verifier) const {
-  if (record.signer.is_revoked) {
+Result<bool> RecordSet::check_record(const VerifiedRecord& record, const identity::SignatureVerifier& verifier,
+                                     bool accepts_revoked) const {
+  if (record.signer.is_revoked && !accepts_revoked) {
     return make_error(ErrorCode::kPermissionDenied, "{} is signed by {}, which the cluster file revokes",
                       describe_record(record), record.signer.to_string());
   }
@@ -100,6 +103,10 @@ void RecordSet::put_record(VerifiedRecord record) {
 void RecordSet::remove_name(const std::string& model_name) {
   names_.owners.erase(model_name);
   std::erase_if(records_, [&](const auto& entry) { return entry.second.model_name == model_name; });
+}
+
+void RecordSet::remove_revoked_records() {
+  std::erase_if(records_, [](const auto& entry) { return entry.second.signer.is_revoked; });
 }
 
 std::optional<std::string> RecordSet::find_owner(const std::string& model_name) const {

@@ -4,7 +4,8 @@
 // - A name belongs to the organisation to which the cluster file assigns it, or else to the signer of its first record.
 // - Of the records with one key, the highest sequence wins, in any order of arrival. A forced retirement wins over an
 //   unforced one.
-// - A record whose certificate is revoked has no effect and loses against any other.
+// - A record whose certificate is revoked has no effect. It loses against any other, except that a revoked
+//   activation or restriction still supersedes earlier ones, which the vendor may have replaced.
 // - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital.
 // - A retirement outlasts the transfer of its name.
 #pragma once
@@ -16,6 +17,9 @@
 #include "model/lifecycle.h"
 
 namespace twinfer::model {
+
+// A revoked record above this sequence supersedes nothing, since a stolen key could otherwise use up a name's numbers.
+inline constexpr uint64_t kMaxRevokedSequence = uint64_t{1} << 62;
 
 // What outlasts the validity of the records.
 struct NameStates {
@@ -41,11 +45,14 @@ class RecordSet {
   // kFailedPrecondition if `model_name` belongs to another organisation than `organisation`.
   Status check_owner(const std::string& model_name, const std::string& organisation,
                      const identity::SignatureVerifier& verifier) const;
-  // Returns whether `record` is newer than the set's. Fails if its signer is revoked or does not own the name.
-  Result<bool> check_record(const VerifiedRecord& record, const identity::SignatureVerifier& verifier) const;
+  // Returns whether `record` is newer than the set's. Fails if its signer does not own the name or, without
+  // `accepts_revoked`, is revoked.
+  Result<bool> check_record(const VerifiedRecord& record, const identity::SignatureVerifier& verifier,
+                            bool accepts_revoked = false) const;
   // Requires that check_record() returned true.
   void put_record(VerifiedRecord record);
   void remove_name(const std::string& model_name);
+  void remove_revoked_records();
 
   // The signer of the name's records.
   std::optional<std::string> find_owner(const std::string& model_name) const;

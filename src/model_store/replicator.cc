@@ -17,6 +17,24 @@ constexpr size_t kCatchUpSourceCount = 8;
 // Longer than a handshake and a query. A pair must serve even if no other pair is reachable.
 constexpr Duration kCatchUpTimeout = 1s;
 
+// The records in force, and the revoked ones that supersede earlier records. Adds them to `known_records`.
+std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const wire::ModelInventory& inventory,
+                                                                         std::set<std::string>& known_records) {
+  std::deque<std::pair<wire::SignedRecord, RecordSource>> records;
+  for (const wire::SignedRecord& record : inventory.records()) {
+    if (known_records.insert(record.record()).second) {
+      records.emplace_back(record, RecordSource::kOwnOperator);
+    }
+  }
+  for (const wire::SignedRecord& record : inventory.revoked_records()) {
+    const Result<model::LifecycleRecord> parsed = model::parse_lifecycle_record(record);
+    if (parsed.is_ok() && parsed->is_replaceable() && known_records.insert(record.record()).second) {
+      records.emplace_back(record, RecordSource::kRevokedAtOwnOperator);
+    }
+  }
+  return records;
+}
+
 }  // namespace
 
 ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random,
@@ -62,12 +80,10 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
     }
   };
   const auto handle_inventory = [this, close_link](const wire::VendorResponse& response, Buffer) {
-    for (const wire::SignedRecord& record : response.inventory().records()) {
-      if (catch_up_->seen_records.insert(record.record()).second) {
-        // The rounds repeat a failed record, and log it.
-        store_.apply_record(
-            record, [](const Status& /*status*/) {}, RecordSource::kOwnOperator);
-      }
+    for (const auto& [record, record_source] : list_new_records(response.inventory(), catch_up_->seen_records)) {
+      // The rounds repeat a failed record, and log it.
+      store_.apply_record(
+          record, [](const Status& /*status*/) {}, record_source);
     }
     catch_up_->offered.mutable_names()->MergeFrom(response.inventory().names());
     close_link();
@@ -135,12 +151,9 @@ void ModelReplicator::fail_round(const Error& error) {
 }
 
 void ModelReplicator::compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered) {
-  std::set<std::string_view> own_records;
-  for (const wire::SignedRecord& record : own.records()) {
-    own_records.insert(record.record());
-  }
-  std::ranges::copy_if(offered.records(), std::back_inserter(round_->missing_records),
-                       [&](const wire::SignedRecord& record) { return !own_records.contains(record.record()); });
+  std::set<std::string> known_records;
+  list_new_records(own, known_records);
+  round_->missing_records = list_new_records(offered, known_records);
   round_->offered = offered;
   copy_next_item();
 }
@@ -149,13 +162,13 @@ void ModelReplicator::compare_inventories(const wire::ModelInventory& own, const
 void ModelReplicator::copy_next_item() {
   if (!round_->missing_records.empty()) {
     store_.apply_record(
-        std::move(round_->missing_records.front()), round_->lifetime.bind_callback([this](const Status& status) {
+        std::move(round_->missing_records.front().first), round_->lifetime.bind_callback([this](const Status& status) {
           if (!status.is_ok()) {
             spdlog::warn("ignoring a lifecycle record of {}: {}", round_->source_name, status.get_error().message);
           }
           copy_next_item();
         }),
-        RecordSource::kOwnOperator);
+        round_->missing_records.front().second);
     round_->missing_records.pop_front();
     return;
   }

@@ -23,7 +23,7 @@ class ModelReplicator {
   struct Round {
     std::string source_name;
     std::unique_ptr<transport::ModelStoreLink> link;
-    std::deque<wire::SignedRecord> missing_records;
+    std::deque<std::pair<wire::SignedRecord, RecordSource>> missing_records;
     wire::ModelInventory offered;
     // Of the share that is being copied.
     ModelVersionId version_id;

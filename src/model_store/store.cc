@@ -12,6 +12,8 @@ constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 // Well below the timeout of a server that copies a share.
 constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
+// After a start, no retention ends before a wrong wall clock has had this time to be corrected.
+constexpr Duration kClockCorrectionTimeout = std::chrono::minutes(15);
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
@@ -120,8 +122,9 @@ void ModelStore::adopt_contents(StoreContents contents) {
     catalog_.add_version(share.model);
   }
   for (const auto& [version_id, start_time] : contents.retention_start_times) {
-    if (const auto age = std::chrono::floor<std::chrono::seconds>(get_wall_time_()) - start_time; age.count() >= 0) {
-      retention_deadlines_[version_id] = loop_.get_time() + model::kShareRetentionDuration - age;
+    if (const std::optional<Duration> remaining = find_remaining_retention(start_time)) {
+      retention_deadlines_[version_id] = loop_.get_time() + std::max(*remaining, kClockCorrectionTimeout);
+      loaded_retention_start_times_[version_id] = start_time;
     }
   }
   saved_owners_ = contents.names.owners;
@@ -156,7 +159,8 @@ void ModelStore::adopt_records(model::RecordSet records) {
 }
 
 void ModelStore::adopt_record(model::VerifiedRecord record) {
-  spdlog::info("applied {}, sequence {}, signed by {}", model::describe_record(record), record.sequence,
+  const char* action = record.signer.is_revoked ? "stored without effect" : "applied";
+  spdlog::info("{} {}, sequence {}, signed by {}", action, model::describe_record(record), record.sequence,
                record.signer.to_string());
   catalog_.put_record(std::move(record));
   save_owners();
@@ -235,6 +239,11 @@ void ModelStore::start_retention(ModelVersionId version_id) {
   }
 }
 
+std::optional<Duration> ModelStore::find_remaining_retention(std::chrono::sys_seconds start_time) const {
+  const auto age = std::chrono::floor<std::chrono::seconds>(get_wall_time_()) - start_time;
+  return age.count() < 0 ? std::nullopt : std::optional<Duration>(model::kShareRetentionDuration - age);
+}
+
 void ModelStore::delete_version(ModelVersionId version_id) {
   if (share_byte_counts_.erase(version_id) > 0) {
     spdlog::info("deleting the share of retired version {}", version_id.to_hex());
@@ -248,7 +257,15 @@ void ModelStore::delete_version(ModelVersionId version_id) {
 
 void ModelStore::delete_expired_versions() {
   for (auto next = retention_deadlines_.begin(); next != retention_deadlines_.end();) {
-    if (const auto [version_id, deadline] = *next++; loop_.get_time() >= deadline) {
+    auto& [version_id, deadline] = *next++;
+    if (loop_.get_time() < deadline) {
+      continue;
+    }
+    // The wall clock that gave the deadline may have been ahead.
+    if (const auto start_time = loaded_retention_start_times_.extract(version_id)) {
+      deadline = loop_.get_time() + find_remaining_retention(start_time.mapped()).value_or(Duration::zero());
+    }
+    if (loop_.get_time() >= deadline) {
       delete_version(version_id);
     }
   }
@@ -385,6 +402,11 @@ bool ModelStore::report_if_stored(ModelVersionId version_id, ProgressCallback& o
   return entry != share_byte_counts_.end();
 }
 
+void ModelStore::evict_idlest_upload() {
+  upload_byte_counts_.erase(std::ranges::min_element(
+      upload_byte_counts_, {}, [this](const auto& entry) { return upload_activity_times_.at(entry.first); }));
+}
+
 void ModelStore::begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
                               ProgressCallback on_done) {
   verify_stored_share(version_id);
@@ -395,8 +417,11 @@ void ModelStore::begin_upload(const std::string& model_name, ModelVersionId vers
     }
     TWINFER_RETURN_IF_ERROR(check_capacity(byte_count));
     if (!upload_byte_counts_.contains(version_id) && upload_byte_counts_.size() >= limits_.max_partial_upload_count) {
-      upload_byte_counts_.erase(upload_byte_counts_.begin());
+      evict_idlest_upload();
     }
+    std::erase_if(upload_activity_times_,
+                  [this](const auto& entry) { return !upload_byte_counts_.contains(entry.first); });
+    upload_activity_times_[version_id] = loop_.get_time();
     upload_byte_counts_[version_id] = byte_count;
     run_on_disk(
         [version_id, uploads = upload_byte_counts_,
@@ -422,6 +447,7 @@ void ModelStore::write_chunk(ModelVersionId version_id, size_t offset, Buffer ch
                             "a chunk of {} bytes at offset {} exceeds the announced {} bytes", chunk.size(), offset,
                             size);
         }
+        upload_activity_times_[version_id] = loop_.get_time();
         ProgressCallback on_written = pace_completion(chunk.size(), std::move(on_done));
         run_on_disk(
             [version_id, offset, chunk = std::move(chunk)](ModelDisk& disk) -> Result<wire::UploadProgress> {
@@ -565,8 +591,13 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
     if (source == RecordSource::kHospital) {
       TWINFER_RETURN_IF_ERROR(model::verify_record_scope(record, verifier_));
     }
+    const bool is_revoked_at_source = source == RecordSource::kRevokedAtOwnOperator;
+    if (is_revoked_at_source && !record.signer.is_revoked) {
+      on_done({});  // This server has not loaded the revocation yet, so the record would take effect.
+      return {};
+    }
     const model::RecordSet& records = catalog_.get_records();
-    TWINFER_ASSIGN_OR_RETURN(const bool is_newer, records.check_record(record, verifier_));
+    TWINFER_ASSIGN_OR_RETURN(const bool is_newer, records.check_record(record, verifier_, is_revoked_at_source));
     const std::string key = model::get_record_key(record);
     if (!is_newer) {
       unsaved_files_.contains(key) ? flush_changes(std::move(on_done)) : on_done({});

@@ -18,7 +18,7 @@
 
 namespace twinfer::model_store {
 
-enum class RecordSource { kVendorOrPartner, kOwnOperator, kHospital };
+enum class RecordSource { kVendorOrPartner, kOwnOperator, kRevokedAtOwnOperator, kHospital };
 
 struct ModelStoreLimits {
   size_t max_version_count = 32;
@@ -114,6 +114,9 @@ class ModelStore {
   // Starts or ends the retention of each stored version according to the records.
   void update_retention();
   void start_retention(ModelVersionId version_id);
+  // By the wall clock. Empty if that precedes `start_time`.
+  std::optional<Duration> find_remaining_retention(std::chrono::sys_seconds start_time) const;
+  void evict_idlest_upload();
   void delete_version(ModelVersionId version_id);
   void delete_expired_versions();
   // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
@@ -144,6 +147,8 @@ class ModelStore {
   std::map<ModelVersionId, size_t> share_byte_counts_;
   std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   size_t forwarded_record_count_ = 0;
+  std::map<ModelVersionId, TimePoint> upload_activity_times_;
+  std::map<ModelVersionId, std::chrono::sys_seconds> loaded_retention_start_times_;
   std::map<ModelVersionId, TimePoint> retention_deadlines_;  // Also of shares that have yet to be copied.
   std::map<std::string, std::string> saved_owners_;          // By model name.
   std::set<ModelVersionId> deleted_version_ids_;             // Their files are still on the disk.

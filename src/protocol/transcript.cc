@@ -1,5 +1,7 @@
 #include "protocol/transcript.h"
 
+#include <set>
+
 #include "protocol/role.h"
 #include "protocol/tensor_store.h"
 
@@ -92,6 +94,36 @@ void Transcript::add_gate(const OtGate& gate) {
     add_bytes(message);
     add_bytes(view_bytes(output));
     previous_message = std::move(message);
+  }
+}
+
+void Transcript::add_convolution(const ring::ConvolutionShape& shape, unsigned ring_bits) {
+  // A plan is created before its model's memory is checked. These limits admit every layer of ResNet-50.
+  constexpr size_t kMaxWordCount = size_t{4} << 20;
+  constexpr size_t kMaxProductCount = size_t{1} << 31;
+  constexpr size_t kWeightPeriod = 1021;  // A prime, so that no two rows or channels of a usual shape are equal.
+  const size_t weight_count = shape.get_weight_count();
+  if (weight_count + shape.input.get_element_count() + shape.output.get_element_count() > kMaxWordCount ||
+      weight_count * shape.output.height * shape.output.width > kMaxProductCount) {
+    return;
+  }
+  ring::Convolution convolution(shape, ring::select_algorithm(shape, ring_bits));
+  const RingArray weights = generate_words(kWeightPeriod);
+  for (size_t first_index = 0; first_index < weight_count; first_index += weights.size()) {
+    convolution.write_weights(first_index, weights);
+  }
+  const RingArray input = generate_words(count_blocks(shape.input.get_element_count()) * kBlockElementCount);
+  RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
+  const std::vector<ring::OutputRegion> regions = ring::split_output(shape);
+  const size_t row_size = size_t{shape.output.width} * shape.output.channel_count;
+  for (const size_t index : std::set<size_t>{0, regions.size() - 1}) {
+    const ring::Range rows = regions[index].rows;
+    convolution.accumulate_region(input, output, regions[index]);
+    const std::span<uint32_t> values = std::span(output).subspan(rows.begin * row_size, rows.get_size() * row_size);
+    for (uint32_t& value : values) {
+      value &= UINT32_MAX >> (32 - ring_bits);  // The higher bits are undefined.
+    }
+    add_bytes(view_bytes(values));
   }
 }
 

@@ -8,6 +8,7 @@
 #include "model/digest.h"
 #include "protocol/gates/gate.h"
 #include "protocol/ot_gates/ot_gate.h"
+#include "ring/convolution.h"
 
 namespace twinfer::protocol {
 
@@ -18,6 +19,8 @@ class Transcript {
   // Each runs one block of the gate at both parties, and adds its material, its messages and its output shares.
   void add_gate(const Gate& gate, size_t input_count, bool has_input_offset);
   void add_gate(const OtGate& gate);
+  // Adds the first and the last region of the output, since the kernels choose their code by the shape.
+  void add_convolution(const ring::ConvolutionShape& shape, unsigned ring_bits);
   model::Digest get_digest() const;
 
   // Public values that depend only on the order of the calls. They must never mask a secret.

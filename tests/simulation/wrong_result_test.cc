@@ -121,5 +121,20 @@ TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASessi
   }
 }
 
+// Needs authenticated shares.
+TEST_F(SimulationTest, DISABLED_AFlippedBitInAScansMessagesGivesNoWrongResult) {
+  start_simulation();
+  simulation_->get_environment().edit_payload = [](const std::string& sender, const std::string& header,
+                                                   MutableBytes payload) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    if (sender == "pair0-party1" && frame.is_ok() && std::holds_alternative<pipeline::ScanId>(frame->flow) &&
+        !payload.empty()) {
+      payload[0] ^= 1;
+    }
+  };
+  offer_load(5, 2s);
+  EXPECT_THAT(get_checker().get_violation().value_or(""), ::testing::Not(::testing::HasSubstr("the logits differ")));
+}
+
 }  // namespace
 }  // namespace twinfer::simulation

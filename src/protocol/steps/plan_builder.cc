@@ -305,8 +305,10 @@ void PlanBuilder::compute_digest() {
                               stage.unit_count * stage.message_bytes_per_unit[kRole0],
                               stage.unit_count * stage.message_bytes_per_unit[kRole1]});
   }
-  for (const WeightLayer& layer : plan_->weight_layers) {
+  for (size_t layer_index = 0; const WeightLayer& layer : plan_->weight_layers) {
     transcript_.add_integers({layer.node_index, layer.unit_count, layer.message_bytes_per_unit});
+    transcript_.add_convolution(model::get_convolution_shape(plan_->program, layer.node_index),
+                                std::min(layout_->weight_ring_bits[layer_index++] + 1, 32U));
   }
   plan_->digest = transcript_.get_digest();
 }

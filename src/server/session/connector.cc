@@ -98,7 +98,6 @@ wire::PeerHello Connector::create_hello() {
                                        config::format_link_profile(server_.config.node.cluster.link)));
   hello.set_memory_limit_bytes(server_.get_session_memory_bytes());
   hello.set_data_connection_count(static_cast<uint32_t>(server_.config.peer_connection_count));
-  hello.set_compares_weights(true);
   *hello.mutable_evaluation() = server_.evaluation;
   hello.set_small_lpn_table(server_.config.small_lpn_table);
   hello.set_process_id(process_id_);
@@ -198,7 +197,6 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
        .output_mask_key = model::compute_seed({model::view_as_bytes("twinfer output mask 1"),
                                                model::view_as_bytes(leader_hello.nonce()),
                                                model::view_as_bytes(follower_hello.nonce())}),
-       .compares_weights = message.hello().compares_weights(),
        .nonces = {leader_hello.nonce(), follower_hello.nonce()},
        .partner_memory_bytes = message.hello().memory_limit_bytes(),
        .small_lpn_table = leader_hello.small_lpn_table() || follower_hello.small_lpn_table(),

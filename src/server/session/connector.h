@@ -11,9 +11,8 @@
 namespace twinfer::server {
 
 struct Handshake {
-  SessionId session_id;  // A hash of both servers' fresh nonces.
-  Seed output_mask_key;  // Another hash of the nonces. Unlike the session id, it never leaves the pair.
-  bool compares_weights = false;
+  SessionId session_id;               // A hash of both servers' fresh nonces.
+  Seed output_mask_key;               // Another hash of the nonces. Unlike the session id, it never leaves the pair.
   std::array<std::string, 2> nonces;  // By party.
   size_t partner_memory_bytes = 0;
   bool small_lpn_table = false;

@@ -28,10 +28,9 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       generation_parameters_{
           handshake.small_lpn_table ? &ot::get_ferret_b11_parameters() : server.generation_parameters.ot,
           server.generation_parameters.lattice},
-      compares_weights_(handshake.compares_weights),
       link_(server, std::move(handshake), create_link_callbacks()),
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
-      weight_verifier_(server, link_, engine_, compares_weights_, [this](const Error& error) { end_session(error); }),
+      weight_verifier_(server, link_, engine_, [this](const Error& error) { end_session(error); }),
       source_(create_source()),
       catch_up_(server.ledger_writer, link_, [this](const Error& error) { end_session(error); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),

@@ -55,7 +55,6 @@ class Session {
   size_t partner_memory_bytes_;
   supply::GenerationParameters generation_parameters_;
   SeedRecorder seed_recorder_{server_, id_};
-  bool compares_weights_;
   PeerLink link_;
   pipeline::Engine engine_;
   WeightVerifier weight_verifier_;

@@ -37,16 +37,11 @@ Callback<void(Task)> WeightVerifier::prepare_batch_check(WeightMaskId mask_id, M
 }
 
 void WeightVerifier::send_digest(WeightMaskId mask_id, const model::Digest& digest) {
-  UnverifiedMask& mask = unverified_masks_.at(mask_id);
-  mask.own_digest = model::view_as_text(digest);
-  if (compares_digests_) {
-    wire::PeerMessage message;
-    message.mutable_weight_digest()->set_weight_mask_id(mask_id.to_bytes());
-    message.mutable_weight_digest()->set_digest(digest.data(), digest.size());
-    link_.send_control_message(message);
-  } else {
-    mask.partner_digest = mask.own_digest;
-  }
+  unverified_masks_.at(mask_id).own_digest = model::view_as_text(digest);
+  wire::PeerMessage message;
+  message.mutable_weight_digest()->set_weight_mask_id(mask_id.to_bytes());
+  message.mutable_weight_digest()->set_digest(digest.data(), digest.size());
+  link_.send_control_message(message);
   if (const Status status = compare_digests(mask_id); !status.is_ok()) {
     on_failure_(status.get_error());
   }

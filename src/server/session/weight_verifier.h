@@ -14,14 +14,10 @@ namespace twinfer::server {
 
 class WeightVerifier {
  public:
-  // `compares_digests` is false with a partner of release 0.2.0. `on_failure` must end the session.
-  WeightVerifier(ServerContext& server, PeerLink& link, const pipeline::Engine& engine, bool compares_digests,
+  // `on_failure` must end the session.
+  WeightVerifier(ServerContext& server, PeerLink& link, const pipeline::Engine& engine,
                  Callback<void(const Error&)> on_failure)
-      : server_(server),
-        link_(link),
-        engine_(engine),
-        compares_digests_(compares_digests),
-        on_failure_(std::move(on_failure)) {}
+      : server_(server), link_(link), engine_(engine), on_failure_(std::move(on_failure)) {}
 
   // Makes the partner's digest of the mask valid.
   void announce_weight_mask(WeightMaskId mask_id) { unverified_masks_.try_emplace(mask_id); }
@@ -45,7 +41,6 @@ class WeightVerifier {
   ServerContext& server_;
   PeerLink& link_;
   const pipeline::Engine& engine_;
-  const bool compares_digests_;
   Callback<void(const Error&)> on_failure_;
   std::map<WeightMaskId, UnverifiedMask> unverified_masks_;
   Lifetime lifetime_;
