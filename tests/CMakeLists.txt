@@ -9,6 +9,14 @@ add_executable(model_lifecycle_test model_lifecycle_test.cc)
 target_link_libraries(model_lifecycle_test PRIVATE twinfer_client_testing twinfer_server GTest::gmock_main)
 add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 
+# Runs the test DISABLED_`name` of `executable`, which shows a known issue.
+function(twinfer_add_expected_failure executable name)
+  add_test(NAME known_issue_${name} COMMAND ${executable} --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${name})
+  set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
+endfunction()
+twinfer_add_expected_failure(model_lifecycle_test ARetiredShareOutlastsAnyOutageOfAGateway)
+twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
+
 add_executable(render_image render_image.cc)
 target_link_libraries(render_image PRIVATE twinfer_imaging)
 add_subdirectory(fuzz)
@@ -33,6 +41,8 @@ if(NOT TWINFER_SANITIZERS)
   # Differs only for tensors with 7 rows, which the known answer's program lacks.
   add_mutant_binary(rare_gate protocol/steps/nonlinear_steps.cc "uses_adder(builder) ? create_adder_requantize"
                     "input.value.shape.height == 7 ? create_adder_requantize")
+  add_mutant_binary(rare_kernel ring/convolution.cc "accumulate_direct(shape,"
+                    "if (shape.output.height != 7) accumulate_direct(shape,")
   add_mutant_binary(constant_seed dealer/order.cc "sizeof(input)" "0")
   # Each start draws the same seeds, as a restored machine would.
   add_mutant_binary(fixed_random base/random.cc "getrandom(output.data(), output.size(), 0)"

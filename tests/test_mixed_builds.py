@@ -86,13 +86,14 @@ def compile_model_with_seven_rows(run_twinfer, directory):
 
 
 @pytest.mark.parametrize(("name", "pair_count"), [("dealer0", 1), ("pair0-party1", 2)])
+@pytest.mark.parametrize("mutant", ["rare_gate", "rare_kernel"])
 def test_a_gate_that_differs_only_for_one_model_is_found_by_its_plan(
-    start_cluster, run_twinfer, replace_build, tmp_path, name, pair_count
+    start_cluster, run_twinfer, replace_build, tmp_path, name, pair_count, mutant
 ):
     model = compile_model_with_seven_rows(run_twinfer, tmp_path)
     scans = sorted(write_scans(tmp_path / "scans", 12).iterdir())
     with start_cluster(pairs=pair_count, dealers=2, round_trip_ms=0) as cluster:
-        replace_build(cluster, name, "rare_gate")
+        replace_build(cluster, name, mutant)
         assert list_differing_nodes(run_twinfer, cluster) == []
         cluster.publish_model(model)
         assert infer_scans(run_twinfer, cluster, model, scans, 60) == len(scans)

@@ -122,10 +122,9 @@ void ModelStore::adopt_contents(StoreContents contents) {
     catalog_.add_version(share.model);
   }
   for (const auto& [version_id, start_time] : contents.retention_start_times) {
-    if (const std::optional<Duration> remaining = find_remaining_retention(start_time)) {
-      retention_deadlines_[version_id] = loop_.get_time() + std::max(*remaining, kClockCorrectionTimeout);
-      loaded_retention_start_times_[version_id] = start_time;
-    }
+    const Duration remaining = find_remaining_retention(start_time).value_or(model::kShareRetentionDuration);
+    retention_deadlines_[version_id] = loop_.get_time() + std::max(remaining, kClockCorrectionTimeout);
+    loaded_retention_start_times_[version_id] = start_time;
   }
   saved_owners_ = contents.names.owners;
   adopt_records(model::RecordSet::restore_records(contents.records, verifier_, std::move(contents.names)));
