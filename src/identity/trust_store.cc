@@ -123,7 +123,13 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
 
 std::optional<std::string> TrustStore::find_revoked_serial_number(const Authority& authority,
                                                                   const CertificateChain& chain) const {
-  for (const Certificate& certificate : chain) {
+  // The peer need not present the listed CA. A root's counter value may also be that of a certificate which it issued.
+  CertificateChain certificates = chain;
+  if (X509_self_signed(authority.certificate.get(), 0) != 1 ||
+      get_serial_number(authority.certificate).size() > kMaxCounterSerialNumberDigits) {
+    certificates.push_back(authority.certificate);
+  }
+  for (const Certificate& certificate : certificates) {
     if (std::string serial_number = get_serial_number(certificate);
         authority.revoked_serial_numbers.contains(serial_number) ||
         revoked_unique_serial_numbers_.contains(serial_number)) {
@@ -156,22 +162,13 @@ Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
   return RecordSigner{identity, get_serial_number(chain.front())};
 }
 
-Result<Identity> TrustStore::authenticate_subject(const CertificateChain& chain,
-                                                  unsigned long verification_flags) const {
-  TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, verification_flags));
+Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
+  TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, 0));
   if (subject.is_revoked) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file revokes certificate {} of {}",
                       subject.serial_number, subject.identity.to_string());
   }
   return subject.identity;
-}
-
-Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
-  return authenticate_subject(chain, 0);
-}
-
-Result<Identity> TrustStore::reauthenticate_chain(const CertificateChain& chain) const {
-  return authenticate_subject(chain, X509_V_FLAG_NO_CHECK_TIME);
 }
 
 std::optional<std::string> TrustStore::find_assigned_owner(const std::string& model_name) const {

@@ -32,8 +32,6 @@ class TrustStore final : public SignatureVerifier {
 
   // Checks the signatures, validity periods, revocations, role and name. The caller checks possession of the key.
   Result<Identity> authenticate_chain(const CertificateChain& chain) const;
-  // For the peer of an open connection. Ignores validity periods, since a connection outlives a renewal.
-  Result<Identity> reauthenticate_chain(const CertificateChain& chain) const;
   // Ignores validity periods: a stored record outlives the certificate that signed it.
   Result<RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override;
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override;
@@ -62,7 +60,6 @@ class TrustStore final : public SignatureVerifier {
   std::optional<std::string> find_revoked_serial_number(const Authority& authority,
                                                         const CertificateChain& chain) const;
   Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
-  Result<Identity> authenticate_subject(const CertificateChain& chain, unsigned long verification_flags) const;
 
   std::vector<Authority> authorities_;
   std::set<Identity> nodes_;

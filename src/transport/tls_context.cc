@@ -84,7 +84,32 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const ident
     return make_error(ErrorCode::kInvalidArgument, "TLS cannot use the credentials: {}",
                       identity::take_openssl_error());
   }
+  TWINFER_RETURN_IF_ERROR(result->check_handshake(*own_identity));
   return std::shared_ptr<const TlsContext>(result);
+}
+
+Status TlsContext::check_handshake(const identity::Identity& own_identity) const {
+  HandshakeState client_state{.expected_peer = own_identity};
+  HandshakeState server_state;
+  const std::array sessions = {create_session(-1, client_state), create_session(-1, server_state)};
+  std::array<BIO*, 2> ends{};
+  TWINFER_CHECK(BIO_new_bio_pair(&ends[0], 0, &ends[1], 0) == 1);
+  for (const size_t index : {0, 1}) {
+    SSL_set_bio(sessions[index].get(), ends[index], ends[index]);
+  }
+  ERR_clear_error();
+  while (SSL_is_init_finished(sessions[1].get()) != 1) {
+    for (const TlsSession& session : sessions) {
+      const int error = SSL_get_error(session.get(), SSL_do_handshake(session.get()));
+      if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ && error != SSL_ERROR_WANT_WRITE) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "TLS 1.3 cannot use the credentials of {} ({}); use a key of the type P-256, P-384, P-521, "
+                          "Ed25519 or RSA",
+                          own_identity.to_string(), identity::take_openssl_error());
+      }
+    }
+  }
+  return {};
 }
 
 TlsSession TlsContext::create_session(int socket_descriptor, HandshakeState& handshake) const {

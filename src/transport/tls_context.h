@@ -38,6 +38,8 @@ class TlsContext {
   Error take_tls_error(int ssl_error) const;
 
  private:
+  // Runs a handshake with itself in memory, since OpenSSL loads keys with which TLS 1.3 cannot sign.
+  Status check_handshake(const identity::Identity& own_identity) const;
   wire::Protocol select_protocol(identity::Role peer_role) const;
   // In ALPN wire format, with the highest version first.
   std::string list_versions(wire::Protocol protocol) const;

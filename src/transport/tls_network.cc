@@ -144,7 +144,14 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   // neither can use up the connections of the others.
   TlsStream::AdmissionCheck create_admission_check(std::shared_ptr<void> handshake_token) const {
     return [counter = counter_, limit = settings_.options.max_connection_count,
+            reserved_count = settings_.options.reserved_server_connection_count,
             tokens = std::vector{std::move(handshake_token)}](const Identity& peer) mutable -> Status {
+      if (peer.role == identity::Role::kServer) {
+        tokens = {counter->acquire_token("servers " + peer.organisation, reserved_count)};
+        if (tokens[0]) {
+          return {};
+        }
+      }
       const size_t organisation_limit = (limit + 3) / 4;
       tokens = {counter->acquire_token("connections", limit),
                 counter->acquire_token("organisation " + peer.organisation, organisation_limit)};
@@ -157,7 +164,8 @@ class Acceptor : public std::enable_shared_from_this<Acceptor> {
   }
 
   void start_handshake(tcp::socket socket) {
-    auto token = counter_->acquire_token("handshakes", settings_.options.max_connection_count);
+    auto token = counter_->acquire_token("handshakes", std::max(settings_.options.max_connection_count,
+                                                                settings_.options.reserved_server_connection_count));
     if (!token) {
       return;
     }

@@ -15,7 +15,10 @@ struct TlsOptions {
   Duration handshake_timeout = std::chrono::seconds(5);
   // Per Listener. One organisation gets at most a quarter. Handshakes in progress have a separate, equal limit.
   size_t max_connection_count = 4096;
-  // A connection that receives nothing inside a message closes after one to two times this duration.
+  // The servers of each organisation may open this many connections, and handshakes, whatever those limits are.
+  size_t reserved_server_connection_count = 0;
+  // A connection that receives nothing inside a message closes after one to two times this duration. One whose peer's
+  // certificate expires closes within this duration.
   Duration message_stall_timeout = std::chrono::seconds(30);
   ProtocolVersions protocol_versions;
   // The sender replaces its key after this many bytes. RFC 8446, section 5.5, allows AES-GCM 362 GiB per key.

@@ -96,6 +96,25 @@ TEST(TlsNetworkTest, ARevocationClosesOnlyTheRevokedPeersConnection) {
   EXPECT_FALSE(other_reason->has_value());
 }
 
+TEST(TlsNetworkTest, ClosesAConnectionOnceItsPeersCertificateHasExpired) {
+  TlsFixture fixture({.message_stall_timeout = 100ms});
+  const auto other_client = fixture.create_client(fixture.hospital_authority);
+  const auto other_connection = *fixture.connect_and_wait(*other_client, fixture.get_endpoint());
+  const auto expiring = fixture.hospital_authority.issue_credentials(identity::Role::kHospital, "expiring");
+  X509* fields = expiring.get_chain().front().get();
+  X509_gmtime_adj(X509_getm_notAfter(fields), 5);
+  ASSERT_GT(X509_sign(fields, fixture.hospital_authority.get_private_key().get(), nullptr), 0);
+  const auto expiring_client = *create_tls_network(fixture.loop, fixture.client_threads, expiring, fixture.trust_store);
+  const auto expiring_connection = *fixture.connect_and_wait(*expiring_client, fixture.get_endpoint());
+  const auto other_reason = watch_connection(*fixture.accepted.at(0));
+  const auto expiring_reason = watch_connection(*fixture.accepted.at(1));
+
+  ASSERT_TRUE(fixture.run_until([&] { return expiring_reason->has_value(); }, 20s));
+  EXPECT_THAT(expiring_reason->value_or(Error()).message, ::testing::HasSubstr("expired"));
+  EXPECT_GE(std::chrono::system_clock::now(), identity::get_expiry_time(expiring.get_chain()));
+  EXPECT_FALSE(other_reason->has_value());
+}
+
 TEST(TlsNetworkTest, IgnoresAnOpenSslErrorThatOtherCodeLeftOnTheThread) {
   TlsFixture fixture;
   const auto client = fixture.create_client(fixture.hospital_authority);

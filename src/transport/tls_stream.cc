@@ -186,10 +186,11 @@ void TlsStream::finish_handshake() {
 
 Status TlsStream::check_peer_trust() const {
   const auto current_context = holder_->get_context();
-  if (current_context == context_) {
+  if (current_context == context_ && std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) <
+                                         identity::get_expiry_time(handshake_.chain)) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->get_trust_store().reauthenticate_chain(handshake_.chain));
+  TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->get_trust_store().authenticate_chain(handshake_.chain));
   if (peer != **handshake_.result) {
     return make_error(ErrorCode::kPermissionDenied, "the peer's CA now belongs to {}", peer.organisation);
   }
@@ -205,7 +206,8 @@ void TlsStream::reauthenticate_peer(const TlsContextHolder& holder) {
   }
 }
 
-// An incomplete message holds its whole buffer, so a peer must not keep one open indefinitely.
+// An incomplete message holds its whole buffer, so a peer must not keep one open indefinitely. The same timer
+// notices that the peer's certificate has expired.
 void TlsStream::schedule_stall_check() {
   timer_.expires_after(options_.message_stall_timeout);
   timer_.async_wait(bind_to_strand([self = shared_from_this(), this](std::error_code error) {
@@ -218,6 +220,7 @@ void TlsStream::schedule_stall_check() {
                               to_seconds(options_.message_stall_timeout)));
     } else {
       schedule_stall_check();
+      reauthenticate_peer(*holder_);
     }
   }));
 }
