@@ -179,6 +179,26 @@ def test_config_reload_reports_a_refusal_that_config_check_cannot_predict(cluste
     assert "dealer0 refused the reload" in result.stderr
 
 
+def test_a_node_shows_each_reload_that_config_reload_refuses(cluster, run_twinfer):
+    node_file = cluster.directory / "nodes/dealer0/node.toml"
+    reload_command = ["config", "reload", "dealer", node_file, "--pid", cluster.get_node("dealer0")["pid"]]
+    for path, pattern, replacement, expected in [
+        (cluster.file, "name = 'hospital0'", r"\g<0>\nrevoked_serial_numbers = [X]", "cluster.toml:"),
+        (cluster.file, "name = 'hospital0'", r"\g<0>\nrevokd_serial_numbers = ['12']", "meant as a revocation"),
+        (cluster.file, "name = 'hospital0'", r"\g<0>\nRevoked = ['12']", "meant as a revocation"),
+        (cluster.file, r"\nid = 1\n", r"\g<0>revoked_serial_numbers = ['12']\n", "meant as a revocation"),
+        (node_file, "^", "memory_limit = 1\n", "key 'memory_limit': is unknown"),
+    ]:
+        original_text = path.read_text()
+        edit_file(path, pattern, replacement)
+        assert expected in run_twinfer(*reload_command, check=False).stderr
+        wait_until(lambda: cluster.get_metric("dealer0", "twinfer_last_reload_refused") == 1)
+        path.write_text(original_text)
+        assert expected in query_status(run_twinfer, cluster)["dealer0"]["reload_error"]
+        run_twinfer(*reload_command)
+        assert cluster.get_metric("dealer0", "twinfer_last_reload_refused") == 0
+
+
 @pytest.mark.parametrize("prefix", ["", "@"])
 def test_a_node_notifies_systemd_only_once_it_listens(cluster, twinfer_binary, tmp_path, prefix):
     command = [twinfer_binary, "dealer", "--config", cluster.directory / "nodes/dealer0/node.toml"]

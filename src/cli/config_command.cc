@@ -1,10 +1,12 @@
 // twinfer config check: loads a file as its node would, without opening a port or the data directory.
 // twinfer config reload: makes a running node reread it, and reports the outcome.
 // twinfer config sign-pairs: adds an operator's signature of the pairs to a cluster file.
+#include <csignal>
 #include <map>
 
 #include "cli/command.h"
 #include "cli/field_output.h"
+#include "cli/node_file.h"
 #include "config/node_config.h"
 #include "config/pair_update.h"
 #include "gateway/deployment_checks.h"
@@ -43,16 +45,6 @@ Status report_cluster(nlohmann::ordered_json fields, const config::ClusterConfig
   return {};
 }
 
-template <auto kLoadConfig>
-Result<config::NodeConfig> load_node_file(const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(const auto config, kLoadConfig(path));
-  TWINFER_RETURN_IF_ERROR(config::load_node_credentials(config.node));
-  if constexpr (std::is_same_v<decltype(config), const gateway::GatewayConfig>) {
-    TWINFER_RETURN_IF_ERROR(gateway::check_tls_files(config));
-  }
-  return config.node;
-}
-
 const std::map<std::string, Result<config::NodeConfig> (*)(const std::filesystem::path&)> kNodeFileLoaders = {
     {"server", load_node_file<config::load_server_config>},
     {"dealer", load_node_file<config::load_dealer_config>},
@@ -72,13 +64,19 @@ Status run_check(const ConfigOptions& options) {
 }
 
 Status run_reload(const ConfigOptions& options) {
-  TWINFER_ASSIGN_OR_RETURN(const auto node, kNodeFileLoaders.at(options.kind)(options.path));
-  return node::reload_node(node.identity.name, options.pid, node.metrics_address);
+  const Result<config::NodeConfig> node = kNodeFileLoaders.at(options.kind)(options.path);
+  if (!node.is_ok()) {
+    // The node repeats the check, and shows its refusal in its log, its status and its metrics.
+    kill(options.pid, SIGHUP);
+    return node.get_error();
+  }
+  return node::reload_node(node->identity.name, options.pid, node->metrics_address);
 }
 
 Status run_signing(ConfigOptions options) {
   TWINFER_ASSIGN_OR_RETURN(const auto authority, identity::Credentials::load_files(options.authority));
-  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::sign_pairs(options.path, authority));
+  // The file may be an earlier copy, and gateways may already have the numbers that follow its own.
+  TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::sign_pairs(options.path, authority, std::time(nullptr)));
   options.allows_unknown_keys = true;
   return report_cluster(nlohmann::ordered_json::object(), cluster, options);
 }

@@ -2,6 +2,7 @@
 #include <prometheus/gauge.h>
 
 #include "cli/command.h"
+#include "cli/node_file.h"
 #include "dealer/dealer.h"
 #include "node/node_process.h"
 #include "wire/evaluation.h"
@@ -65,7 +66,8 @@ class DealerService final : public node::NodeService {
 Status run_dealer(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const config::DealerConfig config, config::load_dealer_config(config_path));
   return node::run_node_process(
-      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
+      config.node, load_node_file<config::load_dealer_config>,
+      [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         auto service = std::make_unique<DealerService>(config, resources);
         TWINFER_RETURN_IF_ERROR(service->start_listening());
         return std::unique_ptr<node::NodeService>(std::move(service));

@@ -1,6 +1,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "cli/node_file.h"
 #include "gateway/gateway.h"
 #include "node/node_process.h"
 
@@ -30,7 +31,8 @@ class GatewayService final : public node::NodeService {
 Status run_gateway(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const gateway::GatewayConfig config, gateway::load_gateway_config(config_path));
   return node::run_node_process(
-      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
+      config.node, load_node_file<gateway::load_gateway_config>,
+      [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         TWINFER_ASSIGN_OR_RETURN(auto gateway, gateway::Gateway::start_gateway(
                                                    config, resources.loop, resources.disk_executor, resources.network,
                                                    resources.verifier, resources.cluster_owner, resources.metrics));

@@ -1,6 +1,7 @@
 #include "base/directory_lock.h"
 #include "base/worker_pool.h"
 #include "cli/command.h"
+#include "cli/node_file.h"
 #include "ledger/sqlite_ledger.h"
 #include "node/node_process.h"
 #include "server/server.h"
@@ -61,7 +62,8 @@ Status run_server(const std::string& config_path) {
   TWINFER_ASSIGN_OR_RETURN(const config::ServerConfig config, config::load_server_config(config_path));
   TWINFER_ASSIGN_OR_RETURN(const DirectoryLock lock, lock_directory(config.data_directory));
   return node::run_node_process(
-      config.node, [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
+      config.node, load_node_file<config::load_server_config>,
+      [&](const node::NodeResources& resources) -> Result<std::unique_ptr<node::NodeService>> {
         auto service = std::make_unique<ServerService>();
         TWINFER_RETURN_IF_ERROR(service->start_server(config, resources));
         return std::unique_ptr<node::NodeService>(std::move(service));

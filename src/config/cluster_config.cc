@@ -51,6 +51,15 @@ class ClusterParser {
       return cluster_.unknown_keys.empty() ? status.get_error()
                                            : add_context(status.get_error(), cluster_.unknown_keys.front().message);
     }
+    // A misspelt or misplaced `revoked_serial_numbers` still has one of its words.
+    for (const char* word : {"revo", "serial"}) {
+      if (const std::vector<Error> errors = root_.list_unknown_keys(word); !errors.empty()) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "{}, and may be meant as a revocation, which needs the key revoked_serial_numbers in a table "
+                          "[[organisations]]",
+                          errors.front().message);
+      }
+    }
     cluster_.digest = root_.get_digest();
     return std::move(cluster_);
   }

@@ -50,7 +50,8 @@ struct ClusterConfig {
   PairUpdate pair_update;
   std::map<std::string, Address> address_overrides;  // Of the node file, by node name. Already applied.
   std::string digest;                                // Of the file, to show which nodes have loaded a change.
-  // Misspelt, or optional keys of a later release. Only `twinfer config check` refuses them.
+  // Misspelt, or optional keys of a later release. Only `twinfer config check` refuses them. None resembles a
+  // revocation.
   std::vector<Error> unknown_keys;
 
   // Default client credentials. A local cluster has a vendor, a monitor and 40 hospitals; a shared file has none.

@@ -129,7 +129,8 @@ PairUpdate read_pair_update(TableReader table, const ClusterConfig& cluster) {
   return update;
 }
 
-Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority) {
+Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority,
+                                 uint64_t min_serial_number) {
   TWINFER_RETURN_IF_ERROR(authority.check_authority());
   TWINFER_ASSIGN_OR_RETURN(std::string text, read_file(path, kMaxFileBytes));
   TWINFER_ASSIGN_OR_RETURN(ClusterConfig cluster, parse_cluster_config(path, text));
@@ -140,7 +141,7 @@ Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identi
     if (update.cluster_id.empty()) {
       update.cluster_id = Id<ClusterConfig>::generate(get_system_random()).to_hex();
     }
-    ++update.serial_number;
+    update.serial_number = std::max(update.serial_number + 1, min_serial_number);
     signed_update.set_record(encode_record(update, cluster.pairs));
     signed_update.clear_signatures();
     signed_update.add_signatures();

@@ -12,8 +12,10 @@ class TableReader;
 PairUpdate read_pair_update(TableReader table, const ClusterConfig& cluster);
 
 // Adds the signature of `authority`, a CA of one of the operators, to the cluster file. If the file's signatures are of
-// other pairs, it removes them and increments the serial number. Returns the file's new contents.
-Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority);
+// other pairs, it removes them and raises the serial number, to at least `min_serial_number`. Returns the file's new
+// contents.
+Result<ClusterConfig> sign_pairs(const std::filesystem::path& path, const identity::Credentials& authority,
+                                 uint64_t min_serial_number = 0);
 
 // Returns `cluster` with the pairs of `signed_update`, an untrusted wire::SignedPairUpdate. The error is
 // kFailedPrecondition only if the update's serial number is not above that of `cluster`.

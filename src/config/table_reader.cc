@@ -1,5 +1,6 @@
 #include "config/table_reader.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 #include <openssl/sha.h>
 
@@ -181,11 +182,12 @@ void TableReader::report_error(std::string_view key, std::string_view problem) {
   }
 }
 
-std::vector<Error> TableReader::list_unknown_keys() const {
+std::vector<Error> TableReader::list_unknown_keys(std::string_view substring) const {
   std::vector<Error> errors;
   for (const auto& [table, prefix] : document_->visited_tables) {
     for (const auto& [key, node] : *table) {
-      if (!document_->visited_nodes.contains(&node)) {
+      if (!document_->visited_nodes.contains(&node) &&
+          absl::AsciiStrToLower(std::string(key.str())).find(substring) != std::string::npos) {
         errors.push_back(make_key_error(document_->path, node, prefix, key.str(), "is unknown"));
       }
     }

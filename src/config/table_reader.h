@@ -64,8 +64,8 @@ class TableReader {
   }
   // Call after reading the whole file. An unknown key is reported first, since it often explains a missing one.
   Status finish_reading() const;
-  // One error for each key that has not been read.
-  std::vector<Error> list_unknown_keys() const;
+  // One error for each key that has not been read, and that contains `substring` when converted to lower case.
+  std::vector<Error> list_unknown_keys(std::string_view substring = "") const;
   // The first error, for a caller that reads only some keys.
   Status get_status() const { return document_->status; }
 

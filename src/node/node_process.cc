@@ -20,6 +20,8 @@ namespace twinfer::node {
 namespace {
 
 constexpr Duration kBufferEvictionInterval = std::chrono::seconds(10);
+// For a session's connections, and those of the previous session that are still closing.
+constexpr size_t kReservedServerConnectionCount = 2 * config::kMaxPeerConnectionCount;
 
 // A protobuf string must be UTF-8, but an error can quote a path of any bytes.
 std::string replace_invalid_utf8(const std::string& text) {
@@ -49,8 +51,9 @@ class ReplaceableVerifier final : public identity::SignatureVerifier {
 // Also the service's Network: it sends each monitor the status. Only a server then gets the connection.
 class NodeProcess final : private transport::Network, private config::ClusterOwner {
  public:
-  explicit NodeProcess(config::NodeConfig config)
+  NodeProcess(config::NodeConfig config, NodeFileLoader load_file)
       : config_(std::move(config)),
+        load_file_(load_file),
         threads_(config_.io_thread_count,
                  config_.worker_thread_count > 0 ? config_.worker_thread_count : get_available_core_count()) {}
 
@@ -60,9 +63,11 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
         {.cached_bytes = config_.memory_limit_bytes / 4, .total_bytes = config_.memory_limit_bytes / 8 * 7});
     evict_idle_buffers();
     TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config_));
-    TWINFER_ASSIGN_OR_RETURN(network_,
-                             transport::create_tls_network(loop_, threads_, credentials, config_.cluster.trust_store,
-                                                           {config_.handshake_timeout, config_.max_connection_count}));
+    TWINFER_ASSIGN_OR_RETURN(
+        network_, transport::create_tls_network(
+                      loop_, threads_, credentials, config_.cluster.trust_store,
+                      {config_.handshake_timeout, config_.max_connection_count,
+                       config_.identity.role == identity::Role::kServer ? kReservedServerConnectionCount : 0}));
     adopt_configuration(credentials);
     TWINFER_ASSIGN_OR_RETURN(service_, create_service(resources_));
     NodeHttpServer http_server(
@@ -135,6 +140,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
   Status reload_configuration() {
     TWINFER_ASSIGN_OR_RETURN(config::NodeConfig config, config::reload_node_config(config_));
     TWINFER_ASSIGN_OR_RETURN(const auto credentials, config::load_node_credentials(config));
+    TWINFER_RETURN_IF_ERROR(load_file_(config.path));
     TWINFER_RETURN_IF_ERROR(network_->replace_credentials(credentials, config.cluster.trust_store));
     config_ = std::move(config);
     adopt_configuration(credentials);
@@ -177,6 +183,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
 
   SignalWatcher signals_{{SIGTERM, SIGINT, SIGHUP}};
   config::NodeConfig config_;
+  NodeFileLoader load_file_;
   std::optional<identity::Credentials> credentials_;
   wire::NodeStatus status_;  // The fields that only a reload changes.
   ReplaceableVerifier verifier_;
@@ -193,13 +200,14 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
 
 }  // namespace
 
-Status run_node_process(const config::NodeConfig& config, const NodeServiceFactory& create_service) {
+Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_file,
+                        const NodeServiceFactory& create_service) {
   rlimit file_limit{};
   getrlimit(RLIMIT_NOFILE, &file_limit);
   file_limit.rlim_cur = file_limit.rlim_max;
   setrlimit(RLIMIT_NOFILE, &file_limit);
   start_structured_log(config.identity);
-  TWINFER_RETURN_IF_ERROR(NodeProcess(config).run_service(create_service));
+  TWINFER_RETURN_IF_ERROR(NodeProcess(config, load_file).run_service(create_service));
   spdlog::info("stopped");
   return {};
 }

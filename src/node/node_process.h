@@ -51,8 +51,11 @@ class NodeService {
 };
 
 using NodeServiceFactory = std::function<Result<std::unique_ptr<NodeService>>(const NodeResources&)>;
+using NodeFileLoader = Result<config::NodeConfig> (*)(const std::filesystem::path&);
 
-// Runs the node on the calling thread until it has drained.
-Status run_node_process(const config::NodeConfig& config, const NodeServiceFactory& create_service);
+// Runs the node on the calling thread until it has drained. A reload is refused if `load_file` fails, since the node
+// would not restart with those files.
+Status run_node_process(const config::NodeConfig& config, NodeFileLoader load_file,
+                        const NodeServiceFactory& create_service);
 
 }  // namespace twinfer::node
