@@ -75,6 +75,23 @@ def test_usage_is_counted_per_hospital_and_model_and_survives_restarts(start_clu
         assert read_usage(cluster, *archive_flags, check=False) == expected
 
 
+def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model, scans):
+    with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        for pair in (0, 1):
+            cluster.stop_nodes(get_server_names(pair), signal.SIGTERM)
+            infer_scans(cluster, scans, "hospital1")
+            cluster.restart_nodes(get_server_names(pair))
+        expected = read_usage(cluster, key="attempt_count")
+        assert expected["hospital1", "linear"] >= 2 * len(scans)
+        for name in ("pair0-party0", "pair1-party1"):
+            cluster.kill_node(name)
+            for path in cluster.get_node_directory(name).glob("data/usage.sqlite*"):
+                path.unlink()
+            cluster.restart_node(name)
+        assert read_usage(cluster, key="attempt_count") == expected
+
+
 def test_a_request_that_two_pairs_evaluate_counts_once(start_cluster, run_twinfer, scans, tmp_path):
     model = compile_deep_model(run_twinfer, tmp_path, "deep", 16)
     with start_cluster(pairs=2, dealers=2, round_trip_ms=40, gateways=1, gateway_set="canary_fraction=0") as cluster:

@@ -23,6 +23,8 @@ struct NodeQuery {
   bool is_draining = false;
   Result<wire::NodeStatus> status = wire::NodeStatus();
   BuildDifference difference;
+  std::vector<std::string> missing_versions;  // Those of which only other servers have a share.
+  bool lacks_active_version = false;          // One of those is active at another server.
 };
 
 std::vector<NodeQuery> list_nodes(const config::ClusterConfig& cluster) {
@@ -80,6 +82,33 @@ void find_build_differences(const config::ClusterConfig& cluster, std::vector<No
   }
 }
 
+// A server that cannot reach the others does not know what it lacks. Those of release 0.1.0 list no versions.
+void find_missing_versions(std::vector<NodeQuery>& nodes) {
+  const auto lists_versions = [](const NodeQuery& node) {
+    return node.endpoint.identity.role == Role::kServer && node.status.is_ok() && node.status->has_evaluation();
+  };
+  std::map<std::string, bool> is_active_by_version;
+  for (const NodeQuery& node : nodes) {
+    if (lists_versions(node)) {
+      const auto& inactive_versions = node.status->inactive_versions();
+      for (const auto& [version, digest] : node.status->plan_digests()) {
+        is_active_by_version[version] |= std::count(inactive_versions.begin(), inactive_versions.end(), version) == 0;
+      }
+    }
+  }
+  for (NodeQuery& node : nodes) {
+    if (!lists_versions(node)) {
+      continue;
+    }
+    for (const auto& [version, is_active] : is_active_by_version) {
+      if (!node.status->plan_digests().contains(version)) {
+        node.missing_versions.push_back(version);
+        node.lacks_active_version |= is_active;
+      }
+    }
+  }
+}
+
 // Five times the loss that a pair is designed for, as in the alert TwinferLinkLossy.
 constexpr double kMaxLossFraction = 5e-4;
 
@@ -109,6 +138,9 @@ std::string describe_state(const NodeQuery& node, const config::ClusterConfig& c
   if (is_ready(node) && !node.status->unservable_model_names().empty()) {
     state +=
         fmt::format("; lacks the share or the supply for {}", fmt::join(node.status->unservable_model_names(), ", "));
+  }
+  if (!node.missing_versions.empty()) {
+    state += fmt::format("; lacks the share of version {}", fmt::join(node.missing_versions, ", "));
   }
   if (!node.status->pair_update_error().empty()) {
     state += "; forwards no pair update: " + node.status->pair_update_error();
@@ -195,12 +227,17 @@ Status check_serving_pairs(const StatusOptions& options, const config::ClusterCo
                       excluded_name);
   }
   const auto is_serving = [&](const NodeQuery& node) {
-    return is_ready(node) && node.status->unservable_model_names().empty() &&
+    return is_ready(node) && !node.lacks_active_version && node.status->unservable_model_names().empty() &&
            node.status->unserved_model_names().empty() && node.endpoint.identity.name != excluded_name;
   };
   size_t serving_count = 0;
   for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
-    serving_count += is_serving(nodes[2 * pair_index]) && is_serving(nodes[2 * pair_index + 1]) ? 1 : 0;
+    const NodeQuery& leader = nodes[2 * pair_index];
+    // Release 0.1.0 names no models, so only a bundle shows that its pair serves one.
+    serving_count += is_serving(leader) && is_serving(nodes[2 * pair_index + 1]) &&
+                             (leader.status->has_evaluation() || leader.status->pool_bundle_count() > 0)
+                         ? 1
+                         : 0;
   }
   if (serving_count < *options.min_serving_pair_count) {
     return make_error(ErrorCode::kUnavailable, "{} pairs serve every active model{}, expected at least {}",
@@ -215,6 +252,7 @@ Status run_status(const StatusOptions& options) {
   std::vector<NodeQuery> nodes = list_nodes(cluster);
   TWINFER_ASSIGN_OR_RETURN(const Json gateways, query_fleet(options, cluster, nodes));
   find_build_differences(cluster, nodes);
+  find_missing_versions(nodes);
   std::vector<std::string> differing_names;
   Json descriptions = Json::array();
   size_t unready_count = 0;
@@ -244,6 +282,11 @@ Status run_status(const StatusOptions& options) {
   if (unready_count > 0) {
     return make_error(ErrorCode::kUnavailable, "{} of {} nodes are not ready", unready_count, nodes.size());
   }
+  const auto lacks_share = [](const NodeQuery& node) { return !node.is_draining && !node.missing_versions.empty(); };
+  if (const auto server_count = std::ranges::count_if(nodes, lacks_share); server_count > 0) {
+    return make_error(ErrorCode::kUnavailable, "{} servers lack the share of a version that other servers have",
+                      server_count);
+  }
   return {};
 }
 
@@ -263,7 +306,7 @@ void add_status_command(CLI::App& parent) {
                   "Do not count this server's pair, as before its restart")
       ->needs(minimum);
   command.footer(
-      "The exit code is 1 if a node is neither ready nor draining, or if its build is faulty.\n\n"
+      "The exit code is 1 if a node is neither ready nor draining, lacks a share, or has a faulty build.\n\n"
       "Example:\n  twinfer status --cluster cluster.toml --certificate monitor.crt --private-key monitor.key");
   set_action(command, [options] { return run_status(*options); });
 }

@@ -74,7 +74,8 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
-      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party),
+      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+                      config_.node.cluster.pairs.at(config_.location.pair_index).id),
       client_service_(
           context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
@@ -190,6 +191,9 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
   status.set_failed_check_count(failed_checks_.get_failure_count());
   for (const auto& [version_id, served] : catalog_.get_versions()) {
     (*status.mutable_plan_digests())[version_id.to_hex()] = wire::format_digest(served->plan->digest);
+    if (!catalog_.is_active(*served)) {
+      status.add_inactive_versions(version_id.to_hex());
+    }
   }
 }
 

@@ -5,12 +5,12 @@
 namespace twinfer::server {
 
 UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, std::shared_ptr<usage::CounterStore> store,
-                             Party party)
+                             Party party, uint32_t pair_id)
     : loop_(loop),
       executor_(executor),
       store_(std::move(store)),
-      attempt_counters_(party == Party::kLeader ? wire::UsageCounter::SOURCE_PARTY0
-                                                : wire::UsageCounter::SOURCE_PARTY1) {}
+      attempt_counters_(party == Party::kLeader ? wire::UsageCounter::SOURCE_PARTY0 : wire::UsageCounter::SOURCE_PARTY1,
+                        pair_id) {}
 
 UsageRecorder::~UsageRecorder() {
   if (const Status status = store_ ? store_->merge_counters(list_unwritten_counters()) : Status(); !status.is_ok()) {

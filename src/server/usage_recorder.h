@@ -14,7 +14,8 @@ class UsageRecorder {
   static constexpr size_t kMaxUnwrittenCounterCount = 1024;
 
   // Tasks on `executor` block on `store`. Without a store, as in simulations, the counters are checked and discarded.
-  UsageRecorder(EventLoop& loop, Executor& executor, std::shared_ptr<usage::CounterStore> store, Party party);
+  UsageRecorder(EventLoop& loop, Executor& executor, std::shared_ptr<usage::CounterStore> store, Party party,
+                uint32_t pair_id);
   // Blocks for a last write.
   ~UsageRecorder();
 

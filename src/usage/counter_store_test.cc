@@ -67,5 +67,13 @@ TEST_F(CounterStoreTest, AHospitalAtItsLimitStillRaisesItsCountersAndAffectsNoOt
   EXPECT_EQ(read_totals().at(other_key).request_count, 1);
 }
 
+TEST_F(CounterStoreTest, AttemptsCountOnceIfOnlyOneServerNamesItsPair) {
+  LocalCounters leader(UsageCounter::SOURCE_PARTY0, 7);
+  LocalCounters follower(UsageCounter::SOURCE_PARTY1);
+  ASSERT_TRUE(
+      open_store()->merge_counters({increment_counter(leader, key_), increment_counter(follower, key_)}).is_ok());
+  EXPECT_EQ(read_totals().at(key_).attempt_count, 1);
+}
+
 }  // namespace
 }  // namespace twinfer::usage

@@ -1,8 +1,21 @@
 #include "usage/counters.h"
 
+#include <cstring>
+#include <set>
+
 #include "identity/identity.h"
 
 namespace twinfer::usage {
+namespace {
+
+// The ids of a server of release 0.2.0 are random throughout.
+std::optional<uint32_t> read_pair_id(const wire::UsageCounter& counter) {
+  uint64_t prefix = 0;
+  std::memcpy(&prefix, counter.id().data(), sizeof(prefix));
+  return prefix <= UINT32_MAX ? std::optional<uint32_t>(prefix) : std::nullopt;
+}
+
+}  // namespace
 
 uint32_t get_current_day() {
   return static_cast<uint32_t>(std::chrono::system_clock::now().time_since_epoch() / std::chrono::days(1));
@@ -23,6 +36,9 @@ const wire::UsageCounter& LocalCounters::increment_counter(const Key& key, Attem
   wire::UsageCounter& counter = entry->second;
   if (is_new) {
     std::erase_if(counters_, [&](const auto& other) { return other.first.day + kRetainedDayCount < key.day; });
+    if (pair_id_) {
+      std::memcpy(attempt_id.bytes.data(), &*pair_id_, sizeof(*pair_id_));
+    }
     counter.set_id(attempt_id.to_bytes());
     counter.set_day(key.day);
     counter.set_hospital_name(key.hospital_name);
@@ -51,14 +67,24 @@ std::vector<wire::UsageCounter> CounterSet::list_counters() const {
 }
 
 std::map<Key, Total> CounterSet::compute_totals() const {
-  std::map<Key, std::array<uint64_t, wire::UsageCounter::Source_ARRAYSIZE>> sums;
+  // One counter of an unknown pair may count the same attempts as any other, so all pairs then count as one.
+  std::set<Key> keys_with_unknown_pair;
   for (const auto& [key, counter] : counters_) {
-    sums[std::get<Key>(key)].at(counter.source()) += counter.count();
+    if (counter.source() != wire::UsageCounter::SOURCE_CLIENT && !read_pair_id(counter)) {
+      keys_with_unknown_pair.insert(std::get<Key>(key));
+    }
+  }
+  std::map<std::pair<Key, std::optional<uint32_t>>, std::array<uint64_t, wire::UsageCounter::Source_ARRAYSIZE>> sums;
+  for (const auto& [counter_key, counter] : counters_) {
+    const Key& key = std::get<Key>(counter_key);
+    sums[{key, keys_with_unknown_pair.contains(key) ? std::nullopt : read_pair_id(counter)}].at(counter.source()) +=
+        counter.count();
   }
   std::map<Key, Total> totals;
-  for (const auto& [key, sum] : sums) {
-    totals[key] = {sum[wire::UsageCounter::SOURCE_CLIENT],
-                   std::max(sum[wire::UsageCounter::SOURCE_PARTY0], sum[wire::UsageCounter::SOURCE_PARTY1])};
+  for (const auto& [key_and_pair, sum] : sums) {
+    Total& total = totals[key_and_pair.first];
+    total.request_count += sum[wire::UsageCounter::SOURCE_CLIENT];
+    total.attempt_count += std::max(sum[wire::UsageCounter::SOURCE_PARTY0], sum[wire::UsageCounter::SOURCE_PARTY1]);
   }
   return totals;
 }

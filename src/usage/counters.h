@@ -4,6 +4,7 @@
 
 #include <chrono>
 #include <map>
+#include <optional>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -33,20 +34,23 @@ struct Key {
 // The counters that one process increments.
 class LocalCounters {
  public:
-  explicit LocalCounters(wire::UsageCounter::Source source) : source_(source) {}
+  // A server passes the id of its pair.
+  explicit LocalCounters(wire::UsageCounter::Source source, std::optional<uint32_t> pair_id = std::nullopt)
+      : source_(source), pair_id_(pair_id) {}
 
-  // A new counter takes `attempt_id` as its id.
+  // A new counter takes `attempt_id` as its id. A pair's id, as a 64-bit number, replaces the first half of it.
   const wire::UsageCounter& increment_counter(const Key& key, AttemptId attempt_id);
   const std::map<Key, wire::UsageCounter>& get_counters() const { return counters_; }
 
  private:
   wire::UsageCounter::Source source_;
+  std::optional<uint64_t> pair_id_;
   std::map<Key, wire::UsageCounter> counters_;
 };
 
 struct Total {
   uint64_t request_count = 0;
-  uint64_t attempt_count = 0;  // The higher of the two parties' counts.
+  uint64_t attempt_count = 0;  // The sum over the pairs of the higher of the two parties' counts.
 };
 
 // The highest copy of each counter.
