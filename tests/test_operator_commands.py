@@ -1,17 +1,24 @@
 """The commands `certificate`, `config check`, `status`, `ledger export` and `plan`."""
 
+import concurrent.futures
+import contextlib
 import json
 import os
 import re
+import shutil
 import signal
+import socket
 import sqlite3
+import ssl
 import subprocess
 import sys
 import time
 import tomllib
 
 import pytest
-from conftest import REPOSITORY, fetch_text, parse_logits, wait_until
+from conftest import REPOSITORY, fetch_text, parse_logits, reserve_address, wait_until
+from harness.cluster import get_server_names
+from harness.faults.bad_clients import encode_field, encode_message
 from onnx import TensorProto, helper
 from PIL import Image
 from small_models import compile_graph, compile_linear_model, write_scans
@@ -68,6 +75,37 @@ def test_an_existing_rsa_hierarchy_issues_certificates_and_its_intermediate_can_
 
     replace_text(fleet / "cluster.toml", 'roles = ["server"]', 'roles = ["server"]\nrevoked_serial_numbers = ["a:1b"]')
     assert "revokes certificate 0A1B" in run_twinfer(*check, check=False).stderr
+
+
+def test_a_listed_intermediate_ca_is_revoked_although_the_chain_omits_it(fleet, run_twinfer):
+    root = "-CA authorities/operator0.crt -CAkey authorities/operator0.key"
+    run_openssl(f"req -x509 -newkey ed25519 -noenc -subj /CN=issuer {root} -set_serial 7 -keyout sub.key -out sub.crt")
+    run_openssl(f"x509 -req -in {NODE}.csr -CA sub.crt -CAkey sub.key -out {NODE}.crt")
+    certificates = [(fleet / name).read_text() for name in ("authorities/operator0.crt", "sub.crt")]
+    replace_text(fleet / "cluster.toml", *certificates)
+    check = ["config", "check", "server", f"{NODE}.toml"]
+    run_twinfer(*check)
+    replace_text(fleet / "cluster.toml", 'roles = ["server"]', 'roles = ["server"]\nrevoked_serial_numbers = ["7"]')
+    assert "revokes certificate 07" in run_twinfer(*check, check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("key", "is_usable"),
+    [
+        ("rsa:2048", True),
+        ("ed25519", True),
+        ("P-384", True),
+        ("P-521", True),
+        ("P-224", False),
+        ("brainpoolP256r1", False),
+    ],
+)
+def test_config_check_refuses_a_key_that_tls_cannot_use(fleet, run_twinfer, key, is_usable):
+    algorithm = f"ec -pkeyopt ec_paramgen_curve:{key}" if "P" in key else key
+    run_openssl(f"req -newkey {algorithm} -noenc -subj /OU=server/CN=pair0-party0 -keyout {NODE}.key -out {NODE}.csr")
+    run_twinfer("certificate", "issue", f"{NODE}.csr", *SUBJECT, *AUTHORITY, "--output", f"{NODE}.crt")
+    result = run_twinfer("config", "check", "server", f"{NODE}.toml", check=is_usable)
+    assert is_usable or "TLS 1.3 cannot use the credentials" in result.stderr
 
 
 def test_openssl_can_sign_a_request(fleet, run_twinfer):
@@ -161,6 +199,80 @@ def test_the_audit_fails_if_an_export_lacks_the_other_operators_records(start_cl
     exports = sorted(tmp_path.glob("*.export"))
     assert "18 of 21 records are in only one source" in run_twinfer("audit", *exports, check=False).stderr
     run_twinfer("audit", *exports, "--max-unmatched-fraction", 0.9)
+
+    copy = tmp_path / "copy"
+    run_twinfer("ledger", "export", exports[1], "--output", copy)
+    assert "21 of 21 records are in only one source" in run_twinfer("audit", exports[1], copy, check=False).stderr
+    assert "18 of 21 records are in only one source" in run_twinfer("audit", *exports, copy, check=False).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not show where its ledger ended")
+def test_the_audit_fails_if_an_export_of_a_stopped_server_lacks_one_record(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 10)
+    exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        run_twinfer("infer", *[scans] * 11, "--cluster", cluster.file, "--model", "linear")
+    for party, path in enumerate(exports):
+        run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)
+    with sqlite3.connect(exports[1]) as database:
+        database.execute("DELETE FROM bundle_uses WHERE id = (SELECT min(id) FROM bundle_uses)")
+    assert run_twinfer("audit", *exports, check=False).returncode == 1
+
+
+def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_cluster, run_twinfer, tmp_path):
+    names = get_server_names(1)
+    with start_cluster(dealers=2, pairs=2, round_trip_ms=0) as cluster, reserve_address() as closed_address:
+        status = ["status", "--cluster", cluster.file]
+        guard = [*status, "--min-serving-pairs", 1, "--without-server", "pair0-party0"]
+        for party, name in enumerate(names):
+            cluster.add_address_overrides(name, {f"pair0-party{party}": closed_address})
+        model = compile_linear_model(run_twinfer, tmp_path, "linear")
+        for flags, expected_error in (([], ""), (["--activate"], "0 pairs serve every active model")):
+            output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--json", *flags).stdout
+            wait_until(lambda: run_twinfer(*guard, check=False).returncode == 0)
+            run_twinfer(*status)
+            cluster.stop_nodes(names, signal.SIGTERM)
+            for name in names:
+                shutil.rmtree(cluster.get_node_directory(name) / "data")
+            cluster.restart_nodes(names)
+            wait_until(lambda: "2 servers lack the share" in run_twinfer(*status, check=False).stderr)
+            result = run_twinfer(*guard, check=not expected_error)
+            assert expected_error in result.stderr
+            assert result.stdout.count(f"lacks the share of version {json.loads(output)['model_version']}") == 2
+
+
+def test_status_counts_a_pair_of_the_first_release_if_it_has_a_bundle(start_cluster, run_twinfer):
+    """Each mock answers as a server of release 0.1.0: with client protocol 5, and no field about models."""
+
+    def answer_monitor(name, listener, bundle_count):
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(*(cluster.directory / f"credentials/{name}.{suffix}" for suffix in ("crt", "key")))
+        context.set_alpn_protocols(["twinfer/5"])
+        with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
+            connection.sendall(b"\1" + encode_message(encode_field(1, 1) + encode_field(10, bundle_count)))
+            connection.recv(1)
+
+    with start_cluster(round_trip_ms=0) as cluster, contextlib.ExitStack() as stack:
+        listeners = {name: stack.enter_context(socket.create_server(("127.0.0.1", 0))) for name in get_server_names(0)}
+        (pair,) = tomllib.loads(cluster.file.read_text())["pairs"]
+        for party, listener in enumerate(listeners.values()):
+            listener.settimeout(30)
+            replace_text(cluster.file, pair[f"party{party}"]["address"], f"127.0.0.1:{listener.getsockname()[1]}")
+        for bundle_count, expected_exit_code in ((0, 1), (3, 0)):
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                for name, listener in listeners.items():
+                    executor.submit(answer_monitor, name, listener, bundle_count)
+                result = run_twinfer("status", "--cluster", cluster.file, "--min-serving-pairs", 1, check=False)
+            assert (result.returncode, result.stdout.count("ready")) == (expected_exit_code, 2)
+
+
+def test_a_pair_serves_with_a_connection_limit_below_the_size_of_its_link(start_cluster, run_twinfer, tmp_path):
+    model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1)
+    with start_cluster(round_trip_ms=0, server_set="max_connection_count=16") as cluster:
+        cluster.publish_model(model)
+        output = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--json").stdout
+    assert parse_logits(output) == parse_logits(run_twinfer("reference", model, scans, "--json").stdout)
 
 
 def test_status_shows_the_mode_and_the_failed_checks_and_open_pages_name_no_hospital(start_cluster, run_twinfer):

@@ -63,7 +63,7 @@ Status run_audit(const AuditOptions& options) {
                               options.max_unmatched_fraction * static_cast<double>(record_count)) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "{} of {} records are in only one source, above --max-unmatched-fraction {}; an operator's "
-                      "export is incomplete or old",
+                      "export is missing, incomplete or old",
                       report.unmatched_record_count, record_count, options.max_unmatched_fraction);
   }
   return {};

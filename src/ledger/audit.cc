@@ -40,14 +40,17 @@ Status merge_source(SqliteDatabase& database, const std::filesystem::path& path,
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t version, is_ledger ? read_ledger_version(database, "ledger")
                                                              : read_format_version(database, "ledger", kExportFormat));
+  // A server records only its own seeds. The party is NULL for a source without seeds, or with those of both parties.
+  const char* party_query =
+      version >= 2 ? "SELECT min(party) FROM ledger.seed_uses HAVING min(party) = max(party)" : "NULL";
   std::string script = "BEGIN;";
   for (const UseTable& table : kTables) {
     if (version >= table.first_format_version) {
       // Without the WHERE clause, SQLite parses ON as part of a join.
       script += fmt::format(
-          "INSERT INTO temp.{} SELECT *, 1 FROM ({}) WHERE true ON CONFLICT DO UPDATE SET source_count = source_count "
-          "+ 1;",
-          table.name,
+          "INSERT INTO temp.{} SELECT *, 1, ({}) FROM ({}) WHERE true ON CONFLICT DO UPDATE SET "
+          "source_count = source_count + coalesce(first_party != excluded.first_party, 1);",
+          table.name, party_query,
           is_ledger ? std::string(table.ledger_query)
                     : fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name));
     }
@@ -64,8 +67,9 @@ Result<SqliteDatabase> merge_sources(const std::vector<std::filesystem::path>& s
   // Attached files inherit the read-only flag, and temporary tables stay writable.
   TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, SqliteDatabase::open_file(":memory:", SQLITE_OPEN_READONLY));
   for (const UseTable& table : kTables) {
-    TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
-        "CREATE TEMP TABLE {0} ({1}, source_count, PRIMARY KEY ({1})) WITHOUT ROWID", table.name, table.columns)));
+    TWINFER_RETURN_IF_ERROR(database.run_script(
+        fmt::format("CREATE TEMP TABLE {0} ({1}, source_count, first_party, PRIMARY KEY ({1})) WITHOUT ROWID",
+                    table.name, table.columns)));
   }
   for (const std::filesystem::path& source : sources) {
     std::error_code ignored;  // Attaching reports the failure.
@@ -93,6 +97,9 @@ Result<AuditReport> count_uses(SqliteDatabase& database) {
 }
 
 Status write_export(SqliteDatabase& database, const std::filesystem::path& path) {
+  for (const UseTable& table : kTables) {
+    TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format("ALTER TABLE temp.{} DROP first_party", table.name)));
+  }
   TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
       "PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, kExportFormat.version)));
   TWINFER_RETURN_IF_ERROR(database.copy_to_file("temp", path));

@@ -17,7 +17,7 @@ struct AuditReport {
   uint64_t reused_weight_mask_count = 0;  // Weight masks with more than one recorded opening.
   uint64_t refused_reuse_count = 0;       // Second uses that a ledger refused, so that nothing was sent for them.
   uint64_t repeated_seed_count = 0;       // Seeds with more than one use, whatever the ids of their bundles or masks.
-  // The bundle uses and mask openings that only one source holds.
+  // The bundle uses and mask openings that only one source holds. Sources of the same party count as one.
   uint64_t unmatched_record_count = 0;
 
   bool operator==(const AuditReport&) const = default;
