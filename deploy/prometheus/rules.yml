@@ -28,6 +28,10 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
+      - alert: TwinferNodeRestarting
+        expr: changes(process_start_time_seconds{job="twinfer"}[10m]) > 2
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has restarted {{ $value }} times in 10 minutes"}
       - alert: TwinferNodeNotReady
         expr: twinfer_ready == 0 unless twinfer_draining == 1
         for: 1m
@@ -144,7 +148,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses scans: {{ $labels.outcome }}"}
       - alert: TwinferGatewayRequestsFail
-        expr: sum without (priority, status) (increase(twinfer_gateway_ended_requests_total{status="failed"}[15m])) > 0
+        # increase() misses the requests that failed before a restarted gateway's first scrape.
+        expr: >
+          sum without (priority, status) (increase(twinfer_gateway_ended_requests_total{status="failed"}[15m])) > 0
+          or sum without (priority, status) (twinfer_gateway_ended_requests_total{status="failed"}) > 0
+          and time() - process_start_time_seconds < 15 * 60
         labels: {severity: warning}
         annotations: {summary: "Scans that {{ $labels.instance }} had accepted have failed"}
       - alert: TwinferSpoolFails

@@ -201,6 +201,31 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "Ledger syncs of a exceed 250 ms"}
 
+  - name: repeated restarts alert, and a single one does not
+    interval: 10s
+    input_series:
+      - {series: 'process_start_time_seconds{instance="a", job="twinfer"}', values: '0x5 60x5 120x5 180x5'}
+      - {series: 'process_start_time_seconds{instance="b", job="twinfer"}', values: '0x5 60x17'}
+    alert_rule_test:
+      - alertname: TwinferNodeRestarting
+        eval_time: 200s
+        exp_alerts:
+          - exp_labels: {instance: a, job: twinfer, severity: warning}
+            exp_annotations: {summary: "a has restarted 3 times in 10 minutes"}
+
+  - name: requests that fail before a gateway's first scrape alert for 15 minutes
+    interval: 10s
+    input_series:
+      - {series: 'process_start_time_seconds{instance="a"}', values: '0x100'}
+      - {series: 'twinfer_gateway_ended_requests_total{instance="a", priority="live", status="failed"}', values: '5x100'}
+    alert_rule_test:
+      - alertname: TwinferGatewayRequestsFail
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "Scans that a had accepted have failed"}
+      - {alertname: TwinferGatewayRequestsFail, eval_time: 16m}
+
   - name: sessions and CPU
     interval: 10s
     input_series:
