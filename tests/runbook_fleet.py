@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import tomllib
 
 from conftest import REPOSITORY, reserve_address, wait_until
 
@@ -114,6 +115,9 @@ class Fleet:
     def sign_pairs(self):
         for organisation in ("operator0", "operator1"):
             self.edit_cluster_file("Sign the pairs", organisation)
+
+    def read_serial_number(self):
+        return tomllib.loads(self.cluster_file.read_text())["pair_update"]["serial_number"]
 
     def install_binary(self, machine, binary):
         self.binaries[machine] = self.root / machine / "twinfer"

@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -26,7 +27,7 @@ UPDATE_SECTIONS = {
     "Activate a version",
     "Retire the previous version",
 }
-UPDATE_SECTIONS |= {"Sign the pairs", "Upgrade a server"}
+UPDATE_SECTIONS |= {"Sign the pairs", "Upgrade a server", "Abandon an upgrade"}
 
 
 @pytest.fixture
@@ -327,18 +328,18 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
         output = run_twinfer("infer", clients.scans, "--model", "linear", "--json", *first_file_flags).stdout
         assert parse_logits(output) == clients.expected_logits
 
-    def wait_for_gateway(serial_number):
+    def wait_for_gateway():
         expected = {"hospital": "clinic", "name": "ward", "software_version": run_twinfer("--version").stdout.strip()}
-        expected |= {"pairs_serial_number": serial_number, "pair_update_error": ""}
+        expected |= {"pairs_serial_number": fleet.read_serial_number(), "pair_update_error": ""}
         wait_until(lambda: clients.query_gateways() == [expected])
 
     with clients.load_gateway() as wait_for_results:
-        wait_for_gateway(1)
+        wait_for_gateway()
         fleet.add_pair(1)
         fleet.sign_pairs()
         fleet.apply_cluster_file(old_names)
         fleet.start_nodes(*new_names)
-        wait_for_gateway(2)
+        wait_for_gateway()
         wait_until(lambda: clients.query_nodes()["pair1-party0"]["pool_bundle_count"] > 0)
         fleet.run_section("Drain a pair", "editor", PAIR_ID="0")
         fleet.apply_cluster_file(old_names)
@@ -349,7 +350,7 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
         fleet.delete_tables("pair0-")
         fleet.sign_pairs()
         fleet.apply_cluster_file(new_names)
-        wait_for_gateway(3)
+        wait_for_gateway()
     fleet.run_section("Restart a node", "ward")
     assert clients.classify_scan()["logits_fixed_point"] == clients.expected_logits[0]
     infer_with_first_file()
@@ -362,7 +363,7 @@ def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_an
 ):
     server_names = ["pair0-party0", "pair0-party1"]
     fleet.sign_pairs()
-    first_text = fleet.cluster_file.read_text()
+    first_text, first_number = fleet.cluster_file.read_text(), fleet.read_serial_number()
     fleet.start_nodes(*server_names, "ward")
     clients = Clients(fleet, run_twinfer, tmp_path)
 
@@ -377,18 +378,22 @@ def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_an
 
     fleet.add_pair(1)
     fleet.edit_cluster_file("Sign the pairs", "operator1")
-    apply_and_expect(1)
+    apply_and_expect(first_number)
     assert "the signature of operator0 is missing" in clients.query_nodes(check=False)["pair0-party0"]["state"]
     fleet.edit_cluster_file("Sign the pairs", "operator0")
-    apply_and_expect(2)
+    second_number = fleet.read_serial_number()
+    assert second_number > first_number
+    apply_and_expect(second_number)
 
     fleet.cluster_file.write_text(first_text)
-    apply_and_expect(2)
+    apply_and_expect(second_number)
 
     cluster_id = re.search('cluster_id = "(.*)"', first_text)[1]
-    edit_file(fleet.cluster_file, f'{cluster_id}"\nserial_number = 1', 'staging"\nserial_number = 7')
+    edit_file(
+        fleet.cluster_file, f'{cluster_id}"\nserial_number = .*', f'staging"\nserial_number = {second_number + 5}'
+    )
     fleet.sign_pairs()
-    apply_and_expect(2, f"the update is for another cluster than {cluster_id}")
+    apply_and_expect(second_number, f"the update is for another cluster than {cluster_id}")
 
 
 def test_pairs_are_signed_by_a_replaced_ca_and_by_an_intermediate_ca(fleet):
@@ -465,3 +470,58 @@ def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, ru
     assert new_answer != old_answer
     assert (fleet.root / "ward/pid").read_text() == gateway_pid
     assert [gateway["name"] for gateway in wait_until(clients.query_gateways)] == ["ward"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair update never expires")
+def test_a_gateway_leaves_a_removed_pair_that_forwards_no_update(fleet, run_twinfer, tmp_path):
+    fleet.sign_pairs()
+    fleet.start_nodes("pair0-party0", "pair0-party1", "ward")
+    clients = Clients(fleet, run_twinfer, tmp_path)
+    fleet.add_pair(1)
+    fleet.delete_tables("pair0-")
+    fleet.sign_pairs()
+    fleet.start_nodes("pair1-party0", "pair1-party1")
+    scan = (clients.scans / "000.png").read_bytes()
+    assert send_http_request(fleet.variables["ward"]["ADDRESS"], "/v1/models/linear/infer", scan).status != 200
+
+
+def test_an_earlier_copy_of_the_cluster_file_repeats_no_serial_number(fleet):
+    fleet.sign_pairs()
+    first_text = fleet.cluster_file.read_text()
+    serial_numbers = []
+    for pair in (1, 2):
+        time.sleep(1)  # The resolution of a serial number.
+        fleet.cluster_file.write_text(first_text)
+        fleet.add_pair(pair)
+        fleet.sign_pairs()
+        serial_numbers.append(fleet.read_serial_number())
+    assert serial_numbers[0] < serial_numbers[1]
+
+
+def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet, run_twinfer, tmp_path):
+    name = "pair0-party0"
+    data_directory = fleet.root / name / "data/server"
+    fleet.start_nodes(name, "pair0-party1")
+    clients = Clients(fleet, run_twinfer, tmp_path)
+    fleet.stop_nodes(name)
+    (data_directory / "failed_checks").rmdir()  # Release 0.1.0 has no such directory.
+    fleet.run_section("Back up a server", name)
+    fleet.start_nodes(name)
+    clients.check_results()
+
+    fleet.run_section("Abandon an upgrade", name)
+    fleet.run_section("Restore a server", name)
+    assert list(data_directory.glob("*.sqlite*")) == []
+    fleet.start_nodes(name)
+    clients.check_results()
+    for source, expected_count in ((fleet.root / name / f"{name}-abandoned.export", 5), (data_directory, 10)):
+        assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
+
+
+def test_each_block_stops_at_its_first_failed_command_and_keeps_the_shell(tmp_path):
+    """No program is on the PATH, so every command fails."""
+    for title, block in SECTIONS.items():
+        script = "exec 3>&1; PATH=/nonexistent; command_not_found_handle() { echo $1 >&3; return 1; }\n"
+        script += re.sub("/etc/twinfer|/var/lib/twinfer", ".", block) + "echo exit code $?"
+        output = subprocess.run(["bash", "-c", script], cwd=tmp_path, capture_output=True, text=True).stdout
+        assert output.splitlines()[1:] == ["exit code 1"], title
