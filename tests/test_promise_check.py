@@ -469,6 +469,14 @@ def report_late_after_takeover(failover, scans):
         report["end_time_s"] = fault_time_s + RECOVERY_TIMEOUT_S + 0.1
 
 
+def delay_report_until_its_correction(failover, scans):
+    scan = scans[CORRECTED_INDEX]
+    scans[:] = [scan]
+    failover.gateway_fault_times_s = [fault_time_s := scan.list_acknowledgements()[0]["end_time_s"] + 0.01]
+    scan.reports.clear()
+    scan.correction.arrival_time_s = fault_time_s + RECOVERY_TIMEOUT_S + 0.1
+
+
 def confirm_during_outage(failover, scans):
     start_s = failover.database_outages[0][0]
     scans[DICOM_INDEX].list_acknowledgements()[0].update(start_time_s=start_s + 0.1, end_time_s=start_s + 0.2)
@@ -497,6 +505,7 @@ def miss_promotion_on_one_gateway(failover, scans):
     ("plant_violation", "expected_check"),
     [
         (report_late_after_takeover, "takeover"),
+        (delay_report_until_its_correction, "takeover"),
         (confirm_during_outage, "replicated_first"),
         (report_during_outage, "replicated_first"),
         (show_status_during_outage, "replicated_first"),

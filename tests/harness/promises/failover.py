@@ -17,9 +17,13 @@ MIN_LEASE_WAIT_S = 4
 
 
 def get_completion_time_s(scan: Scan) -> float:
-    """Returns when the PACS got the scan's first report or, if none is due, when a client got its first result."""
+    """Returns when the PACS got the scan's first report or, if none is due, when a client got its first result.
+
+    A correction withdraws an undelivered report, so the report is due only until the correction is first sent.
+    """
     responses = scan.reports if get_interface(scan.index) in DICOM_INTERFACES else scan.list_results()
-    return min((float(response["end_time_s"]) for response in responses), default=math.inf)
+    correction_time_s = scan.correction.arrival_time_s if scan.correction else math.inf
+    return min([correction_time_s, *(float(response["end_time_s"]) for response in responses)])
 
 
 @dataclasses.dataclass
@@ -68,7 +72,6 @@ class FailoverChecker:
             if any(each["end_time_s"] < start_s for each in scan.list_acknowledgements())
             and get_completion_time_s(scan) > start_s
             and get_interface(scan.index) != "tensor"  # Its confirmation is its result.
-            and not scan.correction
         }
 
     def compute_confirmation_delays_s(self, time_s: float) -> dict[int, float]:
