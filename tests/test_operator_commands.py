@@ -89,6 +89,14 @@ def test_a_listed_intermediate_ca_is_revoked_although_the_chain_omits_it(fleet, 
     assert "revokes certificate 07" in run_twinfer(*check, check=False).stderr
 
 
+def test_a_cluster_file_with_a_ca_and_its_issuer_is_refused(fleet, run_twinfer):
+    root = "-CA authorities/operator0.crt -CAkey authorities/operator0.key"
+    run_openssl(f"req -x509 -newkey ed25519 -noenc -subj /CN=issuer {root} -keyout sub.key -out sub.crt")
+    root_certificate = (fleet / "authorities/operator0.crt").read_text()
+    replace_text(fleet / "cluster.toml", root_certificate, (fleet / "sub.crt").read_text() + root_certificate)
+    assert "holds a CA and its issuer" in run_twinfer("config", "check", "cluster", "cluster.toml", check=False).stderr
+
+
 @pytest.mark.parametrize(
     ("key", "is_usable"),
     [

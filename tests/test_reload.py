@@ -86,6 +86,12 @@ def test_another_link_profile_needs_a_restart_of_the_servers_but_not_of_the_deal
             wait_for_increase(cluster, leader, SUCCEEDED)
 
 
+def test_a_reload_that_gives_a_server_another_partner_is_refused(cluster):
+    text = re.sub(r"pair(\d)-party1", lambda match: f"pair{1 - int(match[1])}-party1", cluster.file.read_text())
+    cluster.file.write_text(text)
+    assert "partner needs a restart" in cluster.run_command("reload", check=False).stderr
+
+
 def test_a_pair_drains_and_returns_without_a_failure(cluster, run_load, run_twinfer):
     with run_load():
         wait_for_increase(cluster, "pair1-party0", SUCCEEDED)

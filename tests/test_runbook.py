@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from conftest import edit_file, parse_logits, wait_until
 from gateway_client import create_certificate, send_http_request
-from runbook_fleet import SECTIONS, Fleet
+from runbook_fleet import SECTIONS, UNIT, Fleet
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
 ROLES = {"operator0": "server", "operator1": "server", "vendor": "vendor", "clinic": "hospital"}
@@ -176,13 +176,14 @@ def test_the_runbook_works_as_written(fleet, run_twinfer, tmp_path):
     assert "rejected the local certificate" in clients.infer_scans(check=False).stderr
 
     for party in (0, 1):
-        fleet.run_section("Export the ledgers", f"pair0-party{party}")
         for name in (f"pair0-party{party}", f"pair1-party{party}"):
-            fleet.send_file(name, f"{name}.export", f"operator{party}")
-        fleet.run_section("Merge the exports", f"operator{party}")
+            fleet.run_section("Export the ledgers", name)
+            for path in (fleet.root / name).glob("*.export"):
+                fleet.send_file(name, path.name, f"operator{party}")
+            fleet.run_section("Merge the exports", f"operator{party}")
         fleet.send_file(f"operator{party}", f"operator{party}.export", "editor")
     report = json.loads(fleet.run_section("Audit", "editor").stdout)
-    assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (20, 0)
+    assert (report["consumed_bundle_count"], report["reused_bundle_count"]) == (25, 0)
 
     assert fleet.executed_sections == set(SECTIONS) - CA_REPLACEMENT_SECTIONS - DEALER_SECTIONS - UPDATE_SECTIONS
     for line in log.read_text().splitlines():
@@ -485,6 +486,16 @@ def test_a_gateway_leaves_a_removed_pair_that_forwards_no_update(fleet, run_twin
     assert send_http_request(fleet.variables["ward"]["ADDRESS"], "/v1/models/linear/infer", scan).status != 200
 
 
+def test_usage_fails_with_a_cluster_file_that_lacks_a_signed_pair(fleet):
+    fleet.sign_pairs()
+    fleet.start_nodes("pair0-party0", "pair0-party1")
+    fleet.run_section("Report the usage", "status")
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    fleet.apply_cluster_file()
+    assert "the totals may omit pairs" in fleet.run_section("Report the usage", "status", check=False).stderr
+
+
 def test_an_earlier_copy_of_the_cluster_file_repeats_no_serial_number(fleet):
     fleet.sign_pairs()
     first_text = fleet.cluster_file.read_text()
@@ -525,3 +536,7 @@ def test_each_block_stops_at_its_first_failed_command_and_keeps_the_shell(tmp_pa
         script += re.sub("/etc/twinfer|/var/lib/twinfer", ".", block) + "echo exit code $?"
         output = subprocess.run(["bash", "-c", script], cwd=tmp_path, capture_output=True, text=True).stdout
         assert output.splitlines()[1:] == ["exit code 1"], title
+
+
+def test_the_unit_does_not_limit_the_time_of_a_start():
+    assert "\nTimeoutStartSec=infinity\n" in UNIT

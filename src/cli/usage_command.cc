@@ -111,6 +111,14 @@ Status run_usage(const UsageOptions& options) {
     return make_error(ErrorCode::kUnavailable, "{} of {} servers gave no counts, so the totals may be too low",
                       failed_server_count, servers.size());
   }
+  for (const NodeAnswer& answer : answers) {
+    if (answer.status->pairs_serial_number() > cluster.pair_update.serial_number) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the servers have pair update {} and --cluster has {}, so the totals may omit pairs; use the "
+                        "current cluster file",
+                        answer.status->pairs_serial_number(), cluster.pair_update.serial_number);
+    }
+  }
   return {};
 }
 
@@ -125,7 +133,7 @@ void add_usage_command(CLI::App& parent) {
   command.add_option("--archive", options->archive_path,
                      "A file that keeps the counts, also those of pairs that are later removed");
   command.footer(
-      "The exit code is 1 if a server gave no counts.\n\n"
+      "The exit code is 1 if a server gave no counts, or has a later list of pairs.\n\n"
       "Example:\n  twinfer usage --cluster cluster.toml --from 2027-01-01 --to 2027-01-31");
   set_action(command, [options] { return run_usage(*options); });
 }

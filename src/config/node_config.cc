@@ -52,6 +52,14 @@ std::optional<Party> find_party(const ClusterConfig& cluster, const identity::Id
   return dealer != nullptr && node.role == Role::kDealer ? std::optional(dealer->region) : std::nullopt;
 }
 
+std::optional<identity::Identity> find_partner(const ClusterConfig& cluster, const identity::Identity& node) {
+  const auto location = cluster.find_server(node.name);
+  if (!location || node.role != Role::kServer) {
+    return std::nullopt;
+  }
+  return cluster.pairs[location->pair_index].servers[1 - get_party_index(location->party)].identity;
+}
+
 // The cluster file does not list hospitals' names, so the certificate gives the organisation.
 Result<identity::Identity> identify_hospital(const NodeConfig& node, const std::string& name) {
   TWINFER_ASSIGN_OR_RETURN(const auto credentials, identity::Credentials::load_files(node.credentials));
@@ -105,6 +113,9 @@ Result<NodeConfig> reload_node_config(const NodeConfig& running) {
   }
   if (node.identity.role == Role::kServer && node.cluster.link != running.cluster.link) {
     table.report_error("cluster_file", "a change of [link] changes the models' plans, and needs a restart");
+  }
+  if (find_partner(node.cluster, node.identity) != find_partner(running.cluster, node.identity)) {
+    table.report_error("cluster_file", "a change of the server's partner needs a restart");
   }
   TWINFER_RETURN_IF_ERROR(table.get_status());
   // A gateway keeps the pairs of an update that is newer than the file.

@@ -51,6 +51,15 @@ Status verify_signature(const Certificate& signer, std::string_view record, std:
   return {};
 }
 
+// False for two certificates of one key, such as a renewed CA's.
+bool is_issuer_of(const Certificate& issuer, const Certificate& certificate) {
+  EVP_PKEY* issuer_key = X509_get0_pubkey(issuer.get());
+  const bool is_issuer = EVP_PKEY_eq(issuer_key, X509_get0_pubkey(certificate.get())) != 1 &&
+                         X509_verify(certificate.get(), issuer_key) == 1;
+  ERR_clear_error();
+  return is_issuer;
+}
+
 }  // namespace
 
 Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
@@ -83,6 +92,13 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
             EVP_PKEY_eq(key, X509_get0_pubkey(other.certificate.get())) == 1) {
           return make_error(ErrorCode::kInvalidArgument, "organisations {} and {} have the same CA key",
                             other.organisation, organisation.name);
+        }
+        if (other.organisation == organisation.name &&
+            (is_issuer_of(certificate, other.certificate) || is_issuer_of(other.certificate, certificate))) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "ca_certificate of organisation {} holds a CA and its issuer, so every other CA of that "
+                            "issuer would be trusted too; list only one of the two",
+                            organisation.name);
         }
       }
       store.authorities_.push_back(
