@@ -53,6 +53,8 @@ struct ClusterConfig {
   // Misspelt, or optional keys of a later release. Only `twinfer config check` refuses them. None resembles a
   // revocation.
   std::vector<Error> unknown_keys;
+  // The cluster file's addresses that `address_overrides` replaces, by node name.
+  std::map<std::string, Address> overridden_addresses;
 
   // Default client credentials. A local cluster has a vendor, a monitor and 40 hospitals; a shared file has none.
   std::optional<identity::CredentialFiles> vendor_credentials;
