@@ -3,9 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "gateway/dicom/character_set.h"
 #include "gateway/dicom/instance_header.h"
 #include "gateway/spool/input_codec.h"
+#include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
 
@@ -82,7 +82,7 @@ void add_findings(const model::Manifest& manifest, const model::Prediction& pred
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
   DcmDataset dataset;
   copy_study_attributes(source, dataset);
-  std::ignore = convert_to_utf8(dataset);  // Otherwise the panel marks each invalid byte.
+  std::ignore = imaging::convert_to_utf8(dataset);  // Otherwise the panel marks each invalid byte.
   std::vector<TextRow> rows;
   std::string name = absl::StrReplaceAll(imaging::get_string(dataset, DCM_PatientName), {{"^", " "}});
   if (absl::StripAsciiWhitespace(&name); !name.empty()) {

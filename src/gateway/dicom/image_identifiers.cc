@@ -2,8 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
-#include "gateway/dicom/character_set.h"
 #include "imaging/dicom/attribute_fields.h"
+#include "imaging/dicom/character_set.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -14,15 +14,8 @@ constexpr size_t kMaxIdentifierBytes = 256;
 
 imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes attributes) {
   for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
-    std::string& value = attributes.*field.member;
-    if (std::ranges::all_of(value, absl::ascii_isprint)) {
-      continue;
-    }
-    DcmDataset dataset;  // One for each value, so that an invalid name does not affect the patient ID.
-    if (dataset.putAndInsertOFStringArray(DCM_SpecificCharacterSet, attributes.character_set).good() &&
-        dataset.putAndInsertOFStringArray(field.tag, value).good() && convert_to_utf8(dataset)) {
-      value = imaging::get_string(dataset, field.tag);
-    }
+    attributes.*field.member =
+        imaging::convert_value_to_utf8(attributes.character_set, field.tag, attributes.*field.member);
   }
   return attributes;
 }

@@ -7,8 +7,8 @@
 #include <dcmtk/dcmsr/dsrsoprf.h>
 #include <fmt/ranges.h>
 
-#include "gateway/dicom/character_set.h"
 #include "gateway/result_picture.h"
+#include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
 
@@ -26,7 +26,7 @@ constexpr const char* kPrivateCodingScheme = "99TWINFER";
 void declare_utf8_in_items(DcmItem& parent) {
   DcmItem* item = nullptr;
   for (int index = 0; parent.findAndGetSequenceItem(DCM_ContentSequence, item, index).good(); ++index) {
-    if (!is_ascii(imaging::get_string(*item, DCM_TextValue))) {
+    if (!imaging::is_ascii(imaging::get_string(*item, DCM_TextValue))) {
       item->putAndInsertString(DCM_SpecificCharacterSet, "ISO_IR 192");
     }
     declare_utf8_in_items(*item);
@@ -51,7 +51,7 @@ class ContentWriter {
   }
 
   void add_text(const DSRCodedEntryValue& name, const std::string& text, Relationship relationship = RT_contains) {
-    needs_utf8_ |= !is_ascii(text);
+    needs_utf8_ |= !imaging::is_ascii(text);
     check_condition(add_item(DSRTypes::VT_Text, name, relationship).setStringValue(text, /*check=*/OFFalse));
     tree_.goUp();
   }
@@ -83,7 +83,7 @@ class ContentWriter {
 
   // The patient's name keeps the source's bytes, which every PACS can match, unless a text needs UTF-8.
   OFCondition write_content(DcmDataset& dataset) {
-    const bool lacks_utf8 = needs_utf8_ && !convert_to_utf8(dataset);
+    const bool lacks_utf8 = needs_utf8_ && !imaging::convert_to_utf8(dataset);
     check_condition(tree_.write(dataset));
     if (lacks_utf8) {
       declare_utf8_in_items(dataset);

@@ -2,9 +2,9 @@
 
 #include <dcmtk/dcmdata/dcuid.h>
 
-#include "gateway/dicom/character_set.h"
 #include "gateway/dicom/instance_header.h"
 #include "gateway/result_picture.h"
+#include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/dicom/terms.h"
 
@@ -70,7 +70,8 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   TWINFER_CHECK(dataset->findOrCreateSequenceItem(DCM_SourceImageSequence, reference).good());
   put_strings(*reference, {{DCM_ReferencedSOPClassUID, source.sop_class_uid},
                            {DCM_ReferencedSOPInstanceUID, source.sop_instance_uid}});
-  if (const std::string comments = format_comments(record); is_ascii(comments) || convert_to_utf8(*dataset)) {
+  if (const std::string comments = format_comments(record);
+      imaging::is_ascii(comments) || imaging::convert_to_utf8(*dataset)) {
     put_strings(*dataset, {{DCM_ImageComments, comments}});
   }
   write_pixels(picture, *dataset);

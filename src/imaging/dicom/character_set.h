@@ -1,10 +1,10 @@
-// Conversion of a report's patient and study attributes to UTF-8.
+// Conversion of DICOM text to UTF-8.
 #pragma once
 
 #include <dcmtk/dcmdata/dcdatset.h>
 #include <string_view>
 
-namespace twinfer::gateway {
+namespace twinfer::imaging {
 
 bool is_ascii(std::string_view text);
 
@@ -12,4 +12,7 @@ bool is_ascii(std::string_view text);
 // Only top-level values may be outside ASCII.
 bool convert_to_utf8(DcmDataset& dataset);
 
-}  // namespace twinfer::gateway
+// Returns `value` unchanged if it is not valid in `character_set`.
+std::string convert_value_to_utf8(const std::string& character_set, const DcmTagKey& tag, const std::string& value);
+
+}  // namespace twinfer::imaging

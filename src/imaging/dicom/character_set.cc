@@ -1,4 +1,4 @@
-#include "gateway/dicom/character_set.h"
+#include "imaging/dicom/character_set.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
@@ -10,7 +10,7 @@
 
 #include "imaging/dicom/dataset.h"
 
-namespace twinfer::gateway {
+namespace twinfer::imaging {
 namespace {
 
 constexpr char kEscape = '\x1b';
@@ -97,4 +97,12 @@ bool convert_to_utf8(DcmDataset& dataset) {
   return false;
 }
 
-}  // namespace twinfer::gateway
+std::string convert_value_to_utf8(const std::string& character_set, const DcmTagKey& tag, const std::string& value) {
+  DcmDataset dataset;  // One for each value, so that an invalid name does not affect the patient ID.
+  const bool is_converted = !std::ranges::all_of(value, absl::ascii_isprint) && initialize_dcmtk().is_ok() &&
+                            dataset.putAndInsertOFStringArray(DCM_SpecificCharacterSet, character_set).good() &&
+                            dataset.putAndInsertOFStringArray(tag, value).good() && convert_to_utf8(dataset);
+  return is_converted ? get_string(dataset, tag) : value;
+}
+
+}  // namespace twinfer::imaging
