@@ -14,7 +14,7 @@ constexpr const char* kMatchQuery =
     "last_error FROM (SELECT 1) AS one LEFT JOIN requests ON requests.id = ?1 "
     "LEFT JOIN exclusions ON exclusions.id = ?1 LEFT JOIN pending ON pending.request_id = ?1 "
     "LEFT JOIN reports ON reports.request_id = ?1";
-enum MatchColumn { kRecord, kExclusion, kDueTime, kHasReport, kHoldCause, kRefusalCount, kLastError };
+enum MatchColumn { kMatchRecord, kExclusion, kMatchDueTime, kMatchHasReport, kHoldCause, kRefusalCount, kLastError };
 
 template <typename Id, typename Operation>
 Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const Operation& process_batch) {
@@ -28,9 +28,9 @@ Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const 
 }
 
 FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow& row) {
-  Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kRecord].bytes);
+  Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kMatchRecord].bytes);
   FoundRequest request = {
-      .id = id, .is_damaged = !stored.is_ok(), .is_leased = row[kDueTime].integer > transaction.get_clock_us()};
+      .id = id, .is_damaged = !stored.is_ok(), .is_leased = row[kMatchDueTime].integer > transaction.get_clock_us()};
   if (stored.is_ok()) {
     stored->clear_logits_fixed_point();
     stored->clear_varint_logits();
@@ -38,7 +38,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
     const auto version = transaction.read_version(stored->version_id());
     request.model_name = version != nullptr ? version->manifest.name : "";
   }
-  if (row[kHasReport].integer != 0) {
+  if (row[kMatchHasReport].integer != 0) {
     request.report = {row[kHoldCause].integer != 0 ? std::optional(HoldCause(row[kHoldCause].integer)) : std::nullopt,
                       row[kRefusalCount].integer, row[kLastError].bytes};
   }
@@ -58,7 +58,8 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
   };
   for (size_t index = 0; index < ids.size() && !rows[index].empty(); ++index) {
     const SqlRow& row = rows[index][0];
-    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]); id.is_ok() && !row[kRecord].bytes.empty()) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]);
+        id.is_ok() && !row[kMatchRecord].bytes.empty()) {
       FoundRequest request = convert_match(transaction, *id, row);
       if (request.is_damaged || has_issuer(request.stored.origin().identifiers())) {
         result.requests.push_back(std::move(request));
