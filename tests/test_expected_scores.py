@@ -135,6 +135,26 @@ def test_other_differences_name_their_cause(pipeline, expected, check_file, crea
     assert expected in check_file(join_rows(create_rows(**pipeline))).stderr
 
 
+@pytest.mark.parametrize(
+    "preamble",
+    [
+        f"Chest model, release two, float32, on CPU, final\n{HEADER}",
+        f"{HEADER}\nname,probability,probability,probability",
+    ],
+    ids=["long_title", "units"],
+)
+def test_header_beside_other_rows_reveals_exchanged_labels(preamble, check_file, create_rows):
+    text = join_rows(create_rows(), preamble.replace("normal,bacterial", "bacterial,normal"))
+    assert "which match bacterial,normal,viral" in check_file(text).stderr
+
+
+def test_image_name_may_be_a_number(check_file, create_rows, scans, tmp_path):
+    rows = [
+        [shutil.copy(scans[index], tmp_path / f"{index:08}").name, *row[1:]] for index, row in enumerate(create_rows())
+    ]
+    assert "Matches --expected-scores on 12 images" in check_file(join_rows(rows)).stdout
+
+
 def test_one_wrong_score_fails(check_file, create_rows):
     rows = create_rows()
     rows[7][2] = f"{float(rows[7][2]) + 0.02:.6f}"

@@ -317,3 +317,39 @@ def test_pytorch_exporters(uses_dynamo, compile_model, compute_logits, unseen_sc
     torch.onnx.export(network.eval(), (torch.rand(2, 3, SIZE, SIZE),), path, dynamo=uses_dynamo, **options)
     compile_model(path)
     assert abs(compute_logits(unseen_scans, "scores") - compute_float_logits(path, unseen_scans)).max() <= TOLERANCE
+
+
+def test_labels_follow_the_scores_and_not_their_logits(compile_model, compute_logits, unseen_scans, tmp_path):
+    builder = GraphBuilder()
+    stem = builder.add_stem()
+    logits = builder.add_classifier(stem)
+    scores = [builder.add_node("Sigmoid", builder.add_classifier(stem)), builder.add_node("Softmax", logits)]
+    path = builder.save_model(tmp_path / "model.onnx", logits, *scores)
+    report = compile_model(path, "--labels", "a,b,c,d,e,f", activation=None).stdout
+    expected = compute_float_logits(path, unseen_scans)[:, 3:]
+    assert abs(compute_logits(unseen_scans, "scores") - expected).max() <= TOLERANCE
+    assert f"Output '{scores[1]}' has the labels d,e,f." in report
+
+
+def test_long_names_compile(assert_scores, tmp_path):
+    builder = GraphBuilder()
+    builder.add_classifier(builder.add_stem())
+    builder.nodes[0].name = builder.nodes[-1].output[0] = name = "層" * 200
+    assert_scores(builder.save_model(tmp_path / "model.onnx", name))
+
+
+def test_concatenation_of_300_tensors_compiles(assert_scores, tmp_path):
+    builder = GraphBuilder()
+    parts = [builder.add_node("Relu", builder.add_convolution("image", 1, 1, 8, 8, strides=[8, 8])) for _ in range(3)]
+    output = builder.add_classifier(builder.add_node("Concat", *parts * 100, axis=1), 300)
+    assert_scores(builder.save_model(tmp_path / "model.onnx", output))
+
+
+@pytest.mark.parametrize("labels", ['["a", "b", "c"]', "['a', 'b', 'c']", "[a,b,c]"])
+def test_labels_as_a_list_literal_are_refused(labels, get_refusal, tmp_path):
+    builder = GraphBuilder()
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_stem()))
+    model = onnx.load(path)
+    onnx.helper.set_model_props(model, {"twinfer.labels": labels})
+    onnx.save(model, path)
+    assert "without brackets and quotes" in get_refusal(path)

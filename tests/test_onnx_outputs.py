@@ -224,6 +224,15 @@ def clip_scores(builder, logits):
     return apply_constant(builder, "Min", builder.add_node("Sigmoid", logits), 0.9)
 
 
+def saturate_rare_class(builder, logits):
+    scaled = apply_constant(builder, "Div", builder.add_node("Sigmoid", logits), [1, 0.0004, 1])
+    return apply_constant(builder, "Min", scaled, 1)
+
+
+def jump_at_rare_operating_point(builder, logits):
+    return scale_to_operating_points(builder, logits, thresholds=[0.0002] * 3, upper_offset=1.2)
+
+
 def scale_with_a_jump(builder, logits):
     return scale_to_operating_points(builder, logits, upper_offset=1.02)
 
@@ -263,6 +272,8 @@ def select_largest(builder, logits):
         (apply_threshold, "not strictly monotonic"),
         (clip_scores, "not strictly monotonic near the probability 0.9"),
         (scale_with_a_jump, "jumps by 0.02"),
+        (saturate_rare_class, "class 1: the arithmetic after the activation is not strictly monotonic"),
+        (jump_at_rare_operating_point, "jumps by 0.2"),
         (average_ensemble, "combines the scores of different logits"),
         (add_trained_layer, "any later weights"),
         (add_second_activation, "only as the last operation"),

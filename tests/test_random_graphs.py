@@ -138,6 +138,56 @@ class RandomGraphBuilder(GraphBuilder):
         return self.save_model(path, *outputs, opset=self.draw_item(11, 13, 17))
 
 
+class GeometryGraphBuilder(RandomGraphBuilder):
+    """A chain of crops, pads and windows, with heads and maps as outputs in any order."""
+
+    def add_crop(self, tensor, shape):
+        axis = self.draw_item(1, 2)
+        start, end, step = self.draw_item(0, 0, 0, 1, 2), self.draw_item(-1, -2, 99), self.draw_item(1, 1, 1, 2)
+        size = len(range(shape[axis])[start:end:step])
+        if size < 2:
+            return tensor, shape
+        return self.add_slice(tensor, start, end, axis + 1, step), (*shape[:axis], size, *shape[axis + 1 :])
+
+    def add_identity_window(self, tensor, shape):
+        if self.draw_item(False, True):
+            return self.add_node("Pad", tensor, self.add_integers([0] * 8)), shape
+        return self.add_node(self.draw_item("AveragePool", "MaxPool"), tensor, kernel_shape=[1, 1]), shape
+
+    def add_score_arithmetic(self, scores):
+        form = self.draw_item("none", "complement", "scale", "root")
+        if form == "complement":
+            return self.add_node("Sub", self.add_constant(1), scores)
+        if form == "scale":
+            return self.add_node("Mul", scores, self.add_constant([0.5, -1, 2]))
+        return self.add_node("Sqrt", scores) if form == "root" else scores
+
+    def save_geometry_model(self, path):
+        """Returns the names of the score outputs, and those of all outputs but the logits, in the graph's order."""
+        operations = [self.add_crop, self.add_identity_window, self.add_branch] * 3
+        operations += [
+            self.add_padding,
+            self.add_pool,
+            self.add_random_convolution,
+            self.add_activation,
+            self.add_affine_map,
+        ]
+        ((tensor, shape),) = self.shapes.items()
+        for _ in range(8):
+            tensor, shape = self.draw_item(*operations)(tensor, shape)
+        logits = [self.add_classifier(tensor, shape[0]) for _ in range(self.draw_item(1, 2, 3))]
+        scores = [
+            self.add_score_arithmetic(self.add_node(self.draw_item("Sigmoid", "Softmax"), name)) for name in logits
+        ]
+        maps = []
+        for _ in range(self.draw_item(0, 1, 2) if shape[1] * shape[2] > 1 else 0):
+            operator, attributes = self.draw_item(("Identity", {}), ("Sigmoid", {}), ("Softmax", {"axis": 1}))
+            maps.append(self.add_node(operator, self.add_convolution(tensor, 2, shape[0], 1, 1), **attributes))
+        outputs = self.generator.permutation(scores + maps + logits[: self.draw_item(0, 1, 3)]).tolist()
+        self.save_model(path, *outputs)
+        return [name for name in outputs if name in scores], [name for name in outputs if name not in logits]
+
+
 @pytest.fixture(scope="module")
 def scans(tmp_path_factory):
     paths = generate_scans(tmp_path_factory.mktemp("scans"), 64, 32, seed=3)
@@ -163,6 +213,41 @@ def test_compiled_model_matches_onnx_runtime(seed, scans, compile_model, compute
     path = RandomGraphBuilder(seed).save_random_model(tmp_path / "model.onnx", has_selections=seed >= 60)
     compile_model(path, "--output-activation", "none", calibration=scans[0].parent)
     assert abs(compute_logits(scans) - compute_float_logits(path, scans)).max() <= TOLERANCE
+
+
+def test_crops_pads_and_output_order_match_onnx_runtime(evaluate_onnx, tmp_path):
+    path = tmp_path / "model.onnx"
+    for seed in range(300):
+        builder = GeometryGraphBuilder(seed)
+        _, outputs = builder.save_geometry_model(path)
+        shape = [size if isinstance(size, int) else 1 for size in builder.input_shape]
+        batch = builder.generator.normal(size=shape).astype(np.float32)
+        results = create_session(path).run(outputs, {"image": batch})
+        expected = np.hstack([result.reshape(len(batch), -1) for result in results])
+        actual = evaluate_onnx(path, batch.transpose(0, 2, 3, 1) if shape[1] in (1, 3) else batch)
+        assert not isinstance(actual, str), (seed, actual)
+        np.testing.assert_allclose(
+            actual, [expected] * 2, atol=1e-4 * max(1, abs(expected).max()), err_msg=f"seed {seed}"
+        )
+
+
+@pytest.mark.parametrize("seed", range(1, 360, 15))  # These seeds give a channels-first batch of one scan.
+def test_compiled_labels_and_heat_maps_match_onnx_runtime(seed, scans, compile_model, run_twinfer, tmp_path):
+    builder, path = GeometryGraphBuilder(seed), tmp_path / "model.onnx"
+    score_outputs, outputs = builder.save_geometry_model(path)
+    labels = ",".join(f"{name}_{index}" for name in score_outputs for index in range(3))
+    flags = ["--heat-maps"] if outputs != score_outputs else []
+    compile_model(path, "--labels", labels, *flags, activation=None, calibration=scans[0].parent)
+    session = create_session(path)
+    lines = run_twinfer("reference", tmp_path / "model.twm", *scans[:4], "--json").stdout.splitlines()
+    for scan, result in zip(scans[:4], map(json.loads, lines), strict=True):
+        batch = np.tile(np.asarray(Image.open(scan), np.float32) / 255, (1, builder.channel_count, 1, 1))
+        for name, (expected,) in zip(outputs, session.run(outputs, {"image": batch}), strict=True):
+            values = result["scores" if name in score_outputs else "heat_maps"]
+            for index, channel in enumerate(expected):
+                map_tolerance = 0.15 * max(channel.std(), 0.1 * np.sqrt(np.mean(expected**2)))
+                tolerance = TOLERANCE if name in score_outputs else map_tolerance
+                np.testing.assert_allclose(values[f"{name}_{index}"], channel, rtol=0, atol=tolerance)
 
 
 def test_cluster_matches_reference(scans, compile_model, run_twinfer, start_cluster, tmp_path):

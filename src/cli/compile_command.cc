@@ -32,6 +32,19 @@ void retain_freed_memory() {
   mallopt(M_TRIM_THRESHOLD, 1 << 30);
 }
 
+// Nothing but the vendor can tell whether the labels of several outputs are in the right order.
+void print_output_labels(const model::Manifest& manifest) {
+  std::span<const std::string> labels = manifest.labels;
+  for (size_t index = 0; !labels.empty(); ++index) {
+    const size_t label_count = model::get_output_shape(manifest, index).get_element_count();
+    if (label_count < manifest.labels.size()) {
+      fmt::print("Output '{}' has the labels {}.\n", manifest.outputs[index].name,
+                 fmt::join(labels.first(label_count), ","));
+    }
+    labels = labels.subspan(label_count);
+  }
+}
+
 Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
   const compiler::CompileOptions& options = arguments.options;
   if (std::error_code error; std::filesystem::equivalent(arguments.onnx_path, arguments.output_path, error)) {
@@ -45,6 +58,7 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
   compilation.model.manifest.program.conversion = kConversions.at(arguments.conversion);
   TWINFER_RETURN_IF_ERROR(model::write_model_file(arguments.output_path, compilation.model));
   fmt::print("{}", contract.format_contract(compilation.model.manifest));
+  print_output_labels(compilation.model.manifest);
   fmt::print(
       "Wrote {}: takes {} images, calibrated on {} and perturbed copies of them, and proved free of overflow.\n{}",
       arguments.output_path, compilation.model.manifest.preprocessing.channel_count == 1 ? "gray" : "colour",

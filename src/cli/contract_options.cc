@@ -47,6 +47,11 @@ Result<std::vector<std::string>> read_labels(const std::string& path) {
   return labels;
 }
 
+bool starts_list_literal(std::string_view label) {
+  return label.find_first_of("[({") == 0 &&
+         (label.find_first_of("\"'") == 1 || label.find_first_of("])}") == std::string_view::npos);
+}
+
 std::string convert_to_flag(const std::string& name) { return "--" + absl::StrReplaceAll(name, {{"_", "-"}}); }
 
 void replace_terms(const std::vector<std::string>& values, std::set<std::string>& terms) {
@@ -180,6 +185,12 @@ Status ContractOptions::resolve_options(const std::filesystem::path& onnx_path) 
   }
   for (std::string& label : options_.labels) {
     absl::StripAsciiWhitespace(&label);
+  }
+  if (!options_.labels.empty() && starts_list_literal(options_.labels[0])) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the first label is {}, which starts a JSON or Python list; give --labels or twinfer.labels as "
+                      "a,b,c, without brackets and quotes",
+                      options_.labels[0]);
   }
   return {};
 }

@@ -121,13 +121,14 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
     manifest.preprocessing.channel_count = 1;
     TWINFER_ASSIGN_OR_RETURN(images, load_images(calibration_directory, manifest.preprocessing));
   }
-  Graph graph = fold_input(std::move(imported), manifest);
+  Graph graph = fold_input(imported, manifest);
   TWINFER_RETURN_IF_ERROR(remove_rounding(graph, manifest, images, options.tolerance));
+  std::ranges::for_each(imported.nodes, [](GraphNode& node) { node.is_rounded = false; });
   graph = rewrite_graph(std::move(graph));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(graph));
   TWINFER_RETURN_IF_ERROR(model::validate_input_share(graph.nodes[0].shape));
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
-                           tune_model(std::move(graph), std::move(manifest), std::move(images.calibration),
+                           tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
                                       std::move(images.held_out), options.tolerance));
   compilation.accuracy.distinct_image_count = images.distinct_count;
   return compilation;

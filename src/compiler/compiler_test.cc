@@ -127,7 +127,7 @@ TEST(ScoreSamplingTest, SlopesIncludeTheScoreFunction) {
       {.activation = model::OutputActivation::kSigmoid,
        .score_functions = {{{}, {kConstant, {}, 8}, {kMultiply, {0, 1}}}}}};
   std::mt19937 generator(1);
-  const ScoreSample sample = draw_score(graph, outputs, {std::log(3)}, generator);
+  const ScoreSample sample = draw_score(graph, outputs, {std::log(3)}, 0, generator);
   EXPECT_NEAR(sample.slope, 8 * 0.1875, 1e-6);
   EXPECT_NEAR(sample.boundary_slope, 8 * 0.25, 1e-6);
 }
@@ -140,7 +140,7 @@ TEST(ScoreSamplingTest, WeightedDrawsEstimateTheUnionBound) {
   std::mt19937 generator(1);
   double miss_rate = 0;
   for (int draw = 0; draw < kDrawCount; ++draw) {
-    ScoreSample sample = draw_score(graph, outputs, {0, std::log(3), -40, 70}, generator);
+    ScoreSample sample = draw_score(graph, outputs, {0, std::log(3), -40, 70}, draw, generator);
     sample.boundary_weight = 0;
     miss_rate += sample.compute_miss_rate(sample.direction[3] == 0 ? 4 : 0.5, 1) / kDrawCount;
   }

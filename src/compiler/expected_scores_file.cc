@@ -80,8 +80,9 @@ std::optional<Number> parse_number(const std::string& cell) {
 
 class ImageFinder {
  public:
-  ImageFinder(const fs::path& file_path, const fs::path& calibration_directory, const std::vector<fs::path>& scans)
-      : directories_{file_path.parent_path(), calibration_directory, ""} {
+  ImageFinder(const fs::path& file_path, const fs::path& calibration_directory, const std::vector<fs::path>& scans,
+              bool allows_numbers)
+      : directories_{file_path.parent_path(), calibration_directory, ""}, allows_numbers_(allows_numbers) {
     for (const fs::path& scan : scans) {
       scans_by_name_.emplace(scan.filename().string(), scan);
       scans_by_name_.emplace(scan.stem().string(), scan);
@@ -90,7 +91,7 @@ class ImageFinder {
 
   std::vector<fs::path> find_images(const std::string& cell) const {
     std::vector<fs::path> paths;
-    if (cell.empty() || parse_number(cell)) {
+    if (cell.empty() || (!allows_numbers_ && parse_number(cell))) {
       return paths;
     }
     const fs::path name = absl::StrReplaceAll(cell, {{"\\", "/"}});
@@ -130,8 +131,31 @@ class ImageFinder {
 
  private:
   std::vector<fs::path> directories_;
+  bool allows_numbers_;
   std::multimap<std::string, fs::path> scans_by_name_;
 };
+
+Row::const_iterator find_label_cell(const Row& row, const std::string& label) {
+  const auto cell = std::ranges::find(row, label);
+  return cell != row.end()
+             ? cell
+             : std::ranges::find_if(row, [&](const std::string& name) { return absl::EqualsIgnoreCase(name, label); });
+}
+
+// The last of the rows with the most labels, or else of the longest rows. The others are titles or units.
+Row find_header(std::span<const Row> rows, std::span<const std::string> labels) {
+  Row header;
+  ptrdiff_t max_label_count = 0;
+  for (const Row& row : rows) {
+    const ptrdiff_t label_count = std::ranges::count_if(
+        labels, [&](const std::string& label) { return find_label_cell(row, label) != row.end(); });
+    if (label_count >= max_label_count && (label_count > 0 || row.size() >= header.size())) {
+      header = row;
+      max_label_count = label_count;
+    }
+  }
+  return header;
+}
 
 // The column of each label. Without the labels in `header`, these are the numbers after the image's name.
 Result<std::vector<size_t>> find_score_columns(const Row& header, const Row& first_row, size_t name_column,
@@ -139,11 +163,7 @@ Result<std::vector<size_t>> find_score_columns(const Row& header, const Row& fir
   std::vector<size_t> columns;
   std::vector<std::string> missing_labels;
   for (const std::string& label : labels) {
-    auto cell = std::ranges::find(header, label);
-    if (cell == header.end()) {
-      cell = std::ranges::find_if(header, [&](const std::string& name) { return absl::EqualsIgnoreCase(name, label); });
-    }
-    if (cell == header.end()) {
+    if (const auto cell = find_label_cell(header, label); cell == header.end()) {
       missing_labels.push_back(label);
     } else {
       columns.push_back(cell - header.begin());
@@ -197,10 +217,7 @@ Result<ExpectedScores> read_rows(const std::vector<Row>& rows, size_t named_inde
   const size_t first_index = std::find_if(rows.begin(), rows.begin() + static_cast<ptrdiff_t>(named_index),
                                           [&](const Row& row) { return std::ranges::any_of(row, has_decimals); }) -
                              rows.begin();
-  Row header;
-  for (const Row& row : std::span(rows).first(first_index)) {
-    header = row.size() >= header.size() ? row : header;
-  }
+  const Row header = find_header(std::span(rows).first(first_index), labels);
   const size_t name_column = finder.find_name_column(named_row);
   TWINFER_ASSIGN_OR_RETURN(const auto score_columns, find_score_columns(header, named_row, name_column, labels));
   ExpectedScores result{.rounding_error = INFINITY};
@@ -231,13 +248,16 @@ Result<ExpectedScores> read_expected_scores(const fs::path& path, const fs::path
     return make_model_error("the file has more than {} rows", kMaxRowCount);
   }
   TWINFER_ASSIGN_OR_RETURN(const auto scans, imaging::list_scans({calibration_directory}));
-  const ImageFinder finder(path, calibration_directory, scans);
-  // With another delimiter than the file's, no cell is an image's name.
-  for (const char delimiter : {',', ';', '\t', '|'}) {
-    const std::vector<Row> rows = parse_rows(text, delimiter);
-    for (size_t index = 0; index < rows.size(); ++index) {
-      if (rows[index].size() > std::max<size_t>(finder.find_name_column(rows[index]), 1)) {
-        return read_rows(rows, index, finder, labels);
+  // A number is an image's name only if no other cell is one, since it may be a row index.
+  for (const bool allows_numbers : {false, true}) {
+    const ImageFinder finder(path, calibration_directory, scans, allows_numbers);
+    // With another delimiter than the file's, no cell is an image's name.
+    for (const char delimiter : {',', ';', '\t', '|'}) {
+      const std::vector<Row> rows = parse_rows(text, delimiter);
+      for (size_t index = 0; index < rows.size(); ++index) {
+        if (rows[index].size() > std::max<size_t>(finder.find_name_column(rows[index]), 1)) {
+          return read_rows(rows, index, finder, labels);
+        }
       }
     }
   }

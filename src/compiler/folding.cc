@@ -86,9 +86,16 @@ bool is_pointwise(const GraphNode& node) {
   return node.get_tap_count() == 1 && node.window.rows.stride == 1 && node.window.columns.stride == 1;
 }
 
+// A pointwise pool that has changed places with a crop omits the input's last rows or columns, and is no mere padding.
+bool is_padding(const Graph& graph, const GraphNode& node) {
+  return node.kind == NodeKind::kAveragePool && is_pointwise(node) &&
+         node.shape.height >= graph.get_input_shape(node).height + node.window.rows.pad_begin &&
+         node.shape.width >= graph.get_input_shape(node).width + node.window.columns.pad_begin;
+}
+
 void absorb_padding(const Graph& graph, GraphNode& node) {
   const GraphNode& padding = graph.nodes[node.inputs[0]];
-  if (padding.kind == NodeKind::kAveragePool && is_pointwise(padding) && !graph.is_affine_map(node)) {
+  if (is_padding(graph, padding) && !graph.is_affine_map(node)) {
     node.window.rows.pad_begin += padding.window.rows.pad_begin;
     node.window.columns.pad_begin += padding.window.columns.pad_begin;
     node.inputs = padding.inputs;

@@ -50,6 +50,10 @@ NodeIndex Graph::add_concatenation(std::string name, std::vector<NodeIndex> inpu
   if (inputs.size() == 1) {
     return inputs[0];
   }
+  if (inputs.size() > model::kMaxNodeInputCount) {
+    const auto middle = inputs.begin() + std::ssize(inputs) / 2;
+    inputs = {add_concatenation(name, {inputs.begin(), middle}), add_concatenation(name, {middle, inputs.end()})};
+  }
   ring::Shape shape{nodes[inputs[0]].shape.height, nodes[inputs[0]].shape.width, 0};
   for (const NodeIndex input : inputs) {
     shape.channel_count += nodes[input].shape.channel_count;
@@ -73,6 +77,16 @@ bool Graph::reads_padding(const GraphNode& node) const {
   const ring::Shape& input_shape = get_input_shape(node);
   return exceeds_input(node.window.rows, input_shape.height, node.shape.height) ||
          exceeds_input(node.window.columns, input_shape.width, node.shape.width);
+}
+
+std::string shorten_name(std::string name) {
+  constexpr size_t kMaxNameBytes = 256;
+  size_t size = std::min(name.size(), kMaxNameBytes);
+  while (size > 0 && (static_cast<uint8_t>(name[size]) & 0xc0) == 0x80) {
+    --size;
+  }
+  name.resize(size);
+  return name;
 }
 
 uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::WindowAxis& axis) {

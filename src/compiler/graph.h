@@ -49,6 +49,9 @@ struct GraphNode {
   // size along that axis.
   std::vector<uint32_t> row_divisors;
   std::vector<uint32_t> column_divisors;
+  // Of an imported convolution that crops or resizes one axis: the input position of its first output. The window's
+  // other taps have the weight 0.
+  std::optional<double> sample_offset;
 
   bool is_activation() const { return kind == NodeKind::kRelu || kind == NodeKind::kRescale; }
   bool is_linear() const { return kind == NodeKind::kConvolution || kind == NodeKind::kAdd; }
@@ -68,6 +71,8 @@ struct GraphOutput {
   std::optional<size_t> first_label_index;
   // Of a map: the score error that an error of one standard deviation of the map counts as.
   double relative_error_weight = 0;
+  // Of a map: its root mean square over the calibration scans.
+  double typical_magnitude = 0;
 };
 
 // Node 0 is the only input.
@@ -107,6 +112,9 @@ inline Eigen::Index get_input_channel(const GraphNode& node, Eigen::Index weight
   const Eigen::Index group_size = node.weights.rows() / node.get_tap_count();
   return output_channel / (node.weights.cols() / node.group_count) * group_size + weight_row % group_size;
 }
+
+// Cuts a name that is too long for a manifest, between two UTF-8 characters. Exporters join the names of fused nodes.
+std::string shorten_name(std::string name);
 
 // The least common multiple of an average pool's divisors along one axis, or a value above 2^20 if it is larger.
 uint64_t get_common_divisor(const std::vector<uint32_t>& divisors, const ring::WindowAxis& axis);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "compiler/score_analysis.h"
+
 namespace twinfer::compiler {
 namespace {
 
@@ -10,6 +12,8 @@ using MapValues = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::Ro
 
 // A nearly constant map would demand any precision. It gets that of a map with this fraction of its output's RMS value.
 constexpr double kMinDeviationFraction = 0.1;
+// So would a nearly empty map behind a ReLU or a Sigmoid. Its RMS value counts as this fraction of the typical one.
+constexpr double kMinMagnitudeFraction = 0.1;
 
 bool has_one_position(const GraphNode& node) { return node.get_position_count() == 1; }
 
@@ -70,12 +74,24 @@ std::vector<std::optional<NodeIndex>> add_unpooled_nodes(Graph& graph) {
   return maps;
 }
 
+// Negates the channels of `map` whose score falls with its logit, so that a larger cell always raises the score.
+NodeIndex orient_map(Graph& graph, const GraphOutput& output, NodeIndex map) {
+  const std::vector<model::ScoreFunction>& functions = output.score_functions;
+  Matrix signs = Matrix::Ones(1, graph.nodes[map].shape.channel_count);
+  for (Eigen::Index channel = 0; !functions.empty() && channel < signs.cols(); ++channel) {
+    signs(0, channel) = is_decreasing(functions[channel % functions.size()]) ? -1 : 1;
+  }
+  return signs.isOnes(0) ? map
+                         : graph.add_affine_map(output.name + "/orient", map, signs, Matrix::Zero(1, signs.cols()));
+}
+
 void add_class_activation_maps(Graph& graph) {
   const std::vector<std::optional<NodeIndex>> maps = add_unpooled_nodes(graph);
   size_t label_index = 0;
   for (const GraphOutput& output : std::vector(graph.outputs)) {
     if (const std::optional<NodeIndex> map = maps[output.node]) {
-      graph.outputs.push_back({.name = output.name + "/map", .node = *map, .first_label_index = label_index});
+      graph.outputs.push_back(
+          {.name = output.name + "/map", .node = orient_map(graph, output, *map), .first_label_index = label_index});
     }
     label_index += graph.nodes[output.node].shape.channel_count;
   }
@@ -85,6 +101,54 @@ MapValues center_channels(const GraphNode& node, std::span<const double> values)
   const auto channels = MapValues::Map(values.data(), node.get_position_count(), node.shape.channel_count);
   const MapValues differences = channels.rowwise() - channels.row(0);  // Exactly 0 in a constant channel.
   return differences.rowwise() - differences.colwise().mean();
+}
+
+// For each channel, the standard deviation to which kHeatMapTolerance applies.
+ChannelVector compute_map_deviations(const GraphNode& node, const GraphOutput& map, std::span<const double> values) {
+  const MapValues centered = center_channels(node, values);
+  const double magnitude = std::max(std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean()),
+                                    kMinMagnitudeFraction * map.typical_magnitude);
+  return centered.square().colwise().mean().sqrt().max(magnitude > 0 ? kMinDeviationFraction * magnitude : 1);
+}
+
+// The derivatives of each cell of `channel` by the logits at its position. `cells` has the activation applied.
+MapValues compute_cell_gradients(const GraphOutput& map, const MapValues& cells, Eigen::Index channel) {
+  MapValues gradients = MapValues::Zero(cells.rows(), cells.cols());
+  const Eigen::ArrayXd values = cells.col(channel);
+  if (map.activation == model::OutputActivation::kSoftmax) {
+    gradients = -(cells.colwise() * values);
+  }
+  gradients.col(channel) = map.activation ? Eigen::ArrayXd(values * (1 - values)) : Eigen::ArrayXd::Ones(values.size());
+  return gradients;
+}
+
+// What a node's first position reads along one axis, in input pixels, on the paths from the input to that node. Each
+// member has the smallest and the largest value of any path.
+struct ReceptiveField {
+  Eigen::Array2d first_pixel{0, 0};
+  Eigen::Array2d last_pixel{0, 0};
+  Eigen::Array2d step{1, 1};  // To the node's next position.
+};
+
+ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, ring::WindowAxis ring::Window::*member) {
+  const auto merge_ranges = [](const Eigen::Array2d& left, const Eigen::Array2d& right) {
+    return Eigen::Array2d(std::min(left[0], right[0]), std::max(left[1], right[1]));
+  };
+  std::vector<ReceptiveField> fields(1);
+  for (const GraphNode& node : std::span(graph.nodes).subspan(1, target)) {
+    ReceptiveField field = fields[node.inputs[0]];
+    for (const NodeIndex input : node.inputs) {
+      field = {merge_ranges(field.first_pixel, fields[input].first_pixel),
+               merge_ranges(field.last_pixel, fields[input].last_pixel), merge_ranges(field.step, fields[input].step)};
+    }
+    const ring::WindowAxis& axis = node.window.*member;
+    const std::optional<double> offset = axis.size > 1 ? node.sample_offset : std::nullopt;
+    field.first_pixel += field.step * (offset.value_or(0) - axis.pad_begin);
+    field.last_pixel += field.step * (offset.value_or(axis.dilation * (axis.size - 1)) - axis.pad_begin);
+    field.step *= axis.stride;
+    fields.push_back(field);
+  }
+  return fields.back();
 }
 
 }  // namespace
@@ -132,40 +196,71 @@ std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput
   return names;
 }
 
-imaging::ImageRegion find_map_region(const Graph& graph, const GraphOutput& map) {
-  const auto find_range = [&](ring::WindowAxis ring::Window::*member, uint32_t ring::Shape::*side) {
-    // The centre of the first cell and the distance between cells, in the positions of the current node.
-    double center = 0;
-    double step = 1;
-    for (NodeIndex index = map.node; index != 0; index = graph.nodes[index].inputs[0]) {
-      const ring::WindowAxis& axis = graph.nodes[index].window.*member;
-      center = center * axis.stride + axis.dilation * (axis.size - 1) / 2.0 - axis.pad_begin;
-      step *= axis.stride;
-    }
+Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map) {
+  const auto find_range = [&](ring::WindowAxis ring::Window::*member,
+                              uint32_t ring::Shape::*side) -> Result<imaging::AxisRange> {
     const uint32_t cell_count = graph.nodes[map.node].shape.*side;
+    if (cell_count == 1) {
+      return imaging::AxisRange();
+    }
+    const ReceptiveField field = find_receptive_field(graph, map.node, member);
+    const double step = field.step[0];
+    if (field.step[1] != step || field.first_pixel[1] - field.last_pixel[0] > 2 * step) {
+      return make_error(
+          ErrorCode::kInvalidArgument,
+          "heat map '{}' has no position on the image: its cells combine branches that differ in scale, or "
+          "that lie more than two cells apart. Output the map of one branch, or omit --heat-maps",
+          map.name);
+    }
+    const double center = (field.first_pixel[0] + field.last_pixel[1]) / 2;
     const double pixel_count = graph.nodes[0].shape.*side;
-    return cell_count == 1
-               ? imaging::AxisRange()
-               : imaging::AxisRange{(center + 0.5 - step / 2) / pixel_count, cell_count * step / pixel_count};
+    return imaging::AxisRange{(center + 0.5 - step / 2) / pixel_count, cell_count * step / pixel_count};
   };
-  return {find_range(&ring::Window::rows, &ring::Shape::height),
-          find_range(&ring::Window::columns, &ring::Shape::width)};
+  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange rows, find_range(&ring::Window::rows, &ring::Shape::height));
+  TWINFER_ASSIGN_OR_RETURN(const imaging::AxisRange columns, find_range(&ring::Window::columns, &ring::Shape::width));
+  return imaging::ImageRegion{rows, columns};
 }
 
-Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, std::span<const double> values,
-                                   std::mt19937& generator) {
+std::vector<std::pair<size_t, size_t>> list_map_offsets(const Graph& graph) {
+  std::vector<std::pair<size_t, size_t>> offsets;
+  for (size_t index = 0, offset = 0; index < graph.outputs.size(); ++index) {
+    if (graph.is_map(graph.outputs[index])) {
+      offsets.emplace_back(index, offset);
+    }
+    offset += graph.nodes[graph.outputs[index].node].shape.get_element_count();
+  }
+  return offsets;
+}
+
+Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, Eigen::Index channel,
+                                   std::span<const double> values, std::mt19937& generator) {
   const GraphNode& node = graph.nodes[map.node];
-  const MapValues centered = center_channels(node, values);
-  const auto channel = static_cast<Eigen::Index>(generator() % node.shape.channel_count);
-  const double magnitude = std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean());
-  const double deviation =
-      std::max(std::sqrt(centered.col(channel).square().mean()), kMinDeviationFraction * magnitude);
-  const double weight = map.relative_error_weight / (deviation > 0 ? deviation : 1) / std::sqrt(centered.rows());
-  MapValues direction = MapValues::Zero(centered.rows(), centered.cols());
-  for (double& element : direction.col(channel)) {
-    element = generator() % 2 == 0 ? weight : -weight;
+  const MapValues cells = MapValues::Map(values.data(), node.get_position_count(), node.shape.channel_count);
+  MapValues direction = compute_cell_gradients(map, cells, channel);
+  const double max_slope = direction.col(channel).maxCoeff();
+  // The cells that a ReLU or a clip holds at one value have no error, and together count as one cell.
+  for (const double limit : {cells.col(channel).minCoeff(), cells.col(channel).maxCoeff()}) {
+    const auto is_at_limit = (cells.col(channel) == limit).eval();
+    direction.colwise() *= is_at_limit.select(1 / std::sqrt(is_at_limit.count()), Eigen::ArrayXd::Ones(cells.rows()));
+  }
+  const double norm = direction.col(channel).matrix().norm();
+  const double deviation = compute_map_deviations(node, map, values)[channel];
+  const double weight = norm > 0 ? map.relative_error_weight / deviation * max_slope / norm : 0;
+  for (auto cell : direction.rowwise()) {
+    cell *= generator() % 2 == 0 ? weight : -weight;
   }
   return Eigen::VectorXd::Map(direction.data(), direction.size());
+}
+
+double compute_map_miss_rate(const Graph& graph, const GraphOutput& map, std::span<const double> values,
+                             std::span<const double> expected_values) {
+  const GraphNode& node = graph.nodes[map.node];
+  const auto view_cells = [&](std::span<const double> elements) {
+    return MapValues::Map(elements.data(), node.get_position_count(), node.shape.channel_count);
+  };
+  const ChannelVector deviations = compute_map_deviations(node, map, expected_values);
+  const MapValues errors = (view_cells(values) - view_cells(expected_values)).abs().rowwise() / deviations;
+  return (errors > kHeatMapTolerance).cast<double>().mean();
 }
 
 double compute_min_correlation(const Graph& graph, std::span<const model::HeatMap> maps,

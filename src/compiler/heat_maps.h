@@ -13,21 +13,29 @@ inline constexpr double kHeatMapTolerance = 0.15;
 
 // Moves the map outputs of an imported graph behind the others. With `is_enabled`, a graph without any gets the class
 // activation maps (Zhou et al., "Learning Deep Features for Discriminative Localization", CVPR 2016) of each output
-// that is a linear function of global average pools. They include the bias, so a map's mean is its logit. Fails unless
-// the graph then has maps exactly if `is_enabled`.
+// that is a linear function of global average pools. They include the bias, so a map's mean is its logit. It is negated
+// if the score falls with the logit. Fails unless the graph then has maps exactly if `is_enabled`.
 Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance);
 
 // One label per channel of a map output. `labels` are those of the graph's scores.
 std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput& map,
                                            std::span<const std::string> labels);
 
-// See model::OutputDescription::map_region.
-imaging::ImageRegion find_map_region(const Graph& graph, const GraphOutput& map);
+// See model::OutputDescription::map_region. Fails if a cell combines separate parts of the input.
+Result<imaging::ImageRegion> find_map_region(const Graph& graph, const GraphOutput& map);
 
-// A pseudorandom direction within one channel of the map with these `values`. Its product with the map's errors is
-// distributed like one element's error, in the unit of the scores' tolerance.
-Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, std::span<const double> values,
-                                   std::mt19937& generator);
+// For each map, its index in `graph.outputs` and the index of its first element among those of all outputs.
+std::vector<std::pair<size_t, size_t>> list_map_offsets(const Graph& graph);
+
+// A pseudorandom direction for one channel of the map, whose `values` are those after its activation. The direction's
+// product with the errors of the map's logits is distributed like the error of the channel's most sensitive element, in
+// the unit of the scores' tolerance.
+Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, Eigen::Index channel,
+                                   std::span<const double> values, std::mt19937& generator);
+
+// The fraction of the map's elements in `values` that miss kHeatMapTolerance.
+double compute_map_miss_rate(const Graph& graph, const GraphOutput& map, std::span<const double> values,
+                             std::span<const double> expected_values);
 
 // The lowest Pearson correlation of `maps` with `expected_values`, which are the elements of the graph's map outputs.
 // Constant expected maps have none, and count as 1.

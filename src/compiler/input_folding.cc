@@ -78,4 +78,13 @@ Matrix create_graph_input(const model::Manifest& manifest, const imaging::PixelT
                      channel_count);
 }
 
+Matrix create_onnx_input(const model::Manifest& manifest, const imaging::PixelTensor& pixels) {
+  const Eigen::Index channel_count = manifest.preprocessing.channel_count;
+  const Matrix channels = Matrix::Map(pixels.data(), std::ssize(pixels) / channel_count, channel_count)
+                              .replicate(1, std::ssize(manifest.input.channel_black_values) / channel_count);
+  const std::vector<float> values =
+      model::map_pixels_to_onnx_values(manifest.input, {channels.data(), static_cast<size_t>(channels.size())});
+  return Matrix::Map(values.data(), channels.rows(), channels.cols());
+}
+
 }  // namespace twinfer::compiler

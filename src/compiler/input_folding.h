@@ -15,4 +15,7 @@ double get_white_level(const model::InputDescription& input);
 // A folded graph's input for `pixels`, which have the manifest's preprocessing.
 Matrix create_graph_input(const model::Manifest& manifest, const imaging::PixelTensor& pixels);
 
+// The input of the graph before fold_input(), for the same `pixels`.
+Matrix create_onnx_input(const model::Manifest& manifest, const imaging::PixelTensor& pixels);
+
 }  // namespace twinfer::compiler

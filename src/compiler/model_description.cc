@@ -196,10 +196,11 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
                       manifest.labels.size(), class_count);
   }
   for (const GraphOutput& map : maps) {
+    TWINFER_ASSIGN_OR_RETURN(const imaging::ImageRegion region, find_map_region(graph, map));
     manifest.outputs.push_back({.name = map.name,
                                 .activation = map.activation.value_or(model::OutputActivation::kNone),
                                 .map_labels = select_map_labels(graph, map, manifest.labels),
-                                .map_region = find_map_region(graph, map)});
+                                .map_region = region});
   }
   TWINFER_RETURN_IF_ERROR(model::validate_result_description(manifest));
   TWINFER_RETURN_IF_ERROR(check_probability_thresholds(graph, manifest));

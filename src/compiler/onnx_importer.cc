@@ -242,21 +242,22 @@ class Importer {
     if (tensor == nullptr) {
       return make_model_error("output '{}' must be computed from the image, by the first output of each node", name);
     }
-    GraphOutput output{name, tensor->node, tensor->activation, tensor->score_functions};
-    if (graph_.is_map(output) && !output.score_functions.empty()) {
-      return make_model_error("output '{}' is an image, so it may have no arithmetic after its activation", name);
-    }
+    GraphOutput output{shorten_name(name), tensor->node, tensor->activation, tensor->score_functions};
     if (const Status status = prepare_score_functions(graph_, output); !status.is_ok()) {
       return add_context(status.get_error(), fmt::format("output '{}'", name));
     }
-    // A result has both the logits and the scores, so a graph's pair of them is one output.
-    const auto same_node = std::ranges::find(graph_.outputs, output.node, &GraphOutput::node);
-    if (same_node == graph_.outputs.end() || (same_node->activation && output.activation)) {
-      graph_.outputs.push_back(std::move(output));
-    } else if (output.activation) {
-      same_node->activation = output.activation;
-      same_node->score_functions = std::move(output.score_functions);
+    if (graph_.is_map(output) && !output.score_functions.empty()) {
+      return make_model_error("output '{}' is an image, so it may have no arithmetic after its activation", name);
     }
+    // A result has both the logits and the scores, so a graph's pair of them is one output, at the scores' position.
+    const auto same_node = std::ranges::find(graph_.outputs, output.node, &GraphOutput::node);
+    if (same_node != graph_.outputs.end() && !output.activation) {
+      return {};
+    }
+    if (same_node != graph_.outputs.end() && !same_node->activation) {
+      graph_.outputs.erase(same_node);
+    }
+    graph_.outputs.push_back(std::move(output));
     return {};
   }
 

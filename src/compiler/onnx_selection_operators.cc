@@ -79,6 +79,12 @@ Result<TensorValue> sample_axis(const OnnxNode& node, Graph& graph, const Tensor
   GraphNode result{node.name, NodeKind::kConvolution, {tensor.node}, graph.nodes[tensor.node].shape};
   const auto first_tap = static_cast<uint32_t>(offset);
   const auto fraction = static_cast<float>(offset - first_tap);
+  if (fraction > 0 && tensor.activation) {
+    return make_model_error(
+        "it interpolates the result of a Softmax or Sigmoid, which only the client computes; resize before the "
+        "activation, or with mode 'nearest'");
+  }
+  result.sample_offset = offset;
   ring::WindowAxis& window = is_row ? result.window.rows : result.window.columns;
   window.stride = stride;
   window.size = fraction > 0 ? first_tap + 2 : std::min(first_tap + 1, 2U);

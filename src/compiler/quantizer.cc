@@ -54,7 +54,7 @@ class Quantizer {
   TensorIndex add_node(NodeIndex index, model::Operation operation, std::vector<TensorIndex> inputs,
                        model::NodeParameters parameters = {}) {
     const GraphNode& node = graph_.nodes[index];
-    result_.program.nodes.push_back({node.name, std::move(operation), std::move(inputs), node.shape});
+    result_.program.nodes.push_back({shorten_name(node.name), std::move(operation), std::move(inputs), node.shape});
     result_.parameters.push_back(std::move(parameters));
     return result_.parameters.size() - 1;
   }

@@ -12,6 +12,8 @@ using model::ScoreFunction;
 constexpr double kMaxLogOdds = 7;
 constexpr int kIntervalCount = 448;
 constexpr double kIntervalWidth = 2 * kMaxLogOdds / kIntervalCount;
+// Further intervals on each side, which cover the probabilities from 8e-10, where an operating point can lie too.
+constexpr int kTailIntervalCount = kIntervalCount;
 constexpr int kBisectionCount = 24;
 // As a fraction of the scores' range. Pieces that meet in float32 can be a rounding error apart.
 constexpr double kMaxJump = 1e-4;
@@ -38,6 +40,16 @@ double measure_jump(const ScoreFunction& function, double begin, double end) {
   return std::abs(end_score - begin_score);
 }
 
+bool is_constant_function(const ScoreFunction& function) {
+  const double score = model::evaluate_score_function(function, 0);
+  for (int index = -kTailIntervalCount; index <= kIntervalCount + kTailIntervalCount; ++index) {
+    if (evaluate_at_log_odds(function, get_sample_point(index)) != score) {
+      return false;
+    }
+  }
+  return model::evaluate_score_function(function, 1) == score;
+}
+
 // Returns false for a constant function. Fails for any other that is not strictly monotonic and continuous.
 Result<bool> check_invertible(const ScoreFunction& function) {
   TWINFER_RETURN_IF_ERROR(model::validate_score_function(function));
@@ -48,7 +60,7 @@ Result<bool> check_invertible(const ScoreFunction& function) {
   for (int index = 0; index <= kIntervalCount; ++index) {
     scores[index] = evaluate_at_log_odds(function, get_sample_point(index));
   }
-  if (std::ranges::all_of(scores, [&](double score) { return score == scores[0]; })) {
+  if (is_constant_function(function)) {
     return false;
   }
   const double range = scores.back() - scores.front();
@@ -60,8 +72,13 @@ Result<bool> check_invertible(const ScoreFunction& function) {
           "receives the logit, and would learn what a threshold, a clip or a rounding withholds; remove that operation",
           probability);
     }
+  }
+  for (int index = -kTailIntervalCount; index < kIntervalCount + kTailIntervalCount; ++index) {
+    const double probability = convert_to_probability(get_sample_point(index));
     const double jump = measure_jump(function, get_sample_point(index), get_sample_point(index + 1));
-    if (jump > kMaxJump * std::abs(range)) {
+    // In a tail, a function such as the odds far exceeds `range`.
+    const double distance = std::abs(model::evaluate_score_function(function, probability) - scores.front());
+    if (jump > kMaxJump * std::max(std::abs(range), distance)) {
       return make_model_error(
           "the arithmetic after the activation jumps by {:.3g} near the probability {:.3g}, where no precision bounds "
           "the score's error; make its pieces meet",
@@ -87,6 +104,10 @@ double compute_max_score_slope(const ScoreFunction& function) {
     slope = std::max(slope, compute_score_slope(function, convert_to_probability(get_sample_point(index))));
   }
   return slope;
+}
+
+bool is_decreasing(const ScoreFunction& function) {
+  return evaluate_at_log_odds(function, kMaxLogOdds) < evaluate_at_log_odds(function, -kMaxLogOdds);
 }
 
 Status prepare_score_functions(Graph& graph, GraphOutput& output) {

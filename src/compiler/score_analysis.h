@@ -9,6 +9,9 @@ namespace twinfer::compiler {
 double compute_score_slope(const model::ScoreFunction& function, double probability);
 double compute_max_score_slope(const model::ScoreFunction& function);
 
+// Requires a function that prepare_score_functions() accepts.
+bool is_decreasing(const model::ScoreFunction& function);
+
 // Decides whether the client may apply the score functions of `output`. It receives the logits, so each function must
 // be invertible: otherwise the graph withholds something that the logit reveals. A sigmoid's logit whose score is
 // constant is multiplied by 0 on shares, in a node that is added to `graph`. A mere logarithm is removed, so that

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numbers>
 
+#include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
 #include "compiler/score_analysis.h"
 
@@ -19,8 +20,12 @@ constexpr double kMaxProbabilitySlope = 0.25;
 constexpr double kUniformShare = 0.25;
 // The norm of a pseudorandom part of the direction, which does so for outputs with more scores than there are scans.
 constexpr double kNoiseNorm = 0.1;
-// The fraction of the draws that follow a heat map, if there is one.
-constexpr double kMapDrawFraction = 0.25;
+// Every fourth draw follows a heat map, if there is one.
+constexpr size_t kMapDrawPeriod = 4;
+constexpr double kMapDrawFraction = 1.0 / kMapDrawPeriod;
+// With more maps, one draw follows several, so that each map gets several draws. Their variances add up, which errs on
+// the safe side.
+constexpr size_t kMaxMapGroupCount = 8;
 
 ArrayXd compute_softmax(const ArrayXd& logits) {
   const ArrayXd exponentials = (logits - logits.maxCoeff()).exp();
@@ -50,14 +55,27 @@ double compute_max_slope(const model::OutputDescription& output, size_t element)
 }
 
 // A map counts like one score at its decision boundary, which gives both a similar weight in the Hessians.
-ScoreSample draw_map_element(const Graph& graph, const GraphOutput& map, std::span<const double> logits, size_t offset,
+ScoreSample draw_map_element(const Graph& graph, std::span<const double> values, size_t map_draw_index,
                              std::mt19937& generator) {
-  ScoreSample sample{.direction = Eigen::VectorXd::Zero(std::ssize(logits)),
+  ScoreSample sample{.direction = Eigen::VectorXd::Zero(std::ssize(values)),
                      .slope = kMaxProbabilitySlope,
                      .weight = 1 / kMapDrawFraction,
                      .boundary_slope = kMaxProbabilitySlope};
-  const Eigen::VectorXd direction = draw_map_direction(graph, map, logits.subspan(offset), generator);
-  sample.direction.segment(static_cast<Eigen::Index>(offset), direction.size()) = direction / sample.slope;
+  const auto maps = list_map_offsets(graph);
+  size_t map_count = 0;
+  for (const auto& [index, offset] : maps) {
+    map_count += graph.nodes[graph.outputs[index].node].shape.channel_count;
+  }
+  const size_t group_count = std::clamp<size_t>(map_count, 1, kMaxMapGroupCount);
+  for (size_t map_index = 0; const auto& [index, offset] : maps) {
+    const GraphOutput& map = graph.outputs[index];
+    for (uint32_t channel = 0; channel < graph.nodes[map.node].shape.channel_count; ++channel) {
+      if (map_index++ % group_count == map_draw_index % group_count) {
+        const Eigen::VectorXd direction = draw_map_direction(graph, map, channel, values.subspan(offset), generator);
+        sample.direction.segment(static_cast<Eigen::Index>(offset), direction.size()) += direction / sample.slope;
+      }
+    }
+  }
   return sample;
 }
 
@@ -77,17 +95,17 @@ double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::Vect
 }
 
 ScoreSample draw_score(const Graph& graph, std::span<const model::OutputDescription> outputs,
-                       const std::vector<double>& logits, std::mt19937& generator) {
+                       const std::vector<double>& logits, size_t draw_index, std::mt19937& generator) {
   const size_t score_output_count = graph.get_score_outputs().size();
   const size_t map_count = outputs.size() - score_output_count;
-  const bool is_map = map_count > 0 && std::bernoulli_distribution(kMapDrawFraction)(generator);
-  const size_t output_index = is_map ? score_output_count + generator() % map_count : generator() % score_output_count;
+  if (map_count > 0 && (draw_index + 1) % kMapDrawPeriod == 0) {
+    return draw_map_element(graph, apply_outputs(graph, outputs, logits), draw_index / kMapDrawPeriod, generator);
+  }
+  const size_t output_index = (draw_index - (map_count > 0 ? draw_index / kMapDrawPeriod : 0)) % score_output_count;
+  generator.discard(1);  // A graph with one output then compiles to the same program as in release 0.2.0.
   size_t offset = 0;
   for (const GraphOutput& output : std::span(graph.outputs).first(output_index)) {
     offset += graph.nodes[output.node].shape.get_element_count();
-  }
-  if (is_map) {
-    return draw_map_element(graph, graph.outputs[output_index], logits, offset, generator);
   }
   const auto count = static_cast<Eigen::Index>(graph.nodes[graph.outputs[output_index].node].shape.get_element_count());
   const OutputActivation activation = outputs[output_index].activation;

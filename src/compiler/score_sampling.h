@@ -28,8 +28,9 @@ struct ScoreSample {
 // The mean of the samples' terms. `deviations` has one element for each.
 double compute_miss_rate(std::span<const ScoreSample> samples, const Eigen::VectorXd& deviations, double tolerance);
 
-// `logits` has the elements of all outputs, and `outputs` describes those of `graph`.
+// `logits` has the elements of all outputs, and `outputs` describes those of `graph`. Consecutive values of
+// `draw_index` take the outputs in turn, so that the layers of each get a gradient.
 ScoreSample draw_score(const Graph& graph, std::span<const model::OutputDescription> outputs,
-                       const std::vector<double>& logits, std::mt19937& generator);
+                       const std::vector<double>& logits, size_t draw_index, std::mt19937& generator);
 
 }  // namespace twinfer::compiler

@@ -85,7 +85,7 @@ class SensitivityMeter {
   void measure_scan(size_t scan, std::optional<size_t> slot) {
     const std::vector<Matrix> tensors = evaluate_graph(graph_, inputs_.create_input(scan));
     std::mt19937 generator(scan);
-    result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), generator);
+    result_.scores[scan] = draw_score(graph_, outputs_, collect_logits(graph_, tensors), scan, generator);
     propagate_gradients(
         graph_, tensors, result_.scores[scan].direction, kInactiveSlopes, [&](NodeIndex index, const Matrix& gradient) {
           if (DoubleMatrix& sums = result_.squared_gradients[index]; sums.size() > 0) {

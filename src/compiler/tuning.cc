@@ -7,6 +7,7 @@
 #include "compiler/augmentation.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/headroom.h"
+#include "compiler/heat_maps.h"
 #include "compiler/input_folding.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
@@ -37,6 +38,7 @@ constexpr double kMinErrorFactorStep = 1.05;
 constexpr int kMaxAttemptCount = 4;
 constexpr double kRangeFactorStep = 2;
 constexpr double kErrorFactorStep = 1.3;
+constexpr double kMapErrorFactorStep = 2;
 
 struct TunedModel {
   model::CompiledModel model;
@@ -66,28 +68,40 @@ class Tuner {
           .push_back(index);
     }
     gradient_indices_.resize(std::min(gradient_indices_.size(), kMaxValidationScanCount));
-    validation_samples_ = create_samples(gradient_indices_.size(),
+    validation_samples_ = create_samples(graph_, create_graph_input, gradient_indices_.size(),
                                          [&](size_t index) { return scans_.create_scan(gradient_indices_[index]); });
+    measure_map_magnitudes(graph_, manifest_.outputs, validation_samples_);
     std::copy_n(hessian_indices.begin(), std::min(hessian_indices.size(), kMaxHessianScanCount),
                 std::back_inserter(gradient_indices_));
   }
 
-  Result<Compilation> compile_graph(std::vector<imaging::PixelTensor> held_out) {
+  Result<Compilation> compile_graph(const Graph& imported, std::vector<imaging::PixelTensor> held_out) {
     const size_t image_count = held_out.size();
     const AugmentedScans scans{std::move(held_out), scans_.shape, kHeldOutCopyCount, /*seed=*/1};
-    const std::vector<Sample> samples =
-        create_samples(scans.get_count(), [&](size_t index) { return scans.create_scan(index); });
+    const std::vector<Sample> samples = create_samples(imported, create_onnx_input, scans.get_count(),
+                                                       [&](size_t index) { return scans.create_scan(index); });
     for (int attempt = 1;; ++attempt) {
       TWINFER_ASSIGN_OR_RETURN(TunedModel tuned, tune_with_fallback());
       TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_errors(graph_, tuned.model, samples));
       const ScanError& worst = *std::ranges::max_element(errors, {}, &ScanError::score_error);
-      if (worst.score_error <= tolerance_) {
+      const MapMisses misses = find_worst_map(errors);
+      const bool has_precise_scores = worst.score_error <= tolerance_;
+      if (has_precise_scores && misses.rate <= kMaxMissRate) {
         return Compilation{std::move(tuned.model),
                            {.tolerance = tolerance_,
                             .calibration_image_count = scans_.originals.size(),
                             .predicted_miss_rate = tuned.miss_rate,
                             .held_out = summarize_errors(std::span(errors).first(image_count)),
                             .perturbed = summarize_errors(std::span(errors).subspan(image_count))}};
+      }
+      if (attempt == kMaxAttemptCount && has_precise_scores) {
+        return make_error(
+            ErrorCode::kFailedPrecondition,
+            "on {} held-out images and their perturbed copies, {:.2g}% of the cells of heat map '{}' are off "
+            "by more than {} standard deviations. Calibrate on more images that resemble the model's real "
+            "input, or compile without that map",
+            image_count, 100 * misses.rate, graph_.outputs[graph_.get_score_outputs().size() + misses.map_index].name,
+            kHeatMapTolerance);
       }
       if (attempt == kMaxAttemptCount) {
         return make_error(ErrorCode::kFailedPrecondition,
@@ -97,20 +111,22 @@ class Tuner {
                           image_count, worst.score_error, tolerance_, summarize_errors(errors).clamped_scan_count,
                           errors.size());
       }
-      range_factor_ *= worst.is_clamped ? kRangeFactorStep : 1;
-      error_factor_ *= worst.is_clamped ? 1 : kErrorFactorStep * worst.score_error / tolerance_;
+      if (has_precise_scores ? misses.is_mostly_clamped : worst.is_clamped) {
+        range_factor_ *= kRangeFactorStep;
+      } else {
+        error_factor_ *= has_precise_scores ? kMapErrorFactorStep : kErrorFactorStep * worst.score_error / tolerance_;
+      }
     }
   }
 
  private:
-  std::vector<Sample> create_samples(size_t count,
+  std::vector<Sample> create_samples(const Graph& graph, decltype(create_graph_input)* create_input, size_t count,
                                      const std::function<imaging::PixelTensor(size_t)>& create_scan) const {
     std::vector<Sample> samples(count);
-    run_evaluations(graph_, 1, count, [&](size_t index) {
+    run_evaluations(graph, 1, count, [&](size_t index) {
       Sample& sample = samples[index];
       sample.pixels = create_scan(index);
-      sample.float_logits =
-          collect_logits(graph_, evaluate_graph(graph_, create_graph_input(manifest_, sample.pixels)));
+      sample.float_logits = collect_logits(graph, evaluate_graph(graph, create_input(manifest_, sample.pixels)));
     });
     return samples;
   }
@@ -282,10 +298,11 @@ class Tuner {
 
 }  // namespace
 
-Result<Compilation> tune_model(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration,
+Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
+                               std::vector<imaging::PixelTensor> calibration,
                                std::vector<imaging::PixelTensor> held_out, double tolerance) {
   return Tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance)
-      .compile_graph(std::move(held_out));
+      .compile_graph(imported, std::move(held_out));
 }
 
 }  // namespace twinfer::compiler

@@ -5,9 +5,11 @@
 
 namespace twinfer::compiler {
 
-// `graph` is folded and rewritten, and `manifest` lacks only the program and the output scales. The held-out images
-// have no influence on the result, unless one of them misses the tolerance: the search then repeats with wider margins.
-Result<Compilation> tune_model(Graph graph, model::Manifest manifest, std::vector<imaging::PixelTensor> calibration,
+// `graph` is `imported` after folding and rewriting, and `manifest` lacks only the program and the output scales. The
+// held-out images are compared with `imported`, so that a wrong rewrite shows. They have no influence on the result,
+// unless they miss the tolerance: the search then repeats with wider margins.
+Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
+                               std::vector<imaging::PixelTensor> calibration,
                                std::vector<imaging::PixelTensor> held_out, double tolerance);
 
 }  // namespace twinfer::compiler

@@ -33,6 +33,11 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
     const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
     error.min_map_correlation =
         compute_min_correlation(graph, actual.heat_maps, std::span(expected).subspan(expected_scores.size()));
+    const std::vector<double> values = apply_outputs(graph, manifest.outputs, std::move(logits));
+    for (const auto& [index, offset] : list_map_offsets(graph)) {
+      error.map_miss_rates.push_back(compute_map_miss_rate(
+          graph, graph.outputs[index], std::span(values).subspan(offset), std::span(expected).subspan(offset)));
+    }
   }
   return error;
 }
@@ -47,6 +52,23 @@ std::string format_summary(std::string_view description, const ErrorSummary& sum
 }
 
 }  // namespace
+
+void measure_map_magnitudes(Graph& graph, std::span<const model::OutputDescription> outputs,
+                            std::span<const Sample> samples) {
+  std::vector<std::vector<double>> results;
+  for (const Sample& sample : samples) {
+    results.push_back(apply_outputs(graph, outputs, sample.float_logits));
+  }
+  for (const auto& [index, offset] : list_map_offsets(graph)) {
+    GraphOutput& map = graph.outputs[index];
+    const auto element_count = static_cast<Eigen::Index>(graph.nodes[map.node].shape.get_element_count());
+    double sum = 0;
+    for (const std::vector<double>& values : results) {
+      sum += Eigen::ArrayXd::Map(&values[offset], element_count).square().mean();
+    }
+    map.typical_magnitude = std::sqrt(sum / static_cast<double>(samples.size()));
+  }
+}
 
 Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::CompiledModel& model,
                                               std::span<const Sample> samples) {
@@ -72,6 +94,22 @@ ErrorSummary summarize_errors(std::span<const ScanError> errors) {
     }
   }
   return summary;
+}
+
+MapMisses find_worst_map(std::span<const ScanError> errors) {
+  MapMisses worst;
+  for (size_t index = 0; index < errors[0].map_miss_rates.size(); ++index) {
+    double sum = 0;
+    double clamped_sum = 0;
+    for (const ScanError& error : errors) {
+      sum += error.map_miss_rates[index];
+      clamped_sum += error.is_clamped ? error.map_miss_rates[index] : 0;
+    }
+    if (const double rate = sum / static_cast<double>(errors.size()); rate > worst.rate) {
+      worst = {index, rate, 2 * clamped_sum > sum};
+    }
+  }
+  return worst;
 }
 
 std::string format_accuracy_report(const AccuracyReport& report) {

@@ -18,7 +18,12 @@ struct ScanError {
   double score_error = 0;
   bool is_clamped = false;
   std::optional<double> min_map_correlation;
+  std::vector<double> map_miss_rates;  // For each map output, the fraction of its cells beyond kHeatMapTolerance.
 };
+
+// Sets the `typical_magnitude` of each map output.
+void measure_map_magnitudes(Graph& graph, std::span<const model::OutputDescription> outputs,
+                            std::span<const Sample> samples);
 
 Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::CompiledModel& model,
                                               std::span<const Sample> samples);
@@ -31,6 +36,15 @@ struct ErrorSummary {
 };
 
 ErrorSummary summarize_errors(std::span<const ScanError> errors);
+
+struct MapMisses {
+  size_t map_index = 0;
+  double rate = 0;                 // The mean over the scans.
+  bool is_mostly_clamped = false;  // Most of the misses are in scans with clamped activations.
+};
+
+// The map output with the highest miss rate. The rate is 0 without heat maps.
+MapMisses find_worst_map(std::span<const ScanError> errors);
 
 // With fewer, the measured errors and the predicted miss rate say too little about other scans to be reported.
 inline constexpr size_t kMinImageCountForAccuracy = 100;
