@@ -100,12 +100,47 @@ ATTRIBUTE_CASES = [
     ("not_anatomy", {"ImageType": "DERIVED\\SECONDARY\\SCREEN SAVE"}),
     ("not_anatomy", {"SeriesDescription": "Dose Report"}),
     ("not_anatomy", {"ConversionType": "SD"}),
+    *[("not_anatomy", {"SeriesDescription": value}) for value in ["Radiation dose", "Chest PA dose summary"]],
+    ("not_anatomy", {"SeriesDescription": "Chest dose", "SOPClassUID": uid.SecondaryCaptureImageStorage}),
+    *[(None, {"SeriesDescription": value}) for value in ["Chest PA half dose", "Thorax reduzierte Dosis"]],
+    *[(None, {"ViewPosition": value}) for value in ["UNKNOWN", "SUPINE", "SEMI ERECT"]],
+    ("view", {"ViewPosition": "SUPINE", "ProtocolName": "Chest lateral"}),
+]
+JAPANESE, UNICODE = ["", "ISO 2022 IR 87"], "ISO_IR 192"
+# The character set, and descriptions of a frontal view, of another view, and of an examination with both.
+DESCRIPTION_CASES = [
+    (JAPANESE, "胸部正面", "胸部側面", "胸部正面・側面"),
+    (["ISO 2022 IR 13", "ISO 2022 IR 87"], "胸部立位正面 P→A", "胸部側臥位正面", "胸部正側"),
+    (UNICODE, "胸部正面", "胸部側面", "胸部\uff30\uff21+\uff2c\uff21\uff34"),
+    ("GB18030", "胸部正位", "胸部侧位", "胸部正侧位"),
+    (["", "ISO 2022 IR 149"], "흉부 정면", "흉부 측면", "흉부 정면 측면"),
+    ("ISO_IR 144", "ОГК прямая", "ОГК боковая", "ОГК в прямой и боковой проекции"),
+    ("ISO_IR 101", "Mellkas álló", "Mellkas oldalirányú", "Hrudník PA a boční"),
+    ("ISO_IR 100", "Thorax décubitus dorsal", "Thorax latéral", "THORAX FACE + PROFIL"),
+    ("ISO_IR 100", "Thorax p. a.", "Thorax l.seitlich", "TORAX FRENTE Y PERFIL"),
+    ("ISO_IR 100", "Chest P.A.Erect", "Chest L.Lateral", "CHEST P/A AND LATERAL"),
+    ("ISO_IR 100", "Torace a.p.", "Torace l.l.", "Thorax p-a/lat"),
+    ("ISO_IR 100", "Chest AP", "Chest AP left and R.Decubitus", "CHEST PA AND LAT W DECUB"),
 ]
 
 
 @pytest.mark.parametrize(("expected_cause", "attributes"), ATTRIBUTE_CASES)
 def test_default_is_a_frontal_chest_radiograph(chest_model, tmp_path, expected_cause, attributes):
     assert find_cause(chest_model, write_scan(tmp_path, **attributes)) == expected_cause
+
+
+@pytest.mark.parametrize(("character_set", "frontal", "other", "both"), DESCRIPTION_CASES)
+def test_view_in_a_description(chest_model, tmp_path, character_set, frontal, other, both):
+    for description, view_position, expected_cause in [
+        (frontal, "", None),
+        (other, "", "view"),
+        (other, "AP", "view"),
+        (both, "PA", None),
+        (both, "", "view"),
+    ]:
+        attributes = {"SeriesDescription": description, "ViewPosition": view_position}
+        path = write_scan(tmp_path, SpecificCharacterSet=character_set, **attributes)
+        assert find_cause(chest_model, path) == expected_cause, attributes
 
 
 def add_marker(samples, value):

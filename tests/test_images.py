@@ -114,12 +114,19 @@ def test_16_bit_png_honours_sbit(assert_same_pixels, tmp_path, bit_depth, storag
 
 
 def test_16_bit_png_without_sbit_has_the_standard_white(assert_same_pixels, tmp_path):
-    pixels = np.asarray(generate_image(75, 50)) // 3
+    pixels = np.asarray(generate_image(75, 50)) // 3 * 2
     samples = scale_samples(pixels, 8, 16) + 100
     assert_same_pixels(write_16_bit_png(tmp_path / "scan.png", samples), Image.fromarray(pixels))
 
 
-@pytest.mark.parametrize("bit_depth", [8, 10, 12, 14])
+@pytest.mark.parametrize("bit_depth", [10, 12, 14])
+def test_dark_16_bit_png_that_was_scaled_up_has_the_standard_white(assert_same_pixels, tmp_path, bit_depth):
+    pixels = np.asarray(generate_image(75, 50)) // 3
+    samples = scale_samples(scale_samples(pixels, 8, bit_depth) + 1, bit_depth, 16)
+    assert_same_pixels(write_16_bit_png(tmp_path / "scan.png", samples), Image.fromarray(pixels))
+
+
+@pytest.mark.parametrize("bit_depth", [8, 10, 12, 14, 15])
 def test_ambiguous_16_bit_png_is_refused(run_reference, tmp_path, bit_depth):
     samples = scale_samples(generate_image(75, 50), 8, bit_depth)
     (result,) = run_reference(write_16_bit_png(tmp_path / "scan.png", samples))
@@ -173,6 +180,20 @@ def test_exif_orientation(assert_same_pixels, tmp_path, orientation, extension):
     exif[EXIF_ORIENTATION_TAG] = orientation
     generate_image(75, 50, "RGB").save(tmp_path / f"scan.{extension}", exif=exif)
     assert_same_pixels(tmp_path / f"scan.{extension}")
+
+
+@pytest.mark.parametrize("form", ["text_chunk", "distant_directory"])
+def test_unusual_png_orientation(assert_same_pixels, tmp_path, form):
+    offset = 70000 if form == "distant_directory" else 8
+    exif = (b"II*\0" + struct.pack("<I", offset)).ljust(offset, b"\0")
+    exif += struct.pack("<HHHIII", 1, EXIF_ORIENTATION_TAG, 3, 1, 6, 0)
+    profile = b"Exif\0\0" + exif
+    text = f"tEXtRaw profile type exif\0\nexif\n{len(profile):8}\n{profile.hex()}\n".encode()
+    data = b"".join(b"\0" + row.tobytes() for row in np.asarray(generate_image(75, 50)))
+    path = tmp_path / "scan.png"
+    path.write_bytes(encode_png(75, 50, data, extra_chunks=[text if form == "text_chunk" else b"eXIf" + exif]))
+    assert ImageOps.exif_transpose(Image.open(path)).size == (50, 75)
+    assert_same_pixels(path)
 
 
 def test_full_size_radiographs(assert_same_pixels, shared_data):

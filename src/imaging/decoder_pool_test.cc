@@ -31,6 +31,22 @@ TEST(DecoderPoolTest, HangEndsAtTheTimeout) {
   EXPECT_THAT(error.message, HasSubstr("limit of 2 s"));
 }
 
+TEST(DecoderPoolTest, SuspendedParentDoesNotTimeOut) {
+  // In a child process, since a shell would take a stopped test for a background job.
+  const auto decode_file = [] {
+    DecoderPool pool({.timeout = std::chrono::seconds(3),
+                      .command = {"/bin/bash", "--norc", "-c",
+                                  "printf x >&0; read -r -N 1; kill -STOP $PPID; sleep 4; kill -CONT $PPID; "
+                                  R"(printf '\4\0\0\0\1\0\0\0done' >&0; exec sleep 60)"}});
+    return pool.preprocess_image("file", {}).get_error().message == "done" ? 0 : 1;
+  };
+  EXPECT_EXIT(_exit(decode_file()), ::testing::ExitedWithCode(0), "");
+}
+
+TEST(DecoderPoolTest, SuspendedChildDoesNotCondemnTheFile) {
+  EXPECT_EQ(decode_with_script("kill -STOP $$", std::chrono::seconds(2)).code, ErrorCode::kUnavailable);
+}
+
 TEST(DecoderPoolTest, MemoryIsLimited) {
   // dd exits with 1 if it cannot allocate its buffer.
   EXPECT_THAT(decode_with_script("dd if=/dev/null bs=1M; exit $?").message, HasSubstr("exit code 0"));

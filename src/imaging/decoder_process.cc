@@ -10,7 +10,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <climits>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -25,20 +24,29 @@ constexpr size_t kMaxPayloadByteCount = sizeof(float) * 3 * kMaxTensorSideLength
 // The default of 208 kB would switch between the two processes over 100 times for one radiograph.
 constexpr int kSendBufferByteCount = 4 << 20;
 
+// Returns false if no time remains. A call that outlasts its poll timeout was suspended, and counts as that timeout.
+bool wait_for_socket(pollfd descriptor, Duration* remaining_time) {
+  constexpr std::chrono::milliseconds kPollTimeout(100);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  poll(&descriptor, 1, remaining_time == nullptr ? -1 : static_cast<int>(kPollTimeout.count()));
+  if (remaining_time == nullptr) {
+    return true;
+  }
+  *remaining_time -= std::min<Duration>(std::chrono::steady_clock::now() - start_time, kPollTimeout);
+  return *remaining_time > Duration::zero();
+}
+
 template <typename Transfer>
-bool transfer_bytes(int socket, short event, size_t byte_count, TimePoint deadline, Transfer transfer) {
+bool transfer_bytes(int socket, short event, size_t byte_count, Duration* remaining_time, Transfer transfer) {
   for (size_t offset = 0; offset < byte_count;) {
-    const auto remaining = std::chrono::ceil<std::chrono::milliseconds>(deadline - std::chrono::steady_clock::now());
-    if (remaining.count() <= 0) {
-      errno = ETIMEDOUT;
-      return false;
-    }
     errno = 0;
     if (const ssize_t transferred_count = transfer(offset); transferred_count > 0) {
       offset += transferred_count;
     } else if (errno == EAGAIN || errno == EINTR) {
-      pollfd descriptor = {socket, event};
-      poll(&descriptor, 1, std::min<int64_t>(remaining.count(), INT_MAX));
+      if (!wait_for_socket({socket, event}, remaining_time)) {
+        errno = ETIMEDOUT;
+        return false;
+      }
     } else {
       return false;
     }
@@ -59,14 +67,14 @@ bool limit_memory(pid_t process_id, size_t byte_count) {
 
 }  // namespace
 
-bool send_bytes(int socket, const void* data, size_t byte_count, TimePoint deadline) {
-  return transfer_bytes(socket, POLLOUT, byte_count, deadline, [&](size_t offset) {
+bool send_bytes(int socket, const void* data, size_t byte_count, Duration* remaining_time) {
+  return transfer_bytes(socket, POLLOUT, byte_count, remaining_time, [&](size_t offset) {
     return send(socket, static_cast<const char*>(data) + offset, byte_count - offset, MSG_DONTWAIT | MSG_NOSIGNAL);
   });
 }
 
-bool receive_bytes(int socket, void* data, size_t byte_count, TimePoint deadline) {
-  return transfer_bytes(socket, POLLIN, byte_count, deadline, [&](size_t offset) {
+bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remaining_time) {
+  return transfer_bytes(socket, POLLIN, byte_count, remaining_time, [&](size_t offset) {
     return recv(socket, static_cast<char*>(data) + offset, byte_count - offset, MSG_DONTWAIT);
   });
 }
@@ -82,16 +90,16 @@ Status DecoderProcess::start_process_if_stopped() {
 
 Result<std::string> DecoderProcess::send_request(const DecoderRequest& request, std::string_view file_contents) {
   TWINFER_RETURN_IF_ERROR(start_process_if_stopped());
-  const TimePoint deadline = std::chrono::steady_clock::now() + options_.timeout;
+  Duration remaining_time = options_.timeout;
   DecoderResponse response;
-  if (!send_bytes(socket_, &request, sizeof(request), deadline) ||
-      !send_bytes(socket_, file_contents.data(), file_contents.size(), deadline) ||
-      !receive_bytes(socket_, &response, sizeof(response), deadline) ||
+  if (!send_bytes(socket_, &request, sizeof(request), &remaining_time) ||
+      !send_bytes(socket_, file_contents.data(), file_contents.size(), &remaining_time) ||
+      !receive_bytes(socket_, &response, sizeof(response), &remaining_time) ||
       response.payload_byte_count > kMaxPayloadByteCount) {
     return describe_failure(errno == ETIMEDOUT);
   }
   std::string payload(response.payload_byte_count, '\0');
-  if (!receive_bytes(socket_, payload.data(), payload.size(), deadline)) {
+  if (!receive_bytes(socket_, payload.data(), payload.size(), &remaining_time)) {
     return describe_failure(errno == ETIMEDOUT);
   }
   if (response.is_error != 0) {
@@ -138,8 +146,8 @@ Status DecoderProcess::start_process() {
   }
   socket_ = sockets[0];
   char state = 0;
-  if (!receive_bytes(socket_, &state, 1, std::chrono::steady_clock::now() + options_.timeout) ||
-      state == kUnfilteredState) {
+  Duration remaining_time = options_.timeout;
+  if (!receive_bytes(socket_, &state, 1, &remaining_time) || state == kUnfilteredState) {
     stop_process();
     return make_error(ErrorCode::kUnavailable, "the decoder process {}",
                       state == kUnfilteredState ? "cannot install its seccomp filter, which the kernel must support"
@@ -165,7 +173,12 @@ int DecoderProcess::stop_process() {
 }
 
 Error DecoderProcess::describe_failure(bool has_timed_out) {
+  siginfo_t stop_information{};
+  waitid(P_PID, process_id_, &stop_information, WSTOPPED | WNOHANG | WNOWAIT);
   const int wait_status = stop_process();
+  if (stop_information.si_pid != 0) {
+    return make_error(ErrorCode::kUnavailable, "the decoder process was suspended");
+  }
   if (has_timed_out) {
     return make_error(ErrorCode::kInvalidArgument, "decoding the file took longer than the limit of {} s",
                       to_seconds(options_.timeout));

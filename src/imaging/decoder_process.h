@@ -27,9 +27,10 @@ struct DecoderResponse {
   uint32_t is_error = 0;
 };
 
-// Both return false at the end of the stream and on errors. A passed `deadline` sets errno to ETIMEDOUT.
-bool send_bytes(int socket, const void* data, size_t byte_count, TimePoint deadline = TimePoint::max());
-bool receive_bytes(int socket, void* data, size_t byte_count, TimePoint deadline = TimePoint::max());
+// Both return false at the end of the stream and on errors. They subtract their waiting time from `*remaining_time`,
+// without the time in which this process was suspended, and set errno to ETIMEDOUT once none remains.
+bool send_bytes(int socket, const void* data, size_t byte_count, Duration* remaining_time = nullptr);
+bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remaining_time = nullptr);
 
 class DecoderProcess {
  public:

@@ -1,9 +1,12 @@
 #include "imaging/eligibility.h"
 
+#include <dcmtk/dcmdata/dcuid.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "imaging/dicom/character_set.h"
+#include "imaging/dicom/dataset.h"
 #include "imaging/dicom/terms.h"
 
 namespace twinfer::imaging {
@@ -123,9 +126,22 @@ std::optional<ViewStatement> find_weak_view_statement(const DicomAttributes& att
   return std::nullopt;
 }
 
+// The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
+DicomAttributes decode_descriptions(DicomAttributes attributes) {
+  for (std::string* text : {&attributes.view_code, &attributes.series_description, &attributes.protocol_name,
+                            &attributes.processing_description}) {
+    *text = convert_value_to_utf8(attributes.character_set, DCM_SeriesDescription, *text);
+  }
+  return attributes;
+}
+
 // No attribute may name only other views. If one names a listed view and another, such as "PA and lateral", a further
 // attribute must tell which of them this image is.
-Status check_view(const DicomAttributes& attributes, const TermList& list) {
+Status check_view(const DicomAttributes& encoded_attributes, const TermList& list) {
+  DicomAttributes attributes = decode_descriptions(encoded_attributes);
+  if (is_unspecified_view(attributes.view_position) && !contains_any_term(list.terms, {attributes.view_position})) {
+    attributes.view_position.clear();
+  }
   std::vector<ViewStatement> statements = list_view_statements(attributes);
   // The orientation tells frontal from lateral views, but cannot contradict a view such as an oblique one.
   const bool is_plain_view = std::ranges::all_of(statements, [](const ViewStatement& statement) {
@@ -155,6 +171,22 @@ Status check_view(const DicomAttributes& attributes, const TermList& list) {
              : list.make_mismatch_error(IneligibilityCause::kView, statements[0].attribute, "names several views");
 }
 
+// A radiograph's description may mention its dose too, as in "Chest PA half dose".
+bool is_dose_screen(const DicomAttributes& attributes) {
+  const auto names_dose = [](const std::string& words) { return contains_phrase(words, {"DOSE", "DOSIS"}); };
+  const std::string description = normalize_words(attributes.image_type + ' ' + attributes.series_description);
+  if (contains_phrase(description, {"DOSEREPORT", "DOSISBERICHT", "DOSE INFO", "DOSE INFORMATION", "DOSE SCREEN",
+                                    "DOSE SHEET", "DOSE SUMMARY", "DOSE RECORD", "DOSE PAGE"})) {
+    return true;
+  }
+  const bool describes_radiograph = !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
+                                    !names_dose(normalize_words(attributes.image_type)) &&
+                                    (!list_views(attributes.series_description).empty() ||
+                                     has_known_body_part(list_body_parts(attributes.series_description)));
+  return names_dose(description) && !describes_radiograph &&
+         !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});
+}
+
 // Refuses an instance that has a radiograph's modality and body part, but is no processed image of a patient.
 Status check_purpose(const DicomAttributes& attributes) {
   // The digital X-ray, mammography and intra-oral classes for processing.
@@ -171,9 +203,7 @@ Status check_purpose(const DicomAttributes& attributes) {
       contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "FLAT FIELD", "TEST PATTERN"})) {
     return make_ineligibility_error(IneligibilityCause::kQualityControl, "the image is for quality control");
   }
-  const bool names_dose = contains_phrase(description, {"DOSE", "DOSEREPORT", "DOSIS", "DOSISBERICHT"}) &&
-                          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});
-  if (names_dose ||
+  if (is_dose_screen(attributes) ||
       contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "REPORT", "EXAM PROTOCOL",
                                     "PATIENT PROTOCOL", "SCANNED DOCUMENT"}) ||
       contains_phrase(normalize_words(attributes.conversion_type), {"SD", "DRW", "SYN"})) {
@@ -213,7 +243,7 @@ Status check_attributes(const DicomAttributes& attributes, const Eligibility& el
   };
   TWINFER_RETURN_IF_ERROR(check_lists(check_modality, eligibility.modalities, false, filter.modalities));
   if (!eligibility.accepts_every_image()) {
-    TWINFER_RETURN_IF_ERROR(check_purpose(attributes));
+    TWINFER_RETURN_IF_ERROR(check_purpose(decode_descriptions(attributes)));
   }
   TWINFER_RETURN_IF_ERROR(
       check_lists(check_body_part, eligibility.body_parts, allows_absence(filter.body_parts), filter.body_parts));

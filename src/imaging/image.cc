@@ -1,10 +1,9 @@
 #include "imaging/image.h"
 
-#include <libexif/exif-data.h>
+#include <libexif/exif-tag.h>
+#include <libexif/exif-utils.h>
 
 #include <algorithm>
-#include <memory>
-#include <string>
 
 #include "imaging/preprocessing.h"
 
@@ -13,15 +12,26 @@ namespace {
 
 constexpr uint16_t kUprightOrientation = 1;
 
+// libexif's own parser ends at 64 KiB, which is JPEG's limit and not PNG's.
 uint16_t read_exif_orientation(std::string_view tiff_data) {
-  const std::string block = std::string("Exif\0\0", 6).append(tiff_data);
-  const std::unique_ptr<ExifData, void (*)(ExifData*)> exif(
-      exif_data_new_from_data(reinterpret_cast<const uint8_t*>(block.data()), block.size()), exif_data_unref);
-  const ExifEntry* entry = exif ? exif_content_get_entry(exif->ifd[EXIF_IFD_0], EXIF_TAG_ORIENTATION) : nullptr;
-  if (entry == nullptr || entry->format != EXIF_FORMAT_SHORT || entry->size < sizeof(ExifShort)) {
-    return kUprightOrientation;
+  constexpr size_t kEntryBytes = 12;
+  const ExifByteOrder order = tiff_data.starts_with("II") ? EXIF_BYTE_ORDER_INTEL : EXIF_BYTE_ORDER_MOTOROLA;
+  const auto read_integer = [&](size_t offset, size_t byte_count) -> size_t {
+    if (offset + byte_count > tiff_data.size()) {
+      return 0;
+    }
+    const auto* bytes = reinterpret_cast<const uint8_t*>(&tiff_data[offset]);
+    return byte_count == 2 ? exif_get_short(bytes, order) : exif_get_long(bytes, order);
+  };
+  const size_t directory_offset = read_integer(4, 4);
+  const size_t entry_count = read_integer(2, 2) == 42 ? read_integer(directory_offset, 2) : 0;
+  for (size_t index = 0; index < entry_count; ++index) {
+    if (const size_t offset = directory_offset + 2 + index * kEntryBytes;
+        read_integer(offset, 2) == EXIF_TAG_ORIENTATION) {
+      return read_integer(offset + 8, read_integer(offset + 2, 2) == EXIF_FORMAT_LONG ? 4 : 2);
+    }
   }
-  return exif_get_short(entry->data, exif_data_get_byte_order(exif.get()));
+  return kUprightOrientation;
 }
 
 }  // namespace

@@ -21,6 +21,7 @@ class TapBuilder {
  public:
   TapBuilder(uint32_t input_length, uint32_t resized_length)
       : input_length_(input_length),
+        resized_length_(resized_length),
         inverse_scale_(static_cast<double>(resized_length) / input_length),
         scale_(1 / inverse_scale_) {}
 
@@ -37,12 +38,22 @@ class TapBuilder {
       case ResizeFilter::kOpenCvNearest:
         return {{clamp_index(index * scale_), 1}};
       default:
-        return {{clamp_index((index + 0.5) * scale_), 1}};
+        return {{clamp_index(compute_pillow_position(index)), 1}};
     }
   }
 
  private:
   size_t clamp_index(double position) const { return std::clamp<double>(position, 0, input_length_ - 1); }
+
+  // Pillow adds its step once per pixel. A product would round differently, and select the other neighbour at a tie.
+  double compute_pillow_position(uint32_t index) const {
+    const double step = static_cast<double>(input_length_) / resized_length_;
+    double position = step / 2;
+    for (; index > 0; --index) {
+      position += step;
+    }
+    return position;
+  }
 
   Taps round_weights(double first_position, std::initializer_list<float> weights) const {
     Taps taps;
@@ -83,6 +94,7 @@ class TapBuilder {
   }
 
   uint32_t input_length_;
+  uint32_t resized_length_;
   double inverse_scale_;
   double scale_;
 };

@@ -1,3 +1,6 @@
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
 #include <png.h>
 
 #include <algorithm>
@@ -34,10 +37,7 @@ class PngDecoder {
     if (png_get_bit_depth(png_, info_) == 16) {
       TWINFER_ASSIGN_OR_RETURN(image_, reduce_to_8_bits(join_16_bit_samples(), get_significant_bits()));
     }
-    png_uint_32 exif_size = 0;
-    png_bytep exif_data = nullptr;
-    png_get_eXIf_1(png_, info_, &exif_size, &exif_data);
-    return apply_exif_orientation(std::move(image_), {reinterpret_cast<const char*>(exif_data), exif_size});
+    return apply_exif_orientation(std::move(image_), read_exif_block());
   }
 
  private:
@@ -71,6 +71,26 @@ class PngDecoder {
       }
     }
     png_read_end(png_, info_);
+  }
+
+  // From the eXIf chunk, or else from ImageMagick's text chunk: three lines of header, then hexadecimal digits.
+  std::string read_exif_block() const {
+    png_uint_32 exif_size = 0;
+    if (png_bytep exif_data = nullptr; png_get_eXIf_1(png_, info_, &exif_size, &exif_data) != 0) {
+      return {reinterpret_cast<const char*>(exif_data), exif_size};
+    }
+    png_textp chunks = nullptr;
+    const int chunk_count = png_get_text(png_, info_, &chunks, nullptr);
+    for (const png_text& chunk : std::span(chunks, chunk_count)) {
+      if (chunk.key == std::string_view("Raw profile type exif")) {
+        std::vector<std::string> parts = absl::StrSplit(chunk.text, absl::MaxSplits('\n', 3));
+        std::erase_if(parts.back(), [](char digit) { return !absl::ascii_isxdigit(digit); });
+        const std::string block = absl::HexStringToBytes(parts.back());
+        constexpr std::string_view kPrefix("Exif\0\0", 6);
+        return block.substr(block.starts_with(kPrefix) ? kPrefix.size() : 0);
+      }
+    }
+    return "";
   }
 
   RawImage join_16_bit_samples() const {

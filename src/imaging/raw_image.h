@@ -19,6 +19,9 @@ struct RawImage {
 
 inline constexpr size_t kRawValueCount = size_t{1} << 16;
 
+// Whether every sample is a value of `source_bits` bits that was shifted or multiplied up to the image's bit depth.
+bool is_scaled_up(const RawImage& image, uint32_t source_bits);
+
 // Makes an image whose samples are stored one channel after the other channels-last.
 RawImage interleave_planes(RawImage image);
 
@@ -28,7 +31,7 @@ Image map_samples(const RawImage& image, std::span<const uint8_t, kRawValueCount
 // White is the largest value of `bit_depth` bits. `significant_bits` is a PNG's sBIT: the samples are then scaled up
 // from that depth, as the standard demands, or recognisably unscaled. Without it, an image of more than 8 bits that
 // stays below a quarter of white, apart from outliers such as a marker, is refused: it may be dark, or hold a
-// detector's narrower values unscaled.
+// detector's narrower values unscaled. So is a 16-bit image that may hold 15-bit values.
 Result<Image> reduce_to_8_bits(const RawImage& image, std::optional<uint32_t> significant_bits = {});
 
 }  // namespace twinfer::imaging

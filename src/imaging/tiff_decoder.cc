@@ -44,8 +44,19 @@ class TiffDecoder {
     }
     const auto orientation = get_field<uint16_t>(TIFFTAG_ORIENTATION);
     is_reading_pixels_ = true;
-    TWINFER_ASSIGN_OR_RETURN(
-        Image image, bit_depth <= 8 ? read_narrow_samples(height, width) : read_wide_samples(height, width, bit_depth));
+    uint16_t interpretation = PHOTOMETRIC_RGB;
+    const auto sample_count = get_field<uint16_t>(TIFFTAG_SAMPLESPERPIXEL);
+    if (TIFFGetField(tiff_.get(), TIFFTAG_PHOTOMETRIC, &interpretation) == 0 && (sample_count < 3 || bit_depth > 8)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the polarity is ambiguous: the TIFF file has no PhotometricInterpretation");
+    }
+    // libtiff's own conversion misreads a gray or palette image with alpha, in tiles or in separate planes.
+    if (interpretation == PHOTOMETRIC_PALETTE && sample_count > 1 && TIFFIsTiled(tiff_.get()) != 0) {
+      return make_error(ErrorCode::kInvalidArgument, "a tiled TIFF file with a palette and alpha is not supported");
+    }
+    const bool is_gray = interpretation == PHOTOMETRIC_MINISWHITE || interpretation == PHOTOMETRIC_MINISBLACK;
+    TWINFER_ASSIGN_OR_RETURN(Image image, bit_depth <= 8 && !is_gray ? read_narrow_samples(height, width)
+                                                                     : read_wide_samples(height, width, bit_depth));
     return apply_tiff_orientation(std::move(image), orientation);
   }
 
@@ -82,6 +93,10 @@ class TiffDecoder {
       std::array<char, 256> text{};
       std::vsnprintf(text.data(), text.size(), format, arguments);
       message = text.data();
+      // Writers use 0 for "unknown" in these tags, and libtiff then keeps their defaults.
+      if (message.ends_with("for \"Orientation\" tag") || message.ends_with("for \"ResolutionUnit\" tag")) {
+        message.clear();
+      }
     }
     return 1;
   }
@@ -144,6 +159,9 @@ class TiffDecoder {
   static uint16_t read_sample(const uint8_t* row, size_t index, uint32_t bit_depth) {
     if (bit_depth == 16) {
       return std::bit_cast<uint16_t>(std::array{row[2 * index], row[2 * index + 1]});
+    }
+    if (bit_depth == 8) {
+      return row[index];
     }
     uint16_t sample = 0;
     for (size_t bit = index * bit_depth; bit < (index + 1) * bit_depth; ++bit) {

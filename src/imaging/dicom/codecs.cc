@@ -97,7 +97,7 @@ Status check_tiles(opj_codec_t* codec, std::string_view stream) {
 
 }  // namespace
 
-Result<RawImage> decode_jpeg_ls(std::string_view stream) {
+Result<RawImage> decode_jpeg_ls(std::string_view stream, bool allows_pad_byte) {
   try {
     charls::jpegls_decoder decoder(stream, /*parse_header=*/true);
     const charls::frame_info frame = decoder.frame_info();
@@ -113,6 +113,11 @@ Result<RawImage> decode_jpeg_ls(std::string_view stream) {
     return decoder.interleave_mode() == charls::interleave_mode::none ? interleave_planes(std::move(image))
                                                                       : std::move(image);
   } catch (const charls::jpegls_error& error) {
+    // Some encoders pad a frame to an even length before its end marker.
+    const size_t marker_offset = stream.rfind("\xff\xd9");
+    if (allows_pad_byte && marker_offset != stream.npos && stream.substr(0, marker_offset).ends_with('\0')) {
+      return decode_jpeg_ls(std::string(stream).erase(marker_offset - 1, 1), false);
+    }
     return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG-LS: {}", error.what());
   }
 }
@@ -175,8 +180,8 @@ Result<RawImage> decode_rle(std::string_view stream, uint32_t height, uint32_t w
       return corrupt;
     }
     // The decoder only reads its input. It reports the padding byte as an incomplete run, so its status is not used.
-    // As in an uncompressed frame, a whole extra row means wrong dimensions.
-    const size_t excessive_size = pixel_count + std::max<size_t>(width, 2);
+    // As in an uncompressed frame, a whole extra row or column means wrong dimensions.
+    const size_t excessive_size = pixel_count + std::max<size_t>(std::min(width, height), 2);
     DcmRLEDecoder decoder(excessive_size);
     decoder.decompress(const_cast<char*>(stream.data()) + begin, end - begin);
     if (decoder.size() < pixel_count || decoder.size() == excessive_size) {

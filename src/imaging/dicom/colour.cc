@@ -23,6 +23,25 @@ void convert_ybr_to_rgb(Image& image) {
   }
 }
 
+// Unlike a VOI LUT, a palette need not reach white. Many writers declare 16 bits for 8-bit entries.
+Result<double> find_palette_white(const std::array<LookupTable, 3>& tables) {
+  RawImage entries;
+  for (const LookupTable& table : tables) {
+    entries.bit_depth = std::max(entries.bit_depth, table.bit_depth);
+    entries.samples.insert(entries.samples.end(), table.entries.begin(), table.entries.end());
+  }
+  const uint32_t max_entry = std::ranges::max(entries.samples);
+  const uint32_t white_entry = max_entry <= UINT8_MAX ? UINT8_MAX : (1U << entries.bit_depth) - 1;
+  if (max_entry > UINT8_MAX && 4 * max_entry <= white_entry && !is_scaled_up(entries, 8)) {
+    return make_attribute_error(
+        DCM_RedPaletteColorLookupTableData,
+        fmt::format("is ambiguous: the palette is below a quarter of {}, so it is either very dark or holds unscaled "
+                    "entries of fewer bits",
+                    white_entry));
+  }
+  return white_entry;
+}
+
 }  // namespace
 
 Result<Image> render_colour(const RawImage& image, const SampleFormat& format, bool is_ybr) {
@@ -46,12 +65,11 @@ Result<Image> render_palette(DcmItem& dataset, const RawImage& image, const Samp
        {DCM_GreenPaletteColorLookupTableDescriptor, DCM_GreenPaletteColorLookupTableData},
        {DCM_BluePaletteColorLookupTableDescriptor, DCM_BluePaletteColorLookupTableData}}};
   std::array<LookupTable, 3> tables;
-  double white_entry = 0;
   for (size_t channel = 0; channel < 3; ++channel) {
     const auto& [descriptor_tag, data_tag] = tags[channel];
     TWINFER_ASSIGN_OR_RETURN(tables[channel], read_lookup_table(dataset, descriptor_tag, data_tag, format.is_signed));
-    white_entry = std::max(white_entry, tables[channel].get_white_entry());
   }
+  TWINFER_ASSIGN_OR_RETURN(const double white_entry, find_palette_white(tables));
   Image rendered = allocate_image(image.height, image.width, 3);
   for (size_t index = 0; index < rendered.samples.size(); ++index) {
     const double entry = tables[index % 3].get_entry(get_stored_value(image.samples[index / 3], format));

@@ -131,13 +131,19 @@ Codec get_codec(const DcmXfer& syntax) {
   }
 }
 
-Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syntax, const PixelDescription& pixels) {
+// Updates the colour model if the codec converts it.
+Result<RawImage> read_compressed_frame(DcmPixelData& element, const DcmXfer& syntax, PixelDescription& pixels) {
   TWINFER_ASSIGN_OR_RETURN(const std::string stream, join_fragments(element, syntax.getXfer()));
   switch (get_codec(syntax)) {
     case Codec::kRle:
       return decode_rle(stream, pixels.height, pixels.width, pixels.channel_count, pixels.bits_allocated);
     case Codec::kJpeg: {
-      TWINFER_ASSIGN_OR_RETURN(JpegImage jpeg, read_jpeg(stream));
+      TWINFER_ASSIGN_OR_RETURN(
+          JpegImage jpeg,
+          read_jpeg(stream, pixels.colour_model == ColourModel::kYbr ? JpegColourSpace::kYbr : JpegColourSpace::kRgb));
+      if (pixels.channel_count == 3) {
+        pixels.colour_model = jpeg.is_ybr ? ColourModel::kYbr : ColourModel::kRgb;
+      }
       return std::move(jpeg.image);
     }
     case Codec::kJpegLs:
@@ -157,10 +163,7 @@ Result<Image> render_frame(DcmDataset& dataset, const RawImage& image, const Pix
     case ColourModel::kPalette:
       return render_palette(dataset, image, pixels.format);
     default:
-      // libjpeg has already converted YBR to RGB.
-      return render_colour(
-          image, pixels.format,
-          pixels.colour_model == ColourModel::kYbr && get_codec(dataset.getOriginalXfer()) != Codec::kJpeg);
+      return render_colour(image, pixels.format, pixels.colour_model == ColourModel::kYbr);
   }
 }
 

@@ -74,6 +74,14 @@ Result<Transform> read_modality_transform(DcmItem& dataset, bool is_signed) {
   return Transform([=](double stored) { return stored * slope.value_or(1) + intercept.value_or(0); });
 }
 
+// NaN and infinity as the C libraries print them, which includes Microsoft's "-1.#IND".
+bool is_non_finite(DcmItem& dataset, const DcmTagKey& tag) {
+  const std::string values = get_string(dataset, tag);
+  const std::string text = values.substr(0, values.find('\\'));
+  double value = 0;
+  return absl::SimpleAtod(text, &value) ? !std::isfinite(value) : text.find("1.#") != text.npos;
+}
+
 // A ramp of zero width is a threshold.
 Transform create_ramp(double center, double width) {
   return [=](double value) {
@@ -81,13 +89,16 @@ Transform create_ramp(double center, double width) {
   };
 }
 
-// PS3.3 C.11.2. Writers use a width of 0 for "no window".
+// PS3.3 C.11.2. Writers use a width of 0, or NaN, for "no window".
 Result<Transform> read_voi_transform(DcmItem& dataset, bool has_signed_input) {
   TWINFER_ASSIGN_OR_RETURN(const auto table, read_first_table(dataset, DCM_VOILUTSequence, has_signed_input));
   if (table) {
     const double max_entry = table->get_white_entry();
     return Transform(
         [=, table = *table](double value) { return (table.get_entry(value) - max_entry / 2) / max_entry; });
+  }
+  if (is_non_finite(dataset, DCM_WindowCenter) || is_non_finite(dataset, DCM_WindowWidth)) {
+    return Transform();
   }
   TWINFER_ASSIGN_OR_RETURN(const auto center, read_decimal(dataset, DCM_WindowCenter));
   TWINFER_ASSIGN_OR_RETURN(const auto width, read_decimal(dataset, DCM_WindowWidth));

@@ -13,8 +13,11 @@ double LookupTable::get_entry(double input) const {
 }
 
 double LookupTable::get_white_entry() const {
-  // A table that ends at 4096 instead of 4095 still has 12 bits.
   const uint32_t max_entry = std::max<uint32_t>(std::ranges::max(entries), 255);
+  // A table that ends at 4096 or 4100 instead of 4095 still has 12 bits, unless it declares 13.
+  if (std::bit_width(max_entry) < bit_depth && max_entry <= std::bit_floor(max_entry) / 16 * 17) {
+    return max_entry;
+  }
   return std::max(std::bit_ceil(max_entry) - 1, max_entry);
 }
 
@@ -38,7 +41,7 @@ Result<LookupTable> read_lookup_table(DcmItem& item, const DcmTagKey& descriptor
   const size_t entry_count = descriptor[0] == 0 ? kRawValueCount : descriptor[0];
   const uint32_t bit_depth = descriptor[2];
   LookupTable table = {has_signed_input ? static_cast<int16_t>(descriptor[1]) : descriptor[1],
-                       get_words(item, data_tag)};
+                       get_words(item, data_tag), bit_depth};
   if (bit_depth == 8 && entry_count > 1 && table.entries.size() == (entry_count + 1) / 2) {
     const std::vector<uint16_t> packed = std::move(table.entries);
     table.entries.resize(entry_count);

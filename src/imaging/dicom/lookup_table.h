@@ -10,6 +10,7 @@ namespace twinfer::imaging {
 struct LookupTable {
   int32_t first_input = 0;
   std::vector<uint16_t> entries;
+  uint32_t bit_depth = 0;  // As declared.
 
   double get_entry(double input) const;
   // The largest value of the bits that the entries use. Many writers declare 16 bits for narrower entries.

@@ -5,11 +5,17 @@
 #include <functional>
 #include <numeric>
 
+#include "imaging/histogram.h"
+
 namespace twinfer::imaging {
 namespace {
 
 // A reading of the samples that is less rough than this fraction of the declared one contradicts the attributes.
 constexpr double kMaxRoughnessRatio = 0.8;
+
+// A lossy codec overshoots the stored range by at most this fraction of it, except at a few sharp edges.
+constexpr double kMaxOvershoot = 1.0 / 32;
+constexpr double kMaxEdgeFraction = 0.01;
 
 // The mean difference between samples that are `distance` apart, in the bits of `mask`.
 double measure_roughness(std::span<const uint16_t> samples, size_t distance, uint16_t mask = UINT16_MAX) {
@@ -50,7 +56,7 @@ bool is_excess_padding(std::span<const uint16_t> samples, size_t height, size_t 
   }
   // The end of a wider image may be constant too. Its rows would then continue each other at that width.
   const std::span frame = samples.first(height * row_size);
-  return samples.size() % height != 0 || samples.size() / height >= frame.size() / 2 ||
+  return samples.size() / height >= frame.size() / 2 ||
          measure_roughness(frame, samples.size() / height) >= kMaxRoughnessRatio * measure_roughness(frame, row_size);
 }
 
@@ -61,6 +67,57 @@ std::vector<uint16_t> repeat_chrominances(const std::vector<uint16_t>& samples) 
     pixels.insert(pixels.end(), {pair[0], pair[2], pair[3], pair[1], pair[2], pair[3]});
   }
   return pixels;
+}
+
+// The values of `bit_count` bits, without the clamp to `bits_stored`.
+std::vector<int32_t> list_unclamped_values(const SampleFormat& format, uint32_t bit_count) {
+  std::vector<int32_t> values(kRawValueCount);
+  for (uint32_t sample = 0; sample < kRawValueCount; ++sample) {
+    values[sample] = get_stored_value(sample, {0, bit_count, bit_count, format.is_signed});
+  }
+  return values;
+}
+
+Histogram count_mapped_samples(const RawImage& image, const std::vector<int32_t>& values) {
+  std::vector<Histogram::Bin> bins =
+      Histogram::count_samples<uint16_t>(image.samples, select_pixel_stride(image.height, image.width)).get_bins();
+  for (Histogram::Bin& bin : bins) {
+    bin.value = values[static_cast<size_t>(bin.value)];
+  }
+  return Histogram(std::move(bins));
+}
+
+bool exceeds_overshoot(const RawImage& image, const SampleFormat& format) {
+  const Histogram histogram =
+      count_mapped_samples(image, list_unclamped_values(format, format.bit_count)).remove_extremes();
+  const double value_count = 1 << format.bits_stored;
+  const double minimum = format.is_signed ? -value_count / 2 : 0;
+  return histogram.get_quantile(kMaxEdgeFraction) < minimum - kMaxOvershoot * value_count ||
+         histogram.get_quantile(1 - kMaxEdgeFraction) > minimum + (1 + kMaxOvershoot) * value_count;
+}
+
+// Whether signed values jump between the ends of their range, and do not if they are read with `whole_bit_count` bits.
+bool has_wrapped_values(const RawImage& image, const SampleFormat& format, uint32_t whole_bit_count) {
+  const size_t row_size = size_t{image.width} * image.channel_count;
+  const size_t stride = select_pixel_stride(image.height, image.width);
+  const std::vector<int32_t> declared = list_unclamped_values(format, format.bit_count);
+  const Histogram histogram = count_mapped_samples(image, declared);
+  // Padding and markers have these values, and sharp edges.
+  const auto is_extreme = [&](uint16_t sample) {
+    return declared[sample] == histogram.get_bins().front().value ||
+           declared[sample] == histogram.get_bins().back().value;
+  };
+  const auto count_jumps = [&](const std::vector<int32_t>& values) {
+    size_t jump_count = 0;
+    for (size_t index = row_size; index < image.samples.size(); index += stride) {
+      const uint16_t upper = image.samples[index - row_size];
+      const uint16_t lower = image.samples[index];
+      const bool is_jump = 4 * std::abs(values[upper] - values[lower]) > 3 << format.bit_count;
+      jump_count += is_jump && !is_extreme(upper) && !is_extreme(lower) ? 1 : 0;
+    }
+    return jump_count;
+  };
+  return count_jumps(declared) > 2 * count_jumps(list_unclamped_values(format, whole_bit_count));
 }
 
 }  // namespace
@@ -90,21 +147,42 @@ Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& lay
 
 Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
   const auto mask = static_cast<uint16_t>((1U << format.bit_count) - 1);
-  if (format.is_signed || format.bit_count >= image.bit_depth) {
+  // A codec's depth may be below BitsStored, and its highest bit is then a sign or a part of the value.
+  const uint32_t whole_bit_count = std::max(image.bit_depth, format.is_signed ? format.bits_stored : 0);
+  const auto make_bit_count_error = [&] {
+    return make_attribute_error(DCM_BitsStored,
+                                fmt::format("is {}, but the pixel values have more bits", format.bits_stored));
+  };
+  if (format.bit_count > format.bits_stored && exceeds_overshoot(image, format)) {
+    return make_bit_count_error();
+  }
+  if (format.bit_count >= whole_bit_count) {
     return {};
   }
-  if (std::reduce(image.samples.begin(), image.samples.end(), uint16_t{0}, std::bit_or<uint16_t>()) <= mask) {
+  const auto fits_mask = [&](uint16_t offset) {
+    return std::transform_reduce(image.samples.begin(), image.samples.end(), uint16_t{0}, std::bit_or<uint16_t>(),
+                                 [=](uint16_t sample) -> uint16_t { return sample + offset; }) <= mask;
+  };
+  // A signed value may be extended into the unused bits.
+  if (fits_mask(0) || (format.is_signed && fits_mask(mask / 2 + 1))) {
     format.low_bit = 0;
+  }
+  if (format.low_bit > 0) {
     return {};
   }
   const size_t row_size = size_t{image.width} * image.channel_count;
   // The unused bits may hold an overlay, which makes the image rougher. The high bits of the value make it smoother.
-  if (format.low_bit == 0 &&
-      measure_roughness(image.samples, row_size) < measure_roughness(image.samples, row_size, mask)) {
-    return make_attribute_error(DCM_BitsStored,
-                                fmt::format("is {}, but the pixel values have more bits", format.bits_stored));
+  if (format.is_signed
+          ? !has_wrapped_values(image, format, whole_bit_count)
+          : measure_roughness(image.samples, row_size) >= measure_roughness(image.samples, row_size, mask)) {
+    return {};
   }
-  return {};
+  return format.bit_count < format.bits_stored
+             ? make_attribute_error(DCM_PixelRepresentation,
+                                    fmt::format("is signed, but the compressed frame's values wrap around as signed "
+                                                "values of its {} bits",
+                                                format.bit_count))
+             : make_bit_count_error();
 }
 
 }  // namespace twinfer::imaging

@@ -19,7 +19,8 @@ struct FrameLayout {
 // Of 32 allocated bits, reads the low 16. Ignores padding after the frame, but refuses further pixels.
 Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout);
 
-// Corrects a HighBit that the samples contradict. Refuses samples that continue in the bits above BitsStored.
+// Corrects a HighBit that the samples contradict. Refuses samples that continue in the bits above BitsStored,
+// beyond the overshoot of a lossy codec.
 Status reconcile_sample_format(const RawImage& image, SampleFormat& format);
 
 }  // namespace twinfer::imaging

@@ -1,10 +1,13 @@
 #include "imaging/dicom/terms.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
+#include <glib.h>
 
 #include <algorithm>
 #include <map>
+#include <memory>
 #include <utility>
 
 namespace twinfer::imaging {
@@ -60,6 +63,17 @@ const Synonyms kViewSynonyms = {
     {"R40985", "RAO"},     {"399356000", "RAO"},     {"R10220", "LAO"},     {"399135007", "LAO"},
     {"R10234", "RLO"},     {"399236003", "RLO"},     {"R10238", "LLO"},     {"399184004", "LLO"}};
 
+// As normalize_words() gives them. A language needs its words in both lists: otherwise its "frontal and lateral" would
+// name only a lateral view. The languages without a frontal word here write PA or AP.
+constexpr const char* kFrontalPhrases =
+    "FRONTAL,FRONTALE,FRONTAAL,FRONT,FACE,FRENTE,ПРЯМАЯ,ПРЯМОИ,ПРЯМ,ПРЯМА,ФАС,THANG,"
+    "正 面,正 位,正 側,正 侧,정 면";
+constexpr const char* kLateralPhrases =
+    "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
+    "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PROFILE,PROFILO,PROFIEL,PERFIL,DWARS,ZIJDELINGS,SIDA,SIVU,YAN,"
+    "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ПРОФИЛ,ΠΛΑΓΙΑ,NGHIENG,"
+    "側 面,側 位,侧 面,侧 位,正 側,正 侧,측 면";
+
 std::string remove_punctuation(std::string_view text) {
   std::string compact = absl::AsciiStrToUpper(std::string(text));
   std::erase_if(compact, [](unsigned char character) { return !absl::ascii_isalnum(character); });
@@ -102,6 +116,11 @@ std::string expand_synonyms(std::string_view text, const Synonyms& synonyms) {
   return words;
 }
 
+bool contains_listed_phrase(std::string_view words, const char* phrases) {
+  return std::ranges::any_of(split_text(phrases, ','),
+                             [&](const std::string& phrase) { return contains_phrase(words, {phrase}); });
+}
+
 // The members of `family` that `words` name, or all if they name none, and the family's own name.
 TermSet select_named_views(std::string_view words, const char* family_name, const TermSet& family) {
   TermSet views;
@@ -114,23 +133,65 @@ TermSet select_named_views(std::string_view words, const char* family_name, cons
   return views;
 }
 
+// In upper case, without accents, and with full-width letters as ordinary ones. An invalid byte becomes U+FFFD.
+std::u32string fold_characters(std::string_view text) {
+  using GlibString = std::unique_ptr<char, decltype(&g_free)>;
+  const GlibString valid(g_utf8_make_valid(std::string(text).c_str(), std::ssize(text)), g_free);
+  const GlibString composed(g_utf8_normalize(valid.get(), -1, G_NORMALIZE_NFKC), g_free);
+  std::u32string characters;
+  for (const char* next = composed.get(); *next != '\0'; next = g_utf8_find_next_char(next, nullptr)) {
+    gunichar character = g_utf8_get_char(next);
+    if (g_unichar_iswide(character) == 0) {
+      g_unichar_fully_decompose(character, /*compat=*/0, &character, 1);
+    }
+    if (g_unichar_ismark(character) == 0) {
+      characters += g_unichar_toupper(character);
+    }
+  }
+  return characters;
+}
+
+// The frontal views in "PA and decubitus" or "AP and oblique", which are further images of the examination.
+std::vector<TermSet> append_frontal_views(std::string_view words, TermSet qualified_view) {
+  std::vector<TermSet> views = {std::move(qualified_view)};
+  for (const std::string view : {"AP", "PA"}) {
+    if (contains_phrase(words, {view + " AND"})) {
+      views.push_back({view, "FRONTAL"});
+    }
+  }
+  return views;
+}
+
 }  // namespace
 
 std::string normalize_words(std::string_view text) {
-  std::string words = " ";
+  const std::u32string characters = U"  " + fold_characters(text) + U"  ";
+  const auto is_letter = [&](size_t index) { return g_unichar_isalpha(characters[index]) != 0; };
+  const auto continues_word = [&](size_t index) {
+    return is_letter(index - 1) && is_letter(index) && g_unichar_iswide(characters[index]) == 0 &&
+           g_unichar_get_script(characters[index - 1]) == g_unichar_get_script(characters[index]);
+  };
+  const auto is_initial = [&](size_t index) {
+    return characters[index] >= 'A' && characters[index] <= 'Z' && !continues_word(index) && !continues_word(index + 1);
+  };
+  std::string words;
   size_t word_length = 0;
-  for (const unsigned char character : text) {
-    // The period of an abbreviation such as "p.a." does not end a word.
-    const bool is_abbreviation = character == '.' && word_length == 1;
-    if (absl::ascii_isalpha(character)) {
-      words += absl::ascii_toupper(character);
-      ++word_length;
-    } else if (!is_abbreviation && word_length > 0) {
+  for (size_t index = 2; index < characters.size(); ++index) {
+    if (!is_letter(index)) {
+      continue;
+    }
+    // The period of "p.a." does not end a word, but that of "L.Lateral" does.
+    const bool is_abbreviation =
+        word_length == 1 && is_initial(index - 2) && characters[index - 1] == '.' && is_initial(index);
+    if (!is_abbreviation && !continues_word(index)) {
       words += ' ';
       word_length = 0;
     }
+    std::array<char, 6> bytes{};
+    words.append(bytes.data(), g_unichar_to_utf8(characters[index], bytes.data()));
+    ++word_length;
   }
-  return word_length > 0 ? words + ' ' : words;
+  return words + ' ';
 }
 
 bool contains_phrase(std::string_view words, std::initializer_list<std::string_view> phrases) {
@@ -161,13 +222,18 @@ TermSet list_body_parts(std::string_view value) {
 bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnownBodyParts, terms); }
 
 std::vector<TermSet> list_views(std::string_view text) {
-  std::string words = expand_synonyms(text, kViewSynonyms);
+  // The French "décubitus dorsal" means supine.
+  const std::string words = absl::StrReplaceAll(
+      expand_synonyms(absl::StrReplaceAll(std::string(text), {{"&", " AND "}, {"+", " AND "}}), kViewSynonyms),
+      {{" DECUBITUS DORSAL ", " "}, {" P A ", " PA "}, {" A P ", " AP "}, {" L L ", " LL "}});
   // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
-  if (contains_phrase(words, {"DECUBITUS", "DECUB", "LLD", "RLD"})) {
-    return {select_named_views(words, "DECUBITUS", {"LLD", "RLD"})};
+  if (contains_phrase(words, {"DECUBITUS", "DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
+    return append_frontal_views(words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
   }
-  if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO"})) {
-    return {select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"})};
+  if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
+                              "SCHRAG", "SCHRAEG", "КОСАЯ", "斜 位"})) {
+    return append_frontal_views(words,
+                                select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"}));
   }
   std::vector<TermSet> views;
   if (contains_phrase(words, {"AP", "ANTEROPOSTERIOR", "ANTERO POSTERIOR", "ANTERIOR POSTERIOR"})) {
@@ -176,14 +242,22 @@ std::vector<TermSet> list_views(std::string_view text) {
   if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
     views.push_back({"PA", "FRONTAL"});
   }
-  if (views.empty() && contains_phrase(words, {"FRONTAL"})) {
+  if (views.empty() && contains_listed_phrase(words, kFrontalPhrases)) {
     views.push_back({"AP", "PA", "FRONTAL"});
   }
-  if (contains_phrase(words, {"LATERAL", "LAT", "LATL", "LLAT", "RLAT", "LL", "RL", "LATERALE", "LATERAAL", "SEITLICH",
-                              "SEITL", "PROFIL", "PERFIL"})) {
+  if (contains_listed_phrase(words, kLateralPhrases)) {
     views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
   }
   return views;
+}
+
+bool is_unspecified_view(std::string_view view_position) {
+  static const TermSet kWords = {"UNKNOWN", "UNK",   "UNSPECIFIED", "UNDEFINED", "NONE",    "NA",
+                                 "SUPINE",  "ERECT", "SEMI",        "SEMIERECT", "UPRIGHT", "STANDING",
+                                 "SITTING", "PORT",  "PORTABLE",    "MOBILE",    "BEDSIDE"};
+  const std::vector<std::string> words = split_text(normalize_words(view_position), ' ');
+  return kWords.contains(remove_punctuation(view_position)) ||
+         (!words.empty() && std::ranges::all_of(words, [](const std::string& word) { return kWords.contains(word); }));
 }
 
 std::optional<PatientDirections> parse_patient_orientation(std::string_view value) {

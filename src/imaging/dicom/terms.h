@@ -10,6 +10,7 @@
 namespace twinfer::imaging {
 
 // The runs of letters in upper case, with a space before and after each: "p.a. Chest2" gives " PA CHEST ".
+// `text` is UTF-8. Accents are removed, and each Chinese, Japanese or Korean character is a word.
 std::string normalize_words(std::string_view text);
 
 // Whether the result of normalize_words() has one of `phrases` as whole words.
@@ -26,6 +27,9 @@ bool has_known_body_part(const TermSet& terms);
 
 // One element for each view that `text` names, with every term that may stand for that view.
 std::vector<TermSet> list_views(std::string_view text);
+
+// Whether a value of ViewPosition has only words such as UNKNOWN or SUPINE, which say nothing about the view.
+bool is_unspecified_view(std::string_view view_position);
 
 // The directions of PatientOrientation: toward the patient's L, R, H, F, A or P.
 struct PatientDirections {

@@ -45,20 +45,20 @@ Image convert_cmyk_to_rgb(const Image& cmyk) {
 
 }  // namespace
 
-Result<JpegImage> read_jpeg(std::string_view stream) {
+Result<JpegImage> read_jpeg(std::string_view stream, JpegColourSpace colour_space) {
   const FrameHeader header = find_frame_header(stream);
   if (header.marker != kLosslessFrameMarker) {
-    return header.precision == 12 ? read_12_bit_jpeg(stream) : read_8_bit_jpeg(stream);
+    return header.precision == 12 ? read_12_bit_jpeg(stream, colour_space) : read_8_bit_jpeg(stream, colour_space);
   }
   if (header.precision < 2 || header.precision > 16) {
     return make_error(ErrorCode::kInvalidArgument, "lossless JPEG has {} bits per sample, expected 2 to 16",
                       header.precision);
   }
-  return read_lossless_jpeg(stream);
+  return read_lossless_jpeg(stream, colour_space);
 }
 
 Result<Image> decode_jpeg(std::string_view file_contents) {
-  TWINFER_ASSIGN_OR_RETURN(const JpegImage jpeg, read_jpeg(file_contents));
+  TWINFER_ASSIGN_OR_RETURN(const JpegImage jpeg, read_jpeg(file_contents, JpegColourSpace::kUndeclared));
   TWINFER_ASSIGN_OR_RETURN(Image image, reduce_to_8_bits(jpeg.image));
   return apply_exif_orientation(image.channel_count == 4 ? convert_cmyk_to_rgb(image) : std::move(image),
                                 jpeg.exif_block);

@@ -13,7 +13,7 @@ namespace {  // The builds have different types with equal names.
 // libjpeg reports an error by longjmp, so no object with a destructor is live in a local variable during its calls.
 class LibjpegReader {
  public:
-  // Lossless streams hold RGB, so they need no `converts_colors`.
+  // The 16-bit build cannot convert the colours of a lossless stream with fewer bits.
   explicit LibjpegReader(bool converts_colors) : converts_colors_(converts_colors) {
     state_.err = jpeg_std_error(&error_manager_);
     state_.client_data = this;
@@ -27,7 +27,7 @@ class LibjpegReader {
   }
   ~LibjpegReader() { jpeg_destroy_decompress(&state_); }
 
-  Result<JpegImage> read_image(std::string_view stream) {
+  Result<JpegImage> read_image(std::string_view stream, JpegColourSpace colour_space) {
     if (setjmp(error_target_) != 0) {
       return make_error(ErrorCode::kInvalidArgument, "cannot decode JPEG: {}", error_message_);
     }
@@ -41,6 +41,14 @@ class LibjpegReader {
     TWINFER_RETURN_IF_ERROR(check_image_size(state_.image_height, state_.image_width));
     if (state_.out_color_space == JCS_UNKNOWN) {
       return make_error(ErrorCode::kInvalidArgument, "JPEG has {} channels, expected 1, 3 or 4", state_.num_components);
+    }
+    if (state_.num_components == 3 && !converts_colors_ && colour_space == JpegColourSpace::kUndeclared &&
+        state_.saw_JFIF_marker && !has_rgb_identifiers()) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the colour space is ambiguous: a lossless JPEG with a JFIF marker may hold RGB or YCbCr");
+    }
+    if (state_.num_components == 3 && colour_space != JpegColourSpace::kUndeclared) {
+      apply_colour_space(colour_space);
     }
     copy_exif_block();
     read_samples();
@@ -65,7 +73,8 @@ class LibjpegReader {
     const int code = state->err->msg_code;
     const bool is_in_header = get_reader(state->client_data).state_.input_scan_number == 0;
     const bool is_harmless =
-        code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL || (code == JWRN_EXTRANEOUS_DATA && is_in_header);
+        code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL ||
+        (code == JWRN_EXTRANEOUS_DATA && (is_in_header || get_reader(state->client_data).has_skipped_pad_byte()));
     if (level < 0 && !is_harmless) {
       handle_error(state);
     }
@@ -87,6 +96,27 @@ class LibjpegReader {
     if (reader.state_.input_scan_number > kMaxProgressiveScanCount) {
       reader.error_message_ = fmt::format("the file has more than {} progressive scans", kMaxProgressiveScanCount);
       std::longjmp(reader.error_target_, 1);
+    }
+  }
+
+  // For JWRN_EXTRANEOUS_DATA. Some encoders pad a frame to an even length with a zero before its end marker.
+  bool has_skipped_pad_byte() const {
+    return error_manager_.msg_parm.i[0] == 1 && error_manager_.msg_parm.i[1] == JPEG_EOI &&
+           source_.next_input_byte[-1] == 0;
+  }
+
+  bool has_rgb_identifiers() const { return state_.comp_info[0].component_id == 'R'; }
+
+  // The declared colour space counts unless the stream names its own, or has subsampled chrominances.
+  void apply_colour_space(JpegColourSpace colour_space) {
+    const jpeg_component_info* components = state_.comp_info;
+    const bool is_subsampled = components[0].h_samp_factor != components[1].h_samp_factor ||
+                               components[0].v_samp_factor != components[1].v_samp_factor;
+    const bool is_ybr = !has_rgb_identifiers() && (colour_space == JpegColourSpace::kYbr || is_subsampled);
+    if (!converts_colors_) {
+      result_.is_ybr = is_ybr;
+    } else if (!state_.saw_JFIF_marker && !state_.saw_Adobe_marker) {
+      state_.jpeg_color_space = is_ybr ? JCS_YCbCr : JCS_RGB;
     }
   }
 

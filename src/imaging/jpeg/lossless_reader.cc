@@ -13,8 +13,8 @@ extern "C" {
 
 namespace twinfer::imaging {
 
-Result<JpegImage> read_lossless_jpeg(std::string_view stream) {
-  return LibjpegReader(/*converts_colors=*/false).read_image(stream);
+Result<JpegImage> read_lossless_jpeg(std::string_view stream, JpegColourSpace colour_space) {
+  return LibjpegReader(/*converts_colors=*/false).read_image(stream, colour_space);
 }
 
 }  // namespace twinfer::imaging
