@@ -200,6 +200,24 @@ def draw_overlays(cluster, model_name, scans, directory):
     return [Image.open(result["overlay"]) for result in results]
 
 
+def test_no_overlay_has_the_name_of_another_scan(cluster, scans, tmp_path):
+    paths = [tmp_path / name for name in ("a/IM", "b/IM", "c/IM.2", "d/IM", "e/IM.2")]
+    for path in paths:
+        path.parent.mkdir()
+        path.write_bytes(next(scans.iterdir()).read_bytes())
+    names = [os.path.basename(picture.filename) for picture in draw_overlays(cluster, "chest", paths, tmp_path)]
+    assert names == [f"{name}.overlay.png" for name in ("IM", "IM.3", "IM.2", "IM.4", "IM.2.2")]
+
+
+def test_existing_history_becomes_private(cluster, model, scans, tmp_path):
+    history = tmp_path / "history.jsonl"
+    history.touch()
+    history.chmod(0o644)
+    workload = ["--scans", scans, "--rate", 20, "--duration-s", 0.5, "--deadline-s", 120, "--verify", model]
+    cluster.run_twinfer("load", "--cluster", cluster.file, "--model", "chest", *workload, "--history", history)
+    assert history.stat().st_mode & 0o077 == 0
+
+
 def test_no_scan_waits_for_an_overlay(cluster, scans, tmp_path, monkeypatch):
     """Drawing blocks until Fontconfig can read its file, which is a pipe."""
     pipe_path, config_path = tmp_path / "fonts.conf", tmp_path / "replacement.conf"

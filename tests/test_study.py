@@ -1,10 +1,14 @@
 """`twinfer study`: interruptions, versions, and the text in its CSV file."""
 
 import csv
+import http.server
 import io
+import json
 import shutil
 import signal
 import subprocess
+import threading
+import types
 
 import pytest
 from conftest import wait_until
@@ -195,3 +199,45 @@ def test_study_of_a_replaced_version_has_its_scores_and_findings(run_twinfer, ga
     result = run_twinfer(*list_arguments(gateway, scans, output, "--version", active_version), check=False)
     assert f"belongs to version {replaced_version}" in result.stderr
     wait_until(lambda: gateway.send_request("/v2/models/chest").json["versions"] == [active_version])
+
+
+def test_changed_scan_gets_no_second_row(run_twinfer, gateway, tmp_path):
+    scan, output = tmp_path / "scan.dcm", tmp_path / "study.csv"
+    output.touch()
+    output.chmod(0o644)
+    arguments = list_arguments(gateway, write_dataset(create_scan(PatientID="WRONG"), scan), output)
+    run_twinfer(*arguments)
+    assert output.stat().st_mode & 0o077 == 0
+    contents = output.read_bytes()
+    write_dataset(create_scan(PatientID="RIGHT"), scan)
+    result = run_twinfer(*arguments, check=False)
+    assert (result.returncode, output.read_bytes()) == (1, contents)
+    assert f"{scan}: the file has changed" in result.stderr
+    output.write_bytes(contents.splitlines(keepends=True)[0])
+    run_twinfer(*arguments)
+    assert [row["patient_id"] for row in read_rows(output)] == ["RIGHT"]
+
+
+def test_refusal_before_the_end_of_the_upload_excludes_the_file(run_twinfer, tmp_path):
+    class RefusingGateway(http.server.BaseHTTPRequestHandler):
+        def send_json(self, status, document):
+            body = json.dumps(document).encode()
+            self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+
+        def do_GET(self):
+            self.send_json(200, {"labels": ["finding"], "versions": ["0" * 32]})
+
+        def do_POST(self):
+            self.send_json(413, {"error": "above max_body_mib"})
+
+    scan, output = tmp_path / "large", tmp_path / "study.csv"
+    with scan.open("wb") as file:
+        file.truncate(64 << 20)
+    with http.server.HTTPServer(("127.0.0.1", 0), RefusingGateway) as server:
+        threading.Thread(target=server.serve_forever).start()
+        gateway = types.SimpleNamespace(url=f"http://127.0.0.1:{server.server_port}")
+        try:
+            run_twinfer(*list_arguments(gateway, scan, output, "--outage-timeout-s", 5))
+        finally:
+            server.shutdown()
+    assert [(row["status"], row["error"]) for row in read_rows(output)] == [("excluded", "above max_body_mib")]

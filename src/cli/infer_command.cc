@@ -1,5 +1,6 @@
 // twinfer infer: classifies image files on a cluster, and prints the results in the order of the files.
 #include <map>
+#include <set>
 
 #include "base/file.h"
 #include "base/worker_pool.h"
@@ -34,16 +35,24 @@ struct InferOptions {
   std::filesystem::path overlay_directory;
 };
 
-// NAME.overlay.png for the scan NAME. Further scans of that name get NAME.2.overlay.png and so on.
+// NAME.overlay.png for the scan NAME. Further scans of that name get NAME.2.overlay.png and so on, without the
+// numbers that would give the name of another scan.
 std::vector<std::filesystem::path> select_overlay_paths(const std::filesystem::path& directory,
                                                         std::span<const std::filesystem::path> scans) {
   std::vector<std::filesystem::path> paths;
+  std::set<std::string> scan_names;
+  for (const std::filesystem::path& scan : scans) {
+    scan_names.insert(scan.filename());
+  }
   std::map<std::string, size_t> use_counts;
   for (const std::filesystem::path& scan : directory.empty() ? scans.first(0) : scans) {
-    std::string name = scan.filename();
-    while (++use_counts[name] > 1) {
-      name += fmt::format(".{}", use_counts[name]);
+    const std::string scan_name = scan.filename();
+    std::string name = scan_name;
+    size_t& use_count = use_counts[scan_name];
+    while (use_count > 0 && scan_names.contains(name)) {
+      name = fmt::format("{}.{}", scan_name, ++use_count);
     }
+    use_count = std::max<size_t>(use_count, 1);
     paths.push_back(directory / (name + ".overlay.png"));
   }
   return paths;

@@ -1,5 +1,6 @@
 // twinfer load: an open-loop load generator that checks every result against the reference.
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -91,6 +92,10 @@ Status run_load(const LoadOptions& options) {
     const int descriptor =
         open(options.history_path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);  // It holds scores.
     TWINFER_RETURN_IF_ERROR(check_history_file(options, descriptor >= 0 && close(descriptor) == 0));
+    // The file may have existed with another mode.
+    if (std::error_code error; std::filesystem::is_regular_file(options.history_path, error)) {
+      TWINFER_RETURN_IF_ERROR(check_history_file(options, chmod(options.history_path.c_str(), 0600) == 0));
+    }
   }
 
   TWINFER_ASSIGN_OR_RETURN(Measurement measurement,

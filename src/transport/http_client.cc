@@ -25,11 +25,21 @@ void run_operation(net::io_context& context, auto future) {
 
 HttpResponse exchange_messages(net::io_context& context, auto& stream,
                                const http::request<http::string_body>& request) {
-  run_operation(context, http::async_write(stream, request, net::use_future));
+  // A server may answer before it has read the body, as with 413, and then close. A failed write also fails the read.
+  http::async_write(stream, request, [](boost::system::error_code, size_t) {});
   boost::beast::flat_buffer buffer;
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxResponseBytes);
-  run_operation(context, http::async_read(stream, buffer, parser, net::use_future));
+  boost::system::error_code read_error;
+  http::async_read(stream, buffer, parser, [&](boost::system::error_code error, size_t) {
+    read_error = error;
+    boost::beast::get_lowest_layer(stream).close();
+  });
+  context.restart();
+  context.run();
+  if (read_error) {
+    throw boost::system::system_error(read_error);
+  }
   return {.status = int(parser.get().result_int()), .body = std::move(parser.get().body())};
 }
 

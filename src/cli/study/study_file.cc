@@ -4,6 +4,7 @@
 #include <csv.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/file.h"
@@ -149,6 +150,8 @@ Status StudyFile::start_appending(std::vector<std::string> columns) {
     return make_change_error("its header differs from this model version's");
   }
   columns_ = std::move(columns);
+  // The file may have existed with another mode. A file system without modes refuses the call.
+  fchmod(fileno(file_.get()), 0600);
   if (ftruncate(fileno(file_.get()), is_new ? 0 : off_t(intact_byte_count_)) != 0) {
     return make_write_error(path_);
   }

@@ -104,6 +104,7 @@ class StudyRun {
     }
     for (const StudyRow& row : file.get_rows()) {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
+      digests_by_name_.emplace(row.at("scan"), row.at("file_sha256"));
     }
   }
 
@@ -158,11 +159,19 @@ class StudyRun {
     } else if (contents.get_error().code != ErrorCode::kInvalidArgument) {
       return contents.get_error();
     }
+    if (has_outdated_row(row["file_sha256"], row["scan"])) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the file has changed since it got its row in {}; delete its rows there with a text editor, or "
+                        "name a new --output",
+                        options_.output_path.string());
+    }
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
-    if (contents.is_ok()) {
-      TWINFER_RETURN_IF_ERROR(add_attributes(*contents, row));
+    // The gateway names the cause of an unreadable file.
+    const Status attribute_status = contents.is_ok() ? add_attributes(*contents, row) : Status();
+    if (!attribute_status.is_ok() && attribute_status.get_error().code != ErrorCode::kInvalidArgument) {
+      return attribute_status.get_error();
     }
     Result<Json> request =
         contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();
@@ -171,9 +180,15 @@ class StudyRun {
       return row;
     }
     TWINFER_RETURN_IF_ERROR(request);
+    TWINFER_RETURN_IF_ERROR(attribute_status);  // No row has scores without their patient.
     TWINFER_ASSIGN_OR_RETURN(const Json result, wait_for_result(*std::move(request)));
     add_result(result, row);
     return row;
+  }
+
+  bool has_outdated_row(const std::string& digest, const std::string& name) const {
+    const auto [begin, end] = digests_by_name_.equal_range(name);
+    return std::any_of(begin, end, [&](const auto& entry) { return entry.second != digest; });
   }
 
   // A row also matches under another path if its own is not listed, as after a move of the directory.
@@ -186,11 +201,8 @@ class StudyRun {
     if (!imaging::is_dicom(contents)) {
       return {};
     }
-    const Result<DicomAttributes> attributes = decoders_.read_dicom_attributes(contents);
-    if (!attributes.is_ok()) {  // The gateway names the cause of an unreadable file.
-      return attributes.get_error().code == ErrorCode::kInvalidArgument ? Status() : attributes.get_error();
-    }
-    const DicomAttributes text = gateway::convert_attributes_to_utf8(*attributes);
+    TWINFER_ASSIGN_OR_RETURN(const DicomAttributes attributes, decoders_.read_dicom_attributes(contents));
+    const DicomAttributes text = gateway::convert_attributes_to_utf8(attributes);
     for (const auto& [name, member] : kAttributeColumns) {
       row[name] = format_text_cell(text.*member);
     }
@@ -241,6 +253,7 @@ class StudyRun {
   StudyFile& file_;
   const std::string version_;
   const std::set<std::filesystem::path>& scans_;
+  std::multimap<std::string, std::string> digests_by_name_;  // Of the rows that the file had at the start.
   imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
 
   std::mutex mutex_;  // Also guards `file_`.
