@@ -205,6 +205,9 @@ unsigned count_level_bits(const Input& input) { return get_ceiling_log2(int64_t{
 
 Interval get_enforced_range(const Input& input) {
   const int64_t level_count = int64_t{1} << count_level_bits(input);
+  if (input.is_clamped) {
+    return {input.minimum, input.maximum};
+  }
   if (input.is_reduced_exactly) {
     return {input.minimum, input.minimum + level_count - 1};
   }

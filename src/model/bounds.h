@@ -29,7 +29,7 @@ unsigned count_level_bits(const Input& input);
 
 // The values that arbitrary shares of an input element can give, once the servers have reduced them to a narrow ring
 // and extended them. It has 2^count_level_bits() values with is_reduced_exactly, and otherwise about three times as
-// many.
+// many. With is_clamped it is the declared range.
 Interval get_enforced_range(const Input& input);
 
 // The inputs for which a proof holds. The compiler proves kEnforced, so that no client can make a ring wrap around.

@@ -285,6 +285,8 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
     }
   }
   TWINFER_RETURN_IF_ERROR(validate_manifest(manifest));
+  std::get<Input>(manifest.program.nodes[0].operation).is_clamped =
+      manifest.input.encoding == InputEncoding::kOnnxValues;
   return manifest;
 }
 

@@ -22,6 +22,9 @@ struct Input {
   int32_t maximum = 255;
   // Whether the servers spend one or two more flights on a third of the enforced range. See get_enforced_range().
   bool is_reduced_exactly = false;
+  // Whether the servers enforce [minimum, maximum] itself. Not stored: decode_manifest() sets it for the models of
+  // release 0.1.0, whose proof covers no other values.
+  bool is_clamped = false;
 };
 
 // Secret weights, zero padding, and a secret bias per output channel. Also matrix products and per-channel affine maps.

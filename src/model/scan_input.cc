@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "imaging/content_checks.h"
+#include "model/ambiguous_windows.h"
 #include "model/normalization.h"
 
 namespace twinfer::model {
@@ -54,6 +55,7 @@ Status check_tensor_contrast(const ring::Shape& shape, std::span<const float> pi
 
 Result<RingArray> prepare_scan(imaging::DecoderPool& decoders, const Manifest& manifest, std::string_view file_contents,
                                const imaging::SiteFilter& filter, imaging::Preview* preview) {
+  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
   if (imaging::is_dicom(file_contents)) {
     TWINFER_ASSIGN_OR_RETURN(const imaging::DicomAttributes attributes, decoders.read_dicom_attributes(file_contents));
     TWINFER_RETURN_IF_ERROR(imaging::check_attributes(attributes, manifest.eligibility, filter));
@@ -66,6 +68,7 @@ Result<RingArray> prepare_scan(imaging::DecoderPool& decoders, const Manifest& m
 }
 
 Result<RingArray> prepare_tensor(const Manifest& manifest, std::span<const float> tensor) {
+  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(manifest));
   TWINFER_ASSIGN_OR_RETURN(RingArray input, quantize_onnx_tensor(manifest, tensor));
   TWINFER_RETURN_IF_ERROR(check_tensor_scale(manifest.input, tensor));
   const std::vector<float> pixels = restore_pixels(manifest, input);

@@ -1,5 +1,6 @@
 #include "model/sharing.h"
 
+#include "model/ambiguous_windows.h"
 #include "model/bounds.h"
 #include "model/container.h"
 #include "model/model_file.h"
@@ -37,6 +38,7 @@ std::vector<Bytes> list_body_parts(const ModelShare& share) {
 
 Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const Seed& seed) {
   TWINFER_RETURN_IF_ERROR(validate_manifest(model.manifest));
+  TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(model.manifest));
   TWINFER_RETURN_IF_ERROR(verify_bit_widths(model.manifest.program, model.parameters));
   const Digest checksum = compute_model_checksum(model);
   const ring::Prg prg(derive_seed(seed, checksum, "mask"));

@@ -31,7 +31,8 @@ Result<std::shared_ptr<const ModelVersion>> decode_version(std::string descripti
   TWINFER_ASSIGN_OR_RETURN(const Container container, parse_container(kDescriptionFormat, view_as_bytes(description)));
   wire::VersionDescription message;
   TWINFER_RETURN_IF_ERROR(parse_message(container.header, message));
-  if (is_program_opaque) {
+  // Every release knows the operations of release 0.1.0, and check_ambiguous_windows() needs them.
+  if (is_program_opaque && message.manifest().input().encoding() != static_cast<uint32_t>(InputEncoding::kOnnxValues)) {
     TWINFER_RETURN_IF_ERROR(reduce_program_to_interface(*message.mutable_manifest()));
   }
   TWINFER_RETURN_IF_ERROR(refuse_unknown_fields(message));

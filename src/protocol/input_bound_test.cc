@@ -5,6 +5,7 @@
 #include "base/testing/seeded_random.h"
 #include "model/bounds.h"
 #include "model/evaluator.h"
+#include "model/model_file.h"
 #include "model/testing/test_models.h"
 #include "protocol/testing/dealing.h"
 #include "protocol/testing/lazy_evaluation.h"
@@ -32,6 +33,30 @@ TEST_P(InputBoundTest, ArbitrarySharesGiveExactlyTheEnforcedRange) {
     const std::vector<int64_t> outputs = evaluate_arbitrary_shares(model, 1);
     const auto [minimum, maximum] = std::ranges::minmax(outputs);
     EXPECT_EQ((model::Interval{minimum, maximum}), model::get_enforced_range(input));
+  }
+}
+
+// These are the ranges of release 0.1.0 for the inputs 0 to 1, -1 to 1, and two normalised ones.
+TEST_P(InputBoundTest, ModelWithoutProofForTheWiderRangeGetsOnlyItsDeclaredRange) {
+  for (const model::Input input : {model::Input{0, 255}, {-255, 255}, {-908, 1132}, {-2000, 2335}}) {
+    for (const model::Conversion conversion : {model::Conversion::kTable, model::Conversion::kAdder}) {
+      model::CompiledModel model = model::testing::ModelBuilder(1, {64, 128, 1}, input).build_model("identity", {0});
+      model.manifest.input = {};
+      model.manifest.program.outputs[0].ring_bits = 32;
+      model.manifest.program.conversion = conversion;
+      const Buffer file = *model::serialize_model(model);
+      model = *model::parse_model(file);
+      const auto [minimum, maximum] = std::ranges::minmax(evaluate_arbitrary_shares(model, 1));
+      EXPECT_GE(minimum, input.minimum);
+      EXPECT_LE(maximum, input.maximum);
+
+      RingArray levels(model.manifest.program.nodes[0].shape.get_element_count());
+      std::vector<int64_t> expected;
+      for (uint32_t& level : levels) {
+        level = expected.emplace_back(input.minimum + std::ssize(expected) % (input.maximum - input.minimum + 1));
+      }
+      EXPECT_EQ(evaluate_shares(model, GetParam(), share_values(levels, random_), 2), expected);
+    }
   }
 }
 

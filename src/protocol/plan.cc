@@ -152,6 +152,10 @@ class Lowering {
   // range.
   Expression lower_node(const model::Input& input) {
     const NarrowRing ring{static_cast<uint32_t>(input.minimum), model::count_level_bits(input) + 1};
+    if (input.is_clamped) {
+      return clamp_to_range(builder_, ring, static_cast<uint32_t>(input.maximum),
+                            create_expression(builder_.add_input()), get_ring_bits());
+    }
     return (input.is_reduced_exactly ? reduce_to_range : widen_ring)(
         builder_, ring, create_expression(builder_.add_input()), get_ring_bits());
   }

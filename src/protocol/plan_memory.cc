@@ -104,6 +104,9 @@ NodeSize measure_node(const model::Program& program, model::TensorIndex index,
             .chunk_count = chunk_count + node.inputs.size(),
             .other_bytes = node.inputs.size() * 2 * kTermCopyCount * kTermBytes};
   }
+  if (const auto* input = std::get_if<model::Input>(&node.operation); input != nullptr && input->is_clamped) {
+    return {.value = {2, 0}, .gate_count = 3, .chunk_count = 3 * chunk_count};
+  }
   return std::holds_alternative<model::Constant>(node.operation)
              ? NodeSize{}
              : NodeSize{.gate_count = 1, .chunk_count = chunk_count};

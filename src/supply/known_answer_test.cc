@@ -15,7 +15,7 @@ using protocol::Mode;
 
 // Nodes with other digests cannot work together. A change of a digest needs a new evaluation version, and an upgrade
 // step in the changelog.
-static_assert(wire::kEvaluationVersion == 3);
+static_assert(wire::kEvaluationVersion == 4);
 constexpr const char* kDealerAnswer = "f5c5e04914aa02b0fc823d0efebf2d47";
 constexpr const char* kPairAnswer = "3c4a177c32045842fb7a60b8cacf8786";
 constexpr const char* kRandomPlansDigest = "e339289b6e94b6f36b25cc0377d610f9";

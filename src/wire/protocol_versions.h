@@ -34,6 +34,6 @@ inline constexpr int kFleetMessagesVersion = 7;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
-inline constexpr uint32_t kEvaluationVersion = 3;
+inline constexpr uint32_t kEvaluationVersion = 4;
 
 }  // namespace twinfer::wire

@@ -123,6 +123,9 @@ CompiledModel ModelBuilder::build_model(const std::string& name, const std::vect
   }
   const ring::Shape input_shape = get_shape(0);
   manifest.preprocessing = {input_shape.height, input_shape.width, input_shape.channel_count == 3 ? 3U : 1U};
+  manifest.input.encoding = InputEncoding::kPixelLevels;
+  manifest.input.channel_black_values.assign(input_shape.channel_count, 0);
+  manifest.input.channel_white_values.assign(input_shape.channel_count, 1);
   manifest.program = std::move(program_);
   return {std::move(manifest), std::move(parameters_)};
 }

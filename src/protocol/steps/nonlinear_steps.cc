@@ -91,6 +91,21 @@ Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const E
       ring.minimum);
 }
 
+// min(value, maximum) = value - max(value - maximum, 0).
+Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, uint32_t maximum, const Expression& input,
+                          unsigned output_bits) {
+  const unsigned value_bits = ring.bit_count - 1;
+  const uint64_t level_count = uint64_t{maximum - ring.minimum} + 1;
+  // The difference needs one more bit than the values. Release 0.1.0 wrote at most 14.
+  if (level_count >= uint64_t{1} << std::min(value_bits, output_bits) || ring.bit_count > 32) {
+    return reduce_to_range(builder, ring, input, output_bits);
+  }
+  const Expression value = reduce_to_range(builder, ring, input, ring.bit_count);
+  const Expression excess = apply_rectify(builder, ring.bit_count, ring.bit_count, add_constant(value, -maximum),
+                                          get_weights(builder, value));
+  return widen_ring(builder, ring, add_expressions(value, excess, ring::kMinusOne), output_bits);
+}
+
 // max(left, right) = right + max(left - right, 0).
 Expression select_larger(PlanBuilder& builder, const NarrowRing& ring, const Expression& left, const Expression& right,
                          unsigned output_bits, size_t parallel_element_count) {

@@ -32,6 +32,10 @@ Expression widen_ring(PlanBuilder& builder, const NarrowRing& ring, const Expres
 // The same, but arbitrary shares give a value in the ring's range. Takes more flights. `input` has no offset.
 Expression reduce_to_range(PlanBuilder& builder, const NarrowRing& ring, const Expression& input, unsigned output_bits);
 
+// The same, but a value above `maximum` then becomes `maximum`. That takes two more gates, unless the range ends there.
+Expression clamp_to_range(PlanBuilder& builder, const NarrowRing& ring, uint32_t maximum, const Expression& input,
+                          unsigned output_bits);
+
 // max(left, right) modulo 2^max(ring.bit_count, output_bits), for |left - right| < 2^(ring.bit_count - 1). Only a wider
 // output requires the values to be in the ring's range, and |left - right| <= 2^(ring.bit_count - 2). Other
 // gates of the node run in the same flights on `parallel_element_count` elements.
