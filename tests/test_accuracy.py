@@ -125,6 +125,17 @@ def test_reference_reports_clamping_per_scan(upper_limit, compile_model, compute
     assert [line.count("activations clamped") for line in lines] == expected_counts
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan unlike the calibration images gets a wrong score")
+@pytest.mark.parametrize("tolerance", [1e-4, TOLERANCE], ids=["clamping", "rounding"])
+def test_unusual_scan_is_accurate_or_gets_no_score(tolerance, compile_model, run_twinfer, tmp_path):
+    pattern = np.random.default_rng(0).integers(2, size=(96, 96))
+    path = save_matched_filter(tmp_path / "model.onnx", pattern)
+    compile_model(path, "--output-activation", "none", "--tolerance", tolerance)
+    scans = write_images(tmp_path / "scans", [255 * pattern])
+    result = json.loads(run_twinfer("reference", tmp_path / "model.twm", *scans, "--json", check=False).stdout)
+    assert "logits" not in result or abs(result["logits"] - compute_float_logits(path, scans)).max() <= tolerance
+
+
 @pytest.mark.parametrize(("side", "is_refused"), [(20, False), (256, True)])
 def test_held_out_miss_widens_the_ranges_or_is_refused(side, is_refused, compile_model, compute_logits, tmp_path):
     pattern = np.random.default_rng(0).integers(2, size=(side, side))

@@ -352,3 +352,9 @@ def test_model_without_labels_gets_no_dicom_scan_until_it_has_them(run_twinfer, 
 
 def wait_for_version(gateway, version):
     wait_until(lambda: gateway.send_request("/v2/models/chest").json.get("versions") == [version])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lists of view words do not cover every language")
+def test_lateral_view_in_an_unlisted_language_is_ineligible(chest_model, tmp_path):
+    path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Rindkere külgvaade")
+    assert find_cause(chest_model, path) == "view"

@@ -91,6 +91,8 @@ def test_window_on_which_runtimes_disagree_is_refused(operator, attributes, get_
         ("AveragePool", {"kernel_shape": [2, 2], "strides": [2, 2], "count_include_pad": 1}),
         ("AveragePool", {"kernel_shape": [4, 4], "strides": [3, 3], "pads": [1, 0, 0, 0]}),
         ("AveragePool", {"kernel_shape": [1, 1], "strides": [2, 2], "auto_pad": "SAME_UPPER"}),
+        ("MaxPool", {"kernel_shape": [3, 3], "strides": [2, 2], "auto_pad": "SAME_LOWER"}),
+        ("MaxPool", {"kernel_shape": [2, 2], "pads": [0, 0, 1, 1]}),
     ],
 )
 def test_window_that_equals_onnx_runtime_compiles(operator, attributes, evaluate_onnx, tmp_path):

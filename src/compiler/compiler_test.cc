@@ -5,10 +5,13 @@
 #include "compiler/augmentation.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/headroom.h"
+#include "compiler/input_folding.h"
 #include "compiler/matrix_product.h"
+#include "compiler/model_description.h"
 #include "compiler/onnx_constant.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
+#include "compiler/tuning.h"
 #include "model/bounds.h"
 #include "ring/instruction_set.h"
 
@@ -57,6 +60,20 @@ TEST(RewritesTest, KeepTheFunctionAndFormLinearTrees) {
   const Matrix input = Matrix::Random(36, 4);
   EXPECT_THAT(compute_logits(rewritten, input),
               ::testing::Pointwise(::testing::DoubleNear(1e-4), compute_logits(graph, input)));
+}
+
+TEST(TuningTest, RefusesARewriteThatChangesTheFunction) {
+  Graph imported;
+  imported.add_node({.name = "image", .shape = {6, 6, 1}});
+  imported.outputs = {{"mean", imported.add_node({"mean", NodeKind::kAveragePool, {0}, {1, 1, 1}, {{6}, {6}}})}};
+  const std::vector images(4, imaging::PixelTensor(36, 0.4F));
+  for (const float offset : {0.0F, 0.1F}) {
+    model::Manifest manifest =
+        *describe_model(imported, {.name = "test", .output_activations = {model::OutputActivation::kNone}});
+    Graph graph = rewrite_graph(fold_input(imported, manifest));
+    graph.nodes[graph.outputs[0].node].bias.array() += offset;
+    EXPECT_EQ(tune_model(imported, std::move(graph), std::move(manifest), images, images, 0.01).is_ok(), offset == 0);
+  }
 }
 
 TEST(FloatEvaluatorTest, GradientsMatchFiniteDifferences) {
