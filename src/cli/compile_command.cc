@@ -1,4 +1,5 @@
 // twinfer model compile
+#include <fmt/format.h>
 #include <malloc.h>
 
 #include <map>

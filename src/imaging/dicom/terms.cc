@@ -145,7 +145,7 @@ std::u32string fold_characters(std::string_view text) {
       g_unichar_fully_decompose(character, /*compat=*/0, &character, 1);
     }
     if (g_unichar_ismark(character) == 0) {
-      characters += g_unichar_toupper(character);
+      characters += static_cast<char32_t>(g_unichar_toupper(character));
     }
   }
   return characters;
