@@ -5,10 +5,13 @@
 #include "compiler/augmentation.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/headroom.h"
+#include "compiler/input_folding.h"
 #include "compiler/matrix_product.h"
+#include "compiler/model_description.h"
 #include "compiler/onnx_constant.h"
 #include "compiler/quantizer.h"
 #include "compiler/rewrites.h"
+#include "compiler/tuning.h"
 #include "model/bounds.h"
 #include "ring/instruction_set.h"
 
@@ -57,6 +60,20 @@ TEST(RewritesTest, KeepTheFunctionAndFormLinearTrees) {
   const Matrix input = Matrix::Random(36, 4);
   EXPECT_THAT(compute_logits(rewritten, input),
               ::testing::Pointwise(::testing::DoubleNear(1e-4), compute_logits(graph, input)));
+}
+
+TEST(TuningTest, RefusesARewriteThatChangesTheFunction) {
+  Graph imported;
+  imported.add_node({.name = "image", .shape = {6, 6, 1}});
+  imported.outputs = {{"mean", imported.add_node({"mean", NodeKind::kAveragePool, {0}, {1, 1, 1}, {{6}, {6}}})}};
+  const std::vector images(4, imaging::PixelTensor(36, 0.4F));
+  for (const float offset : {0.0F, 0.1F}) {
+    model::Manifest manifest =
+        *describe_model(imported, {.name = "test", .output_activations = {model::OutputActivation::kNone}});
+    Graph graph = rewrite_graph(fold_input(imported, manifest));
+    graph.nodes[graph.outputs[0].node].bias.array() += offset;
+    EXPECT_EQ(tune_model(imported, std::move(graph), std::move(manifest), images, images, 0.01).is_ok(), offset == 0);
+  }
 }
 
 TEST(FloatEvaluatorTest, GradientsMatchFiniteDifferences) {
@@ -127,7 +144,7 @@ TEST(ScoreSamplingTest, SlopesIncludeTheScoreFunction) {
       {.activation = model::OutputActivation::kSigmoid,
        .score_functions = {{{}, {kConstant, {}, 8}, {kMultiply, {0, 1}}}}}};
   std::mt19937 generator(1);
-  const ScoreSample sample = draw_score(graph, outputs, {std::log(3)}, generator);
+  const ScoreSample sample = draw_score(graph, outputs, {std::log(3)}, 0, generator);
   EXPECT_NEAR(sample.slope, 8 * 0.1875, 1e-6);
   EXPECT_NEAR(sample.boundary_slope, 8 * 0.25, 1e-6);
 }
@@ -140,7 +157,7 @@ TEST(ScoreSamplingTest, WeightedDrawsEstimateTheUnionBound) {
   std::mt19937 generator(1);
   double miss_rate = 0;
   for (int draw = 0; draw < kDrawCount; ++draw) {
-    ScoreSample sample = draw_score(graph, outputs, {0, std::log(3), -40, 70}, generator);
+    ScoreSample sample = draw_score(graph, outputs, {0, std::log(3), -40, 70}, draw, generator);
     sample.boundary_weight = 0;
     miss_rate += sample.compute_miss_rate(sample.direction[3] == 0 ? 4 : 0.5, 1) / kDrawCount;
   }
