@@ -434,7 +434,10 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
             fleet.run_section("Activate a version", "publisher", VERSION=activated_version)
             wait_until(lambda expected=activated_version: clients.classify_scan()["model_version"] == expected)
         fleet.run_section("Retire the previous version", "publisher", PREVIOUS_VERSION=clients.version)
-        wait_until(lambda: not list(fleet.root.glob(f"*/data/server/models/{clients.version}.share")))
+    share_paths = list(fleet.root.glob(f"*/data/server/models/{clients.version}.share"))
+    assert len(share_paths) == 2
+    run_twinfer("model", "retire", clients.version, "--force", *fleet.get_client_flags("publisher"))
+    wait_until(lambda: not any(path.exists() for path in share_paths))
 
 
 def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, run_twinfer, twinfer_binary, tmp_path):
