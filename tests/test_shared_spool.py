@@ -122,7 +122,8 @@ def test_the_spool_tests_pass_on_postgres(twinfer_binary, replicated_postgres):
     subprocess.run(
         [
             twinfer_binary.parent / "gateway_test",
-            "--gtest_filter=SpoolTest.*:HeldReportTest.*:OverlayStorageTest.*:SpoolFormatTest.*:RequestSearchTest.*",
+            "--gtest_filter=SpoolTest.*:HeldReportTest.*:OverlayStorageTest.*:SpoolFormatTest.*:RequestSearchTest.*"
+            ":DispatcherTest.*SharedSpool",
         ],
         env=environment,
         check=True,

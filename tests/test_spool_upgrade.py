@@ -9,12 +9,21 @@ import hashlib
 import json
 import shutil
 import sqlite3
+import time
 
 import pytest
 from conftest import REPOSITORY, parse_json_lines, wait_until
 from gateway_client import compute_references, select_result
 from harness.dicom_files import write_dataset
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
+from spool_operations import (
+    deliver_reports,
+    iterate_interruptions,
+    kill_at_each_sync,
+    list_hold_causes,
+    read_start_error,
+    refuse_all_reports,
+)
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/spool_format1"
 MODEL = DATA_DIRECTORY / "chest.twm"
@@ -41,6 +50,15 @@ def install_old_spool(data_directory):
             spool.execute("UPDATE inputs SET input = ? WHERE request_id = ?", (checksum + encoded[32:], request_id))
 
 
+def set_pending_acceptance_time_to_now(gateway):
+    update_old_requests(gateway, f"acceptance_time_us = {time.time_ns() // 1000} WHERE state = 0")
+
+
+def update_old_requests(gateway, assignment):
+    with contextlib.closing(sqlite3.connect(gateway.data_directory / "spool.sqlite")) as spool, spool:
+        spool.execute(f"UPDATE requests SET {assignment}")
+
+
 def move_spool(run_twinfer, gateway, database_url):
     (gateway.config_file.parent / "shared.key").write_text("5a" * 32)
     keys = f"database_url = {json.dumps(database_url)}\nspool_key_file = 'shared.key'\n"
@@ -62,6 +80,7 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
         gateway.wait_for_result(gateway.submit_scan(uploads[0], f"?version={version}").json["request_id"])
         gateway.cluster.kill_node("gateway0")
         install_old_spool(gateway.data_directory)
+        set_pending_acceptance_time_to_now(gateway)
         if is_moved:
             move_spool(run_twinfer, gateway, request.getfixturevalue("replicated_postgres").create_database())
         gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
@@ -99,3 +118,75 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
         ]
         for path in gateway.data_directory.glob("spool.*"):
             assert b"UNDELIVERED" not in path.read_bytes()
+
+
+@pytest.fixture
+def stopped_gateway(run_twinfer, start_cluster, tmp_path):
+    """With the spool of format 1, and a PACS that refuses reports."""
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=shutil.copy(MODEL, tmp_path)) as gateway:
+        gateway.submit_scan(DATA_DIRECTORY / "upload0.png")
+        gateway.cluster.kill_node("gateway0")
+        install_old_spool(gateway.data_directory)
+        refuse_all_reports(gateway)
+        yield gateway
+
+
+@pytest.mark.parametrize("evidence", ["downtime", "watermark"])
+def test_restored_spool_of_format_1_holds_its_reports(stopped_gateway, evidence):
+    if evidence == "watermark":
+        set_pending_acceptance_time_to_now(stopped_gateway)
+        (stopped_gateway.data_directory / "spool.watermark").write_text("1 1\n")
+    else:
+        update_old_requests(stopped_gateway, "acceptance_time_us = 1, end_time_us = sign(end_time_us)")
+    stopped_gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(stopped_gateway) == []
+    assert list_hold_causes(stopped_gateway) == ["restored_spool"] * 3
+
+
+def test_other_input_under_a_converted_instance_neither_erases_nor_delivers_its_report(stopped_gateway):
+    gateway = stopped_gateway
+    set_pending_acceptance_time_to_now(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans(
+        create_scan(9, PatientID="OTHER", SOPInstanceUID=create_old_scan(index).SOPInstanceUID) for index in (1, 3)
+    )
+    assert deliver_reports(gateway) == ["INCORRECT", "OTHER"]
+    assert list_hold_causes(gateway) == ["possible_correction"] * 2
+
+
+@pytest.mark.parametrize("is_conversion_begun", [False, True])
+def test_damaged_spool_of_format_1_is_left_unchanged_and_can_be_recovered(stopped_gateway, is_conversion_begun):
+    gateway, path = stopped_gateway, stopped_gateway.data_directory / "spool.sqlite"
+
+    def find_root_page(name):
+        with contextlib.closing(sqlite3.connect(path)) as spool:
+            return spool.execute("SELECT max(rootpage) FROM sqlite_schema WHERE name = ?", (name,)).fetchone()[0]
+
+    if is_conversion_begun:
+        assert any(find_root_page("spool") for _ in iterate_interruptions(gateway, "mark-restored"))
+    assert bool(find_root_page("format1_requests")) == is_conversion_begun
+    fragment_count_offset = (find_root_page("requests_by_end_time") - 1) * 4096 + 7
+    contents = bytearray(path.read_bytes())
+    contents[fragment_count_offset] ^= 1
+    path.write_bytes(contents)
+    assert "twinfer spool recover" in read_start_error(gateway)
+    assert path.read_bytes() == contents
+
+    summary = "recovered 7 requests, of which 2 are pending and 3 have an undelivered report"
+    # Nothing counts the rows that await their conversion, so the command cannot rule out a loss.
+    assert kill_at_each_sync(gateway, "recover") == (int(is_conversion_begun), summary)
+    check_old_requests(gateway)
+
+
+def test_conversion_can_be_killed_at_each_sync(stopped_gateway):
+    assert kill_at_each_sync(stopped_gateway, "mark-restored") == (0, "3 reports are held")
+    check_old_requests(stopped_gateway)
+
+
+def check_old_requests(gateway):
+    gateway.cluster.restart_node("gateway0")
+    for old_request in parse_json_lines((DATA_DIRECTORY / "requests.jsonl").read_text()):
+        expected = {"status": "succeeded"} if old_request["status"] == "pending" else old_request
+        assert gateway.wait_for_result(old_request["request_id"]).items() >= expected.items()
+    gateway.send_request("/v1/reports/release", method="POST")
+    assert deliver_reports(gateway) == ["INCORRECT", "PENDING", "UNDELIVERED"]

@@ -16,6 +16,10 @@ Status move_spool(const gateway::GatewayConfig& config) {
   print_summary("moved", summary);
   fmt::print("the old spool is now {}.moved; delete it once the gateway runs\n",
              (config.spool.data_directory / gateway::kSpoolFileName).string());
+  if (summary.conflict_count > 0) {
+    fmt::print("the database has another version of {} images, so their undelivered reports are held\n",
+               summary.conflict_count);
+  }
   if (summary.damaged_count > 0) {
     return make_error(ErrorCode::kDataLoss, "{} damaged requests could not be moved", summary.damaged_count);
   }
@@ -32,6 +36,12 @@ Status recover_spool(const gateway::GatewayConfig& config) {
         "request {} has lost its {}{}\n", id.to_hex(), lost_part,
         image.is_ok() ? fmt::format(": study {}, image {}", image->study_instance_uid, image->sop_instance_uid) : "");
   }
+  if (summary.has_unlisted_loss) {
+    return make_error(ErrorCode::kDataLoss,
+                      "the gateway can start, but {} requests have lost a part, and further ones may be lost; send "
+                      "every scan that lacks its result or report again",
+                      summary.incomplete_requests.size());
+  }
   if (!summary.incomplete_requests.empty()) {
     return make_error(ErrorCode::kDataLoss, "the gateway can start, but the scans of {} requests must be sent again",
                       summary.incomplete_requests.size());
@@ -40,7 +50,9 @@ Status recover_spool(const gateway::GatewayConfig& config) {
 }
 
 Status mark_spool_restored(const gateway::GatewayConfig& config) {
-  TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(config.spool));
+  gateway::SpoolOptions options = config.spool;
+  options.must_exist = true;
+  TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(options));
   TWINFER_RETURN_IF_ERROR(spool->get_database().declare_restored("`twinfer spool mark-restored` has declared it"));
   TWINFER_ASSIGN_OR_RETURN(const gateway::SpoolUsage usage, spool->run_maintenance());
   fmt::print("{} reports are held\n", usage.held_count);

@@ -103,6 +103,18 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   }
 }
 
+bool Client::withdraw_request(RequestId id, const Error& cause) {
+  const auto position = std::ranges::find(requests_, id, [](const auto& entry) { return entry.second.id; });
+  if (position == requests_.end() || std::ranges::any_of(position->second.attempts, [&](const auto& entry) {
+        return entry.second->is_accepted() &&
+               get_health(position->first, entry.first) != admission::AttemptHealth::kStalled;
+      })) {
+    return false;
+  }
+  finish_request(position->second, cause);
+  return true;
+}
+
 void Client::handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response, Buffer payload) {
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());

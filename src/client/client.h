@@ -114,6 +114,9 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
+  // Ends the request `id` with `cause`, unless it has ended or a responsive pair has accepted it. Returns whether it
+  // did.
+  bool withdraw_request(RequestId id, const Error& cause);
 
  private:
   using RequestIndex = admission::RequestKey;

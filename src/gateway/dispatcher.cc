@@ -16,6 +16,12 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kMaxSubmissionDeadline = 30s;
 // A request without a result keeps its slot for this long, which bounds the rate of retries.
 constexpr Duration kMeanRetryDelay = 500ms;
+// After this time without a ready pair, a gateway leaves its running requests to the others.
+constexpr Duration kIsolationTimeout = 2s;
+// After an outage of the database, the other gateways have this time to renew their leases.
+constexpr Duration kTakeoverDelay = 2s;
+// Bounds the space that one transaction needs in the write-ahead log, to which it writes the erased inputs.
+constexpr ptrdiff_t kMaxOutcomeCountPerExchange = 128;
 // After this many invalid requests in a row, the servers are taken to refuse the version.
 constexpr uint32_t kMaxInvalidCount = 10;
 constexpr ByPriority<admission::Priority> kClientPriorities = {admission::Priority::kUrgent, admission::Priority::kLive,
@@ -74,8 +80,25 @@ size_t Dispatcher::get_pending_count(Priority priority) const {
 }
 
 void Dispatcher::poll_spool() {
+  withdraw_requests();
   request_exchange();
   loop_.post_after(kPollInterval, lifetime_.bind_callback([this] { poll_spool(); }));
+}
+
+void Dispatcher::withdraw_requests() {
+  const client::PairPool& pool = client_.get_pair_pool();
+  if (pool.has_ready_pair()) {
+    pair_ready_time_ = loop_.get_time();
+  }
+  const bool is_isolated =
+      spool_->is_shared() && !pool.has_ready_pair() && loop_.get_time() >= pair_ready_time_ + kIsolationTimeout;
+  for (auto& [id, request] : running_requests_) {
+    if (!request.is_withdrawn && (is_isolated || request.is_raised)) {
+      request.is_withdrawn = client_.withdraw_request(
+          id, is_isolated ? pool.describe_unavailability()
+                          : Error{ErrorCode::kUnavailable, "a resend has raised the request's priority"});
+    }
+  }
 }
 
 void Dispatcher::request_exchange() {
@@ -84,10 +107,18 @@ void Dispatcher::request_exchange() {
     return;
   }
   is_exchanging_ = true;
-  WorkReport report = {.outcomes = unsaved_outcomes_,
-                       .released_leases = std::exchange(released_leases_, {}),
-                       .is_draining = is_draining_,
-                       .event_count = event_count_};
+  const ptrdiff_t outcome_count = std::min(std::ssize(unsaved_outcomes_), kMaxOutcomeCountPerExchange);
+  is_exchange_due_ = outcome_count < std::ssize(unsaved_outcomes_);
+  WorkReport report = {
+      .outcomes = {unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count},
+      .released_leases = std::exchange(released_leases_, {}),
+      .is_draining = is_draining_,
+      .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
+      .event_count = event_count_,
+      .priority_raise_count = priority_raise_count_};
+  for (const auto& [id, request] : running_requests_) {
+    report.running_requests.emplace_back(id, request.priority);
+  }
   // A gateway that reaches no pair leaves the requests to the others.
   if (const client::PairPool& pool = client_.get_pair_pool(); pool.has_ready_pair()) {
     slots_.set_pair_count(std::clamp<size_t>(pool.get_fleet_size(), 1, kMaxPairCount));
@@ -100,17 +131,19 @@ void Dispatcher::request_exchange() {
   }
   run_in_background(
       disk_executor_, 0, loop_, [spool = spool_, report = std::move(report)] { return spool->exchange_work(report); },
-      lifetime_.bind_callback([this, outcome_count = unsaved_outcomes_.size(),
-                               acceptances = uncounted_acceptances_](const Result<WorkAssignment>& assignment) {
-        is_exchanging_ = false;
-        if (!assignment.is_ok()) {  // The next poll retries.
-          is_exchange_due_ = false;
-          return;
-        }
-        unsaved_outcomes_.erase(unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + ptrdiff_t(outcome_count));
-        std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
-        handle_assignment(*assignment);
-      }));
+      lifetime_.bind_callback(
+          [this, outcome_count, acceptances = uncounted_acceptances_](const Result<WorkAssignment>& assignment) {
+            is_exchanging_ = false;
+            if (!assignment.is_ok()) {  // The next poll retries.
+              is_exchange_due_ = false;
+              spool_recovery_time_ = TimePoint::max();
+              return;
+            }
+            spool_recovery_time_ = std::min(spool_recovery_time_, loop_.get_time());
+            unsaved_outcomes_.erase(unsaved_outcomes_.begin(), unsaved_outcomes_.begin() + outcome_count);
+            std::ranges::transform(uncounted_acceptances_, acceptances, uncounted_acceptances_.begin(), std::minus());
+            handle_assignment(*assignment);
+          }));
 }
 
 void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
@@ -124,6 +157,15 @@ void Dispatcher::handle_assignment(const WorkAssignment& assignment) {
     if (record.state == RequestState::kFailed) {
       spdlog::warn("request {} failed: {}", record.id.to_hex(), record.error.message);
     }
+  }
+  priority_raise_count_ = assignment.priority_raise_count;
+  for (const RequestId& id : assignment.raised_ids) {
+    if (const auto running = running_requests_.find(id); running != running_requests_.end()) {
+      running->second.is_raised = true;
+    }
+  }
+  if (!assignment.raised_ids.empty()) {
+    withdraw_requests();
   }
   for (const LeasedRequest& request : assignment.requests) {
     slots_.occupy_slot(request.queue);
@@ -143,6 +185,7 @@ void Dispatcher::submit_request(const LeasedRequest& request) {
     finish_request(request.queue, request.lease, input.get_error());
     return;
   }
+  running_requests_[request.record.id] = {request.queue.get_priority()};
   client_.submit_request(
       {.version = request.record.version,
        .input = *std::move(input),
@@ -159,6 +202,11 @@ void Dispatcher::submit_request(const LeasedRequest& request) {
 // A pair that does not know the version may be stale, so its answer is not final.
 void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, const client::Response& response,
                                  wire::EvaluationHistory history) {
+  if (const auto running = running_requests_.extract(response.request_id);
+      !response.result.is_ok() && running && running.mapped().is_withdrawn) {
+    release_request(queue, {lease, std::move(history)});
+    return;
+  }
   if (response.result.is_ok()) {
     failures_.erase(queue.version_id);
     slots_.set_failing(queue.version_id, false);
@@ -177,10 +225,14 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   }
   loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
                    lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
-                     slots_.release_slot(queue);
-                     released_leases_.push_back({lease, history});
-                     request_exchange();
+                     release_request(queue, {lease, history});
                    }));
+}
+
+void Dispatcher::release_request(const QueueKey& queue, ReleasedLease released) {
+  slots_.release_slot(queue);
+  released_leases_.push_back(std::move(released));
+  request_exchange();
 }
 
 void Dispatcher::finish_request(const QueueKey& queue, const Lease& lease, Result<Logits> result,

@@ -37,7 +37,17 @@ class Dispatcher {
     uint32_t invalid_count = 0;
   };
 
+  // One that the client has.
+  struct RunningRequest {
+    Priority priority = Priority::kLive;
+    bool is_raised = false;
+    bool is_withdrawn = false;
+  };
+
   void poll_spool();
+  // Returns to the spool the requests that would end sooner under their new priority, or on another gateway.
+  void withdraw_requests();
+  void release_request(const QueueKey& queue, ReleasedLease released);
   void request_exchange();
   void handle_assignment(const WorkAssignment& assignment);
   void submit_request(const LeasedRequest& request);
@@ -57,7 +67,12 @@ class Dispatcher {
   std::map<std::string, VersionFailure> failures_;  // By version id, since that version's last result.
   std::vector<Outcome> unsaved_outcomes_;
   std::vector<ReleasedLease> released_leases_;
+  std::map<RequestId, RunningRequest> running_requests_;
   std::optional<uint64_t> event_count_;
+  uint64_t priority_raise_count_ = 0;
+  TimePoint pair_ready_time_;  // The last one at which a pair was ready.
+  // When the exchanges last began to succeed after a failure. The maximum during the failure.
+  TimePoint spool_recovery_time_ = TimePoint::min();
   ByPriority<size_t> pending_counts_{};
   ByPriority<size_t> uncounted_acceptances_{};  // Those that `pending_counts_` may lack.
   bool is_exchanging_ = false;

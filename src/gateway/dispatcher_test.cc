@@ -155,6 +155,44 @@ TEST_F(DispatcherTest, UrgentScanAnotherSenderAndAnotherVersionPassABacklog) {
   EXPECT_LT(find_position({.model_index = 1}), 50);
 }
 
+TEST_F(DispatcherTest, UrgentResendRaisesABackfillScanThatWaitsForSpareCapacity) {
+  pair_.background_scan_count = 2000;
+  loop_.run_for(1s);
+  RequestOptions options = {.priority = Priority::kBackfill, .identity = {"key"}, .input_seed = 1};
+  refuse_attempts(ErrorCode::kResourceExhausted, 500);
+  submit_requests(1, options);
+  loop_.run_for(10s);
+  pair_.refusal.reset();
+  options.priority = Priority::kUrgent;
+  add_request(options);
+  loop_.run_for(pair_.service_time + 500ms);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 1);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      1);
+}
+
+TEST_F(DispatcherTest, RaisedRequestGetsTheTimeoutOfItsResend) {
+  refuse_attempts(ErrorCode::kUnavailable, 500);
+  submit_requests(1, {.priority = Priority::kBackfill, .identity = {"key"}, .input_seed = 1});
+  loop_.run_for(10s);
+  request_timeout_ = 5s;
+  add_request({.priority = Priority::kUrgent, .identity = {"key"}, .input_seed = 1});
+  loop_.run_for(4s);
+  EXPECT_TRUE(outcomes_.empty());
+  loop_.run_for(3s);
+  ASSERT_EQ(count_outcomes(RequestState::kFailed), 1);
+  EXPECT_THAT(outcomes_.back().error.message, HasSubstr("no result within 5 s"));
+}
+
+TEST_F(DispatcherTest, GatewayThatReachesNoPairReturnsItsRunningRequestsToASharedSpool) {
+  submit_requests(3);
+  loop_.run_for(500ms);
+  internet_.set_isolated("gateway", true);
+  loop_.run_for(8s);
+  EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
+}
+
 TEST_F(DispatcherTest, NewScansPassTheirSendersBacklogAfterACut) {
   internet_.set_isolated("gateway", true);
   submit_requests(400);

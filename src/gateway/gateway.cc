@@ -21,6 +21,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                         prometheus::Registry& metrics) {
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
+  TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
@@ -124,6 +125,13 @@ void Gateway::start_draining(Task on_drained) {
 
 void Gateway::run_periodic_checks() {
   publish_state();
+  const Status health = spool_->get_database().get_health();
+  if (!health.is_ok() && !has_spool_failed_) {
+    spdlog::error("the spool fails, retrying: {}", health.get_error().message);
+  } else if (health.is_ok() && has_spool_failed_) {
+    spdlog::info("the spool works again");
+  }
+  has_spool_failed_ = !health.is_ok();
   if (on_drained_ && (service_.is_drained() || loop_.get_time() >= drain_deadline_)) {
     std::exchange(on_drained_, nullptr)();
   }
@@ -135,13 +143,6 @@ void Gateway::maintain_spool_periodically() {
       disk_executor_, 0, loop_, [spool = spool_] { return spool->run_maintenance(); },
       lifetime_.bind_callback([this](const Result<SpoolUsage>& usage) {
         spool_usage_ = usage.is_ok() ? *usage : spool_usage_;
-        const Status health = spool_->get_database().get_health();
-        if (!health.is_ok() && !has_spool_failed_) {
-          spdlog::error("the spool fails, retrying: {}", health.get_error().message);
-        } else if (health.is_ok() && has_spool_failed_) {
-          spdlog::info("the spool works again");
-        }
-        has_spool_failed_ = !health.is_ok();
         loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] { maintain_spool_periodically(); }));
       }));
 }

@@ -8,6 +8,7 @@
 #include <poll.h>
 
 #include <map>
+#include <thread>
 
 namespace twinfer::storage {
 namespace {
@@ -22,6 +23,7 @@ constexpr int kBinaryFormat = 1;
 constexpr uint32_t kLockKey = 0x5457494e;
 // The longest silence of the server. Above the session's lock_timeout.
 constexpr int kResponseTimeoutMs = 4000;
+constexpr auto kStandbyPollInterval = std::chrono::milliseconds(2);
 
 // The planner settings keep every plan on an index, also while the statistics describe an empty table.
 // Without backend_flush_after, a checkpoint syncs a backlog's inputs at once, and commits wait for that.
@@ -43,6 +45,19 @@ constexpr const char* kEndStalledSession =
     "SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid) "
     "WHERE locktype = 'advisory' AND CAST(objid AS BIGINT) = ?1 AND granted AND datname = current_database() "
     "AND wait_event_type = 'Client' AND xact_start < clock_timestamp() - interval '2.5 s'";
+
+// Returns whether commits wait for a replication client, whether that can only be one standby, and the log's end.
+// An unprivileged role sees only the clients' names. A standby's is its cluster_name, or else "walreceiver".
+constexpr const char* kReplicationQuery =
+    "SELECT names <> '', (SELECT count(*) = 1 AND bool_and(application_name IN ('walreceiver', "
+    "nullif(current_setting('cluster_name'), ''))) FROM pg_stat_replication "
+    "WHERE strpos(names, '*') > 0 OR strpos(names, lower(application_name)) > 0), "
+    "CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT) "
+    "FROM lower(current_setting('synchronous_standby_names')) AS names";
+enum ReplicationColumn { kIsSynchronous, kIsStandbyOnlyCandidate, kLogPosition };
+
+constexpr const char* kStandbyPositionQuery =
+    "SELECT CAST(pg_last_wal_receive_lsn() - '0/0' AS BIGINT) WHERE pg_is_in_recovery()";
 
 std::string normalize_message(std::string message) {
   absl::StrReplaceAll({{"\n", " "}, {"\t", " "}}, &message);
@@ -78,7 +93,6 @@ Result<std::vector<Settings>> parse_url(const std::string& url) {
       settings[option->keyword] = option->val;
     }
   }
-  settings["target_session_attrs"] = "read-write";
   const auto split_list = [&](const char* key) -> std::vector<std::string> {
     return absl::StrSplit(settings.contains(key) ? settings[key] : "", ',');
   };
@@ -116,27 +130,25 @@ SqlRows copy_rows(const PGresult* result) {
 
 class PostgresConnection final : public SqlConnection {
  public:
-  explicit PostgresConnection(std::vector<Settings> hosts) : hosts_(std::move(hosts)) {}
+  explicit PostgresConnection(std::vector<Settings> hosts, bool selects_standby = false)
+      : hosts_(std::move(hosts)), selects_standby_(selects_standby) {}
 
   bool is_shared() const override { return true; }
+  size_t get_server_count() const override { return hosts_.size(); }
 
   Status run_transaction(const Body& body) override {
-    status_ = {};
-    if (connection_ == nullptr) {
-      TWINFER_RETURN_IF_ERROR(connect_to_primary());
-    }
+    TWINFER_RETURN_IF_ERROR(ensure_connection());
     execute_statement("BEGIN ISOLATION LEVEL READ COMMITTED");
     execute_statement("SELECT pg_advisory_xact_lock(?1)", {kLockKey});
     server_state_.clear();
-    send_statement(
-        "SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT), "
-        "current_setting('synchronous_standby_names') <> ''",
-        {}, &server_state_);
+    send_statement("SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)", {}, &server_state_);
     body();
-    query_rows("COMMIT");
+    execute_statement("COMMIT");
+    for (const SqlRow& replication : query_rows(kReplicationQuery)) {
+      status_ = status_.is_ok() ? verify_replication(replication) : status_;
+    }
     if (!status_.is_ok()) {
-      connection_.reset();
-      host_index_ = (host_index_ + 1) % hosts_.size();
+      select_next_host();
     }
     return status_;
   }
@@ -204,15 +216,62 @@ class PostgresConnection final : public SqlConnection {
   std::chrono::microseconds read_unix_time() override {
     return std::chrono::microseconds(read_server_state()[0].integer);
   }
-  bool is_replicated() override { return read_server_state()[1].integer != 0; }
+  bool is_replicated() override { return is_replicated_; }
 
  private:
-  Status connect_to_primary() {
+  // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits.
+  Status verify_replication(const SqlRow& replication) {
+    is_replicated_ = replication[kIsSynchronous].integer != 0 && replication[kIsStandbyOnlyCandidate].integer != 0;
+    if (is_replicated_ || replication[kIsSynchronous].integer == 0 || hosts_.size() == 1) {
+      standby_.reset();
+      return {};
+    }
+    if (standby_ == nullptr) {
+      standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true);
+    }
+    if (const Status status = standby_->wait_for_log_position(replication[kLogPosition].integer); !status.is_ok()) {
+      standby_->select_next_host();
+      return add_context(status.get_error(),
+                         "a client other than the standby may have acknowledged the commit; check "
+                         "synchronous_standby_names and the standby");
+    }
+    is_replicated_ = true;
+    return {};
+  }
+
+  Status wait_for_log_position(uint64_t position) {
+    TWINFER_RETURN_IF_ERROR(ensure_connection());
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kResponseTimeoutMs);
+    while (status_.is_ok()) {
+      const SqlRows rows = query_rows(kStandbyPositionQuery);
+      if (!rows.empty() && rows[0][0].integer >= position) {
+        break;
+      }
+      if (rows.empty() || std::chrono::steady_clock::now() >= deadline) {
+        record_error(ErrorCode::kUnavailable, "it has not received the commit");
+      }
+      std::this_thread::sleep_for(kStandbyPollInterval);
+    }
+    return status_;
+  }
+
+  void select_next_host() {
+    connection_.reset();
+    host_index_ = (host_index_ + 1) % hosts_.size();
+  }
+
+  Status ensure_connection() {
+    status_ = {};
+    if (connection_ != nullptr) {
+      return {};
+    }
     std::string causes;
     for (size_t attempt = 0; attempt < hosts_.size(); ++attempt) {
+      Settings settings = hosts_[host_index_];
+      settings["target_session_attrs"] = selects_standby_ ? "standby" : "read-write";
       std::vector<const char*> keys;
       std::vector<const char*> values;
-      for (const auto& [key, value] : hosts_[host_index_]) {
+      for (const auto& [key, value] : settings) {
         keys.push_back(key.c_str());
         values.push_back(value.c_str());
       }
@@ -224,10 +283,10 @@ class PostgresConnection final : public SqlConnection {
         return {};
       }
       causes += PQerrorMessage(connection_.get());
-      connection_.reset();
-      host_index_ = (host_index_ + 1) % hosts_.size();
+      select_next_host();
     }
-    return Error{ErrorCode::kUnavailable, "no PostgreSQL primary is reachable: " + normalize_message(causes)};
+    return make_error(ErrorCode::kUnavailable, "no PostgreSQL {} is reachable: {}",
+                      selects_standby_ ? "standby" : "primary", normalize_message(causes));
   }
 
   void start_session() {
@@ -249,7 +308,7 @@ class PostgresConnection final : public SqlConnection {
     if (server_state_.empty()) {
       receive_rows();
     }
-    return server_state_.empty() ? SqlRow(2) : server_state_[0];
+    return server_state_.empty() ? SqlRow(1) : server_state_[0];
   }
 
   bool wait_for_result() {
@@ -301,12 +360,15 @@ class PostgresConnection final : public SqlConnection {
   }
 
   const std::vector<Settings> hosts_;
+  const bool selects_standby_;
   size_t host_index_ = 0;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_{nullptr, PQfinish};
   std::map<std::string, std::string> statement_names_;  // By SQL text.
   std::vector<SqlRows*> destinations_;                  // For each command whose result is outstanding.
-  SqlRows server_state_;                                // The time, and whether commits wait for a standby.
+  SqlRows server_state_;                                // The time.
   Status status_;
+  bool is_replicated_ = false;
+  std::unique_ptr<PostgresConnection> standby_;  // Only while the primary's acknowledgement is ambiguous.
 };
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <functional>
 #include <initializer_list>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -54,6 +55,8 @@ class SqlConnection {
   // Whether other processes may use the database. A read can then see a commit that is not yet durable, so only a
   // transaction that writes may report what it has read.
   virtual bool is_shared() const = 0;
+  // After a failed transaction, the next one tries another of these servers first.
+  virtual size_t get_server_count() const { return 1; }
 
   // Transactions are serial, also across processes. Success means that this commit and every earlier one are durable.
   // After an error, the transaction may have committed or not.
@@ -82,8 +85,10 @@ class SqlConnection {
   virtual std::string read_storage_identity(std::string_view name) = 0;
   // The database's clock, read after the transaction has excluded all others.
   virtual std::chrono::microseconds read_unix_time() = 0;
-  // Whether commits wait for a standby.
+  // Whether a standby is known to have the previous commit.
   virtual bool is_replicated() = 0;
+  // The bytes that new rows can take while the disk keeps enough space to delete rows. Absent if that is unknown.
+  virtual std::optional<uint64_t> read_available_bytes() { return std::nullopt; }
 
   // Outside a transaction. Removes deleted rows from the files, as far as the database allows.
   virtual Status erase_deleted_rows() { return {}; }
@@ -92,6 +97,8 @@ class SqlConnection {
   virtual Result<uint64_t> erase_stale_copies(uint64_t /*position*/) { return 0; }
   // Outside a transaction. Fails if the disk is known to be unable to take a few MiB.
   virtual Status check_free_space() { return {}; }
+  // Outside a transaction. Requires !is_shared(). Reads every page again, and compares the indexes with their tables.
+  virtual Status check_integrity() { return {}; }
 };
 
 }  // namespace twinfer::storage

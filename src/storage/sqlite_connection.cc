@@ -8,6 +8,8 @@ namespace twinfer::storage {
 namespace {
 
 constexpr size_t kMinFreeBytes = size_t{4} << 20;
+// A deletion first writes zeroed pages to the write-ahead log. At most half of the volume is reserved for that.
+constexpr uint64_t kLogReserveBytes = uint64_t{128} << 20;
 
 class SqliteConnection final : public SqlConnection {
  public:
@@ -70,6 +72,27 @@ class SqliteConnection final : public SqlConnection {
   std::chrono::microseconds read_unix_time() override { return clock_(); }
   bool is_replicated() override { return false; }
 
+  std::optional<uint64_t> read_available_bytes() override {
+    std::error_code error;
+    const std::filesystem::space_info volume = std::filesystem::space(path_, error);
+    if (error || volume.capacity == 0) {
+      return std::nullopt;
+    }
+    const auto read_pragma = [&](const std::string& name) {
+      const SqlRows rows = query_rows("PRAGMA " + name);
+      return rows.empty() ? 0 : rows[0][0].integer;
+    };
+    const auto read_file_size = [&](const char* suffix) {
+      const uint64_t size = std::filesystem::file_size(path_.string() + suffix, error);
+      return error ? 0 : size;
+    };
+    const uint64_t page_bytes = read_pragma("page_size");
+    const uint64_t total_bytes = volume.available + read_file_size("") + read_file_size("-wal");
+    const uint64_t required_bytes =
+        read_pragma("page_count") * page_bytes + std::min<uint64_t>(kLogReserveBytes, volume.capacity / 2);
+    return read_pragma("freelist_count") * page_bytes + total_bytes - std::min(total_bytes, required_bytes);
+  }
+
   Status erase_deleted_rows() override { return database_.truncate_log(); }
   Result<uint64_t> erase_stale_copies(uint64_t position) override { return database_.zero_unallocated_space(position); }
 
@@ -81,6 +104,8 @@ class SqliteConnection final : public SqlConnection {
     std::filesystem::remove(probe, ignored);
     return status;
   }
+
+  Status check_integrity() override { return database_.check_pages(/*checks_indexes=*/true); }
 
  private:
   std::filesystem::path get_sibling_path(const char* extension) const {

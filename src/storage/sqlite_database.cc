@@ -132,8 +132,9 @@ Result<uint64_t> SqliteDatabase::zero_unallocated_space(uint64_t offset) {
   return end < page_count * page_size ? end : 0;
 }
 
-Status SqliteDatabase::check_pages() {
-  return run_statement("PRAGMA quick_check(1)", {}, [](const Row& row) {
+Status SqliteDatabase::check_pages(bool checks_indexes) {
+  sqlite3_db_release_memory(connection_.get());
+  return run_statement(checks_indexes ? "PRAGMA integrity_check(1)" : "PRAGMA quick_check(1)", {}, [](const Row& row) {
     std::string finding(row.get_bytes(0));
     std::ranges::replace(finding, '\n', ' ');
     return finding == "ok" ? Status() : make_error(ErrorCode::kDataLoss, "a page is damaged ({})", finding);

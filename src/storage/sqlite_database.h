@@ -68,7 +68,7 @@ class SqliteDatabase {
   Result<uint64_t> zero_unallocated_space(uint64_t offset);
 
   // Reads the whole file. kDataLoss if the structure of a page is damaged.
-  Status check_pages();
+  Status check_pages(bool checks_indexes = false);
   // Writes the database `schema_name` to the file `path`, synced.
   Status copy_to_file(const std::string& schema_name, const std::filesystem::path& path);
   // Fails if the open file is no longer at its path, in which case later writes would be lost.

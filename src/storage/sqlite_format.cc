@@ -6,6 +6,9 @@ namespace twinfer::storage {
 namespace {
 
 Status create_or_check_schema(SqliteDatabase& database, const SqliteFormat& format) {
+  if (format.checks_pages) {
+    TWINFER_RETURN_IF_ERROR(database.check_pages());
+  }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t object_count, database.query_integer("SELECT count(*) FROM sqlite_schema"));
   const auto set_format = [&](std::string_view script) {
     return database.run_script(

@@ -83,32 +83,34 @@ class PageReader {
                : file_.substr((number - 1) * page_bytes_, page_bytes_);
   }
 
-  // Absent unless the page is a table leaf whose every cell is valid.
-  std::optional<SqlRows> read_leaf(uint64_t number) const {
+  // The offset of the cell content area, before which a page may hold outdated copies of rows. 0 unless the page is a
+  // table leaf whose every cell is valid.
+  size_t find_content_start(uint64_t number) const {
     const std::string_view page = get_page(number);
     const size_t start = number == 1 ? kFileHeaderBytes : 0;
     if (page.size() != page_bytes_ || page[start] != kTableLeafType) {
-      return std::nullopt;
+      return 0;
     }
     const size_t end = start + kLeafHeaderBytes + 2 * decode_integer(page.substr(start + 3, 2));
     if (end > page.size() || end == start + kLeafHeaderBytes) {
-      return std::nullopt;
+      return 0;
     }
-    SqlRows rows;
+    size_t content_start = decode_integer(page.substr(start + 5, 2));
     for (size_t offset = start + kLeafHeaderBytes; offset < end; offset += 2) {
-      std::optional<SqlRow> row = read_cell(page.substr(std::min(decode_integer(page.substr(offset, 2)), page.size())));
-      if (!row) {
-        return std::nullopt;
+      const size_t cell_start = std::min(decode_integer(page.substr(offset, 2)), page.size());
+      if (!read_cell(page.substr(cell_start))) {
+        return 0;
       }
-      rows.push_back(*std::move(row));
+      content_start = std::min(content_start, cell_start);
     }
-    return rows;
+    return content_start;
   }
 
-  // Tries every offset, for a page whose header or cell pointers may be damaged.
+  // Tries every offset, since a damaged cell count or cell pointer can leave a page that looks valid.
   SqlRows search_cells(uint64_t number) const {
     SqlRows rows;
-    for (std::string_view bytes = get_page(number); !bytes.empty(); bytes.remove_prefix(1)) {
+    for (std::string_view bytes = get_page(number).substr(find_content_start(number)); !bytes.empty();
+         bytes.remove_prefix(1)) {
       if (std::optional<SqlRow> row = read_cell(bytes)) {
         rows.push_back(*std::move(row));
       }
@@ -159,8 +161,7 @@ class PageReader {
 void salvage_rows(std::string_view file_contents, size_t page_bytes, const std::function<void(SqlRow)>& read_row) {
   const PageReader reader(file_contents, page_bytes);
   for (uint64_t number = 1; !reader.get_page(number).empty(); ++number) {
-    std::optional<SqlRows> rows = reader.read_leaf(number);
-    for (SqlRow& row : rows ? *std::move(rows) : reader.search_cells(number)) {
+    for (SqlRow& row : reader.search_cells(number)) {
       read_row(std::move(row));
     }
   }

@@ -1,6 +1,8 @@
-# Instruments of the fault tests. Neither is part of the product.
+# Instruments of the fault tests. None is part of the product.
 add_executable(wire_tap wire_tap.cc wire_recorder.cc)
 target_link_libraries(wire_tap PRIVATE twinfer_pipeline twinfer_transport nlohmann_json::nlohmann_json)
 
 add_library(disk_fault_shim MODULE disk_fault_shim.cc)
-set_target_properties(disk_fault_shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+add_library(spool_fault_shim MODULE spool_fault_shim.cc)
+set_target_properties(disk_fault_shim spool_fault_shim
+                      PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

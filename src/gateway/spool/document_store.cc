@@ -12,14 +12,22 @@ std::optional<std::string> open_document(Transaction& transaction, const SqlRow&
   return transaction.get_key().open_value(kDocumentTable, row[0].bytes + row[1].bytes, row[2].bytes);
 }
 
-void insert_document(Transaction& transaction, std::string_view kind, const std::string& name, std::string_view value,
-                     std::string_view conflict_action) {
-  transaction.execute_statement(
-      fmt::format("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO {}", conflict_action),
-      {kind, name, transaction.get_key().seal_value(kDocumentTable, std::string(kind) + name, value)});
+}  // namespace
+
+std::optional<std::string> DocumentStore::load_document(Transaction& transaction, std::string_view kind,
+                                                        std::string_view key) {
+  const SqlRows rows = transaction.query_rows(
+      "SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name = ?2", {kind, encode_key(key)});
+  return rows.empty() ? std::nullopt : open_document(transaction, rows[0]);
 }
 
-}  // namespace
+void DocumentStore::store_document(Transaction& transaction, std::string_view kind, std::string_view key,
+                                   std::string_view value) {
+  const std::string name = encode_key(key);
+  transaction.execute_statement(
+      "INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO UPDATE SET contents = excluded.contents",
+      {kind, name, transaction.get_key().seal_value(kDocumentTable, std::string(kind) + name, value)});
+}
 
 Result<std::map<std::string, std::string>> DocumentStore::list_documents(std::string_view kind) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::map<std::string, std::string>> {
@@ -36,7 +44,7 @@ Result<std::map<std::string, std::string>> DocumentStore::list_documents(std::st
 
 Status DocumentStore::put_document(std::string_view kind, std::string_view key, std::string_view value) {
   return database_.run_write([&](Transaction& transaction) {
-    insert_document(transaction, kind, encode_key(key), value, "UPDATE SET contents = excluded.contents");
+    store_document(transaction, kind, key, value);
     return Status();
   });
 }
@@ -56,7 +64,8 @@ Status DocumentStore::remove_document(std::string_view kind, std::string_view ke
   });
 }
 
-Status DocumentStore::copy_documents(DocumentStore& source) {
+Status DocumentStore::copy_documents(DocumentStore& source,
+                                     bool (*is_newer)(std::string_view, const std::string&, const std::string&)) {
   SqlRows documents;
   TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
     for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents")) {
@@ -68,7 +77,11 @@ Status DocumentStore::copy_documents(DocumentStore& source) {
   }));
   return database_.run_write([&](Transaction& transaction) {
     for (const SqlRow& row : documents) {
-      insert_document(transaction, row[0].bytes, row[1].bytes, row[2].bytes, "NOTHING");
+      const std::string key = row[1].bytes.substr(1);
+      const std::optional<std::string> own_value = load_document(transaction, row[0].bytes, key);
+      if (!own_value || is_newer(key, row[2].bytes, *own_value)) {
+        store_document(transaction, row[0].bytes, key, row[2].bytes);
+      }
     }
     return Status();
   });

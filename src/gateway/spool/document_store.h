@@ -20,8 +20,15 @@ class DocumentStore {
   Result<std::map<std::string, std::string>> update_documents(std::string_view kind,
                                                               const std::map<std::string, std::string>& changes);
   Status remove_document(std::string_view kind, std::string_view key);
-  // Adds the documents of `source` whose keys are absent here.
-  Status copy_documents(DocumentStore& source);
+  // Adds the documents of `source` whose keys are absent here, or for which `is_newer(key, value, own_value)` holds.
+  Status copy_documents(DocumentStore& source,
+                        bool (*is_newer)(std::string_view, const std::string&, const std::string&));
+
+  // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
+  static std::optional<std::string> load_document(Transaction& transaction, std::string_view kind,
+                                                  std::string_view key);
+  static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
+                             std::string_view value);
 
  private:
   SpoolDatabase& database_;

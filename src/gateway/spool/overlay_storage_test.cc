@@ -1,5 +1,4 @@
-// The previews of undelivered overlays, and the expiry of heat maps.
-#include "gateway/spool/heat_map_expiry.h"
+// The previews of undelivered overlays, and the retention of heat maps.
 #include "gateway/spool/request_rows.h"
 #include "gateway/testing/spool_fixture.h"
 
@@ -97,25 +96,16 @@ TEST_F(OverlayStorageTest, ReadsTheVarintLogitsOfFormat2) {
   EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
 }
 
-TEST_F(OverlayStorageTest, OldestDeliveredResultsLoseTheirMapsAboveTheCapacity) {
-  using ::testing::ElementsAre;
-  std::vector<RequestId> ids = {add_result("undelivered"), add_result(), add_result()};
-  advance_clock(kMinHeatMapRetention);
-  ids.push_back(add_result());
+TEST_F(OverlayStorageTest, ResultsKeepTheirMapsInAFullSpoolUntilTheyExpire) {
+  const std::vector<RequestId> ids = {add_result("delivered"), add_result(), add_result()};
+  deliver_reports();
+  options_.limit_bytes = spool_->run_maintenance()->used_bytes;
+  reopen_spool();
+  advance_clock(options_.retention - std::chrono::hours(1));
   EXPECT_THAT(count_outputs(ids), ::testing::Each(kOutputCount));
-
-  const size_t used_bytes = spool_->run_maintenance()->used_bytes;
-  options_.limit_bytes = size_t(double(used_bytes - 1) / kHeatMapCapacityFraction);
-  reopen_spool();
-  EXPECT_THAT(count_outputs(ids), ElementsAre(kOutputCount, kLabelCount, kOutputCount, kOutputCount));
-  EXPECT_LE(spool_->run_maintenance()->used_bytes, used_bytes - 3 * (kOutputCount - kLabelCount));
-
-  options_.limit_bytes = used_bytes;
-  reopen_spool();
-  EXPECT_THAT(count_outputs(ids), ElementsAre(kOutputCount, kLabelCount, kLabelCount, kOutputCount));
-  EXPECT_THAT(deliver_reports(), ElementsAre("undelivered"));
-  advance_clock(kMinHeatMapRetention);
-  EXPECT_THAT(count_outputs(ids), ::testing::Each(kLabelCount));
+  EXPECT_EQ(submit_request({}).get_error().code, ErrorCode::kResourceExhausted);
+  advance_clock(std::chrono::hours(2));
+  EXPECT_EQ(spool_->run_maintenance()->used_bytes, 0);
 }
 
 }  // namespace

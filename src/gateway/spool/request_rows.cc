@@ -10,6 +10,7 @@ namespace {
 // Of a request's attempts, the history keeps these.
 constexpr int kFirstAttemptCount = 4;
 constexpr int kLastAttemptCount = 8;
+constexpr std::string_view kLostRecordTable = "lost requests";
 
 void append_history(const wire::EvaluationHistory& addition, wire::EvaluationHistory& history) {
   if (!history.has_dispatch_us() && addition.has_dispatch_us()) {
@@ -84,6 +85,7 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
       // A success equals any earlier one, but a failure may contradict it.
       stored->set_is_outcome_lost(row[kNumber].integer <= transaction.get_state().restored_event_count());
     }
+    stored->set_retention_start_us(row[kHasReport].integer == 0 ? get_retention_start_us(transaction) : 0);
     update_request(transaction, id, *stored, previous_size);
   }
   if (row[kHasReport].integer == 0) {
@@ -99,7 +101,6 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
   if (!is_first_outcome) {
     return std::nullopt;
   }
-  stored->clear_is_outcome_lost();  // The caller counts and logs the failure.
   Result<RequestRecord> record = convert_request(transaction, id, stored);
   return record.is_ok() ? std::optional(*std::move(record)) : std::nullopt;
 }
@@ -108,7 +109,10 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
 
 void insert_request(Transaction& transaction, const RequestContents& contents, uint64_t acceptor_token) {
   const SpoolKey& key = transaction.get_key();
-  const wire::SpooledRequest& stored = contents.stored;
+  wire::SpooledRequest stored = contents.stored;
+  const bool has_ended = RequestState(stored.state()) != RequestState::kPending;
+  stored.set_retention_start_us(has_ended && contents.delivery_context.empty() ? get_retention_start_us(transaction)
+                                                                               : 0);
   const auto compute_index_key = [&](const std::string& digest) {
     return stored.superseding_id().empty() ? key.compute_keyed_digest(digest) : "";
   };
@@ -134,7 +138,7 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
   if (contents.hold_cause) {
     ReportQueue::hold_report(transaction, contents.id, *contents.hold_cause);
   }
-  if (RequestState(stored.state()) != RequestState::kPending) {
+  if (has_ended) {
     transaction.execute_statement("UPDATE requests SET end_number = number WHERE id = ?1", {contents.id});
     if (contents.delivery_context.empty()) {
       start_retention(transaction, contents.id);
@@ -155,6 +159,18 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
   transaction.add_used_bytes(int64_t(input.size()));
 }
 
+void insert_lost_request(Transaction& transaction, const std::string& id) {
+  const std::string record = transaction.get_key().seal_value(kLostRecordTable, id, "");
+  transaction.execute_statement(
+      "INSERT INTO requests (id, number, end_number, retention_start_us, record) VALUES (?1, ?2, ?2, ?3, ?4)",
+      {id, transaction.allocate_event_number(), get_retention_start_us(transaction), record});
+  transaction.add_used_bytes(int64_t(record.size()) + kRowOverheadBytes);
+}
+
+bool is_lost_record(const SpoolKey& key, const std::string& id, std::string_view sealed) {
+  return key.open_value(kLostRecordTable, id, sealed).has_value();
+}
+
 void update_request(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
                     size_t previous_size) {
   const std::string serialized = stored.SerializeAsString();
@@ -171,6 +187,7 @@ void raise_priority(Transaction& transaction, const std::string& id, Priority pr
     queue.priority = uint64_t(priority);
     adjust_queue(transaction, queue, 1, row[3].integer);
     transaction.execute_statement("UPDATE pending SET priority = ?2 WHERE request_id = ?1", {id, queue.priority});
+    transaction.get_state().set_priority_raise_count(transaction.get_state().priority_raise_count() + 1);
   }
   ReportQueue::raise_priority(transaction, id, priority);
 }
@@ -209,9 +226,43 @@ void release_request(Transaction& transaction, const Lease& lease, const wire::E
 }
 
 void start_retention(Transaction& transaction, const std::string& id) {
-  transaction.execute_statement(
-      "UPDATE requests SET retention_start_us = ?2 WHERE id = ?1 AND end_number > 0",
-      {id, std::max<uint64_t>(transaction.get_clock_us(), 1)});  // A reader cannot tell 0 from NULL.
+  transaction.execute_statement("UPDATE requests SET retention_start_us = ?2 WHERE id = ?1 AND end_number > 0",
+                                {id, get_retention_start_us(transaction)});
+}
+
+uint64_t get_retention_start_us(const Transaction& transaction) {
+  return std::max<uint64_t>(transaction.get_clock_us(), 1);  // A reader cannot tell 0 from NULL.
+}
+
+std::vector<std::string> list_expired_requests(Transaction& transaction, uint64_t retention_us, uint64_t max_count) {
+  const auto now_us = int64_t(transaction.get_clock_us());
+  std::vector<std::string> ids;
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT id, record, (SELECT count(*) FROM reports WHERE request_id = id) FROM requests "
+                              "WHERE retention_start_us < ?1 ORDER BY retention_start_us LIMIT ?2",
+                              {now_us - retention_us, max_count})) {
+    const std::string& id = row[0].bytes;
+    Result<wire::SpooledRequest> stored = open_request(transaction, id, row[1].bytes);
+    if (row[2].integer != 0 || (stored.is_ok() && RequestState(stored->state()) == RequestState::kPending)) {
+      transaction.execute_statement("UPDATE requests SET retention_start_us = NULL WHERE id = ?1", {id});
+      continue;
+    }
+    const bool has_start = !stored.is_ok() || stored->retention_start_us() != 0;
+    if (!has_start) {  // Before format 4, a record had only the times of the database's clock.
+      const size_t previous_size = stored->ByteSizeLong();
+      const int64_t age_us =
+          transaction.get_state().database_time_us() - std::max(stored->end_time_us(), stored->report_end_time_us());
+      stored->set_retention_start_us(std::clamp<int64_t>(now_us - age_us, 1, now_us));
+      update_request(transaction, id, *stored, previous_size);
+    }
+    if (stored.is_ok() && stored->retention_start_us() >= now_us - retention_us) {
+      transaction.execute_statement("UPDATE requests SET retention_start_us = ?2 WHERE id = ?1",
+                                    {id, stored->retention_start_us()});
+    } else {
+      ids.push_back(id);
+    }
+  }
+  return ids;
 }
 
 void delete_requests(Transaction& transaction, std::span<const std::string> ids) {
@@ -249,12 +300,6 @@ Result<wire::SpooledRequest> open_request(Transaction& transaction, const std::s
 Result<RequestRecord> convert_request(Transaction& transaction, const std::string& id,
                                       const Result<wire::SpooledRequest>& stored) {
   TWINFER_RETURN_IF_ERROR(stored);
-  if (stored->is_outcome_lost()) {
-    return make_error(ErrorCode::kNotFound,
-                      "the outcome of request {} is unknown, because the spool was restored from an older copy and the "
-                      "scan could not be evaluated again ({}); submit it again",
-                      format_id(id), stored->error_message());
-  }
   RequestRecord record = {.version = transaction.read_version(stored->version_id()),
                           .priority = Priority(stored->priority()),
                           .interface = Interface(stored->interface()),
@@ -267,6 +312,9 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
                           .error = {ErrorCode(stored->error_code()), stored->error_message()}};
   if (record.version == nullptr) {
     return make_damage_error(id);
+  }
+  if (stored->is_outcome_lost()) {
+    record.error.message += "; the spool may be a restored copy, so an earlier result of this request remains valid";
   }
   TWINFER_ASSIGN_OR_RETURN(record.id, RequestId::parse_bytes(id));
   for (const std::string& superseded_id : stored->superseded_ids()) {

@@ -48,6 +48,9 @@ inline constexpr Duration kAcceptorPreference = std::chrono::seconds(1);
 // For kAcceptorPreference, only the gateway with `acceptor_token` can claim a pending request. 0 stands for any
 // gateway.
 void insert_request(Transaction& transaction, const RequestContents& contents, uint64_t acceptor_token);
+// In place of a request whose record is lost, so that its id gets an error that names the damage.
+void insert_lost_request(Transaction& transaction, const std::string& id);
+bool is_lost_record(const SpoolKey& key, const std::string& id, std::string_view sealed);
 // `previous_size` is the ByteSizeLong() of `stored` before its changes.
 void update_request(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
                     size_t previous_size);
@@ -63,15 +66,18 @@ struct Outcome {
 std::vector<RequestRecord> end_requests(Transaction& transaction, std::span<const Outcome> outcomes);
 // Returns a request without an outcome to its queue, and adds the history of `lease` to its own.
 void release_request(Transaction& transaction, const Lease& lease, const wire::EvaluationHistory& history);
-// Lets an ended request expire.
+// Lets an ended request expire. Its record must get the same time.
 void start_retention(Transaction& transaction, const std::string& id);
+uint64_t get_retention_start_us(const Transaction& transaction);
+// Returns only requests whose records confirm the expiry, and repairs the column retention_start_us of the others.
+// Requires a clock above `retention_us`.
+std::vector<std::string> list_expired_requests(Transaction& transaction, uint64_t retention_us, uint64_t max_count);
 // Deletes every row of a request that has ended and has no undelivered report.
 void delete_requests(Transaction& transaction, std::span<const std::string> ids);
 
 // kNotFound if there is no such row, and kDataLoss if it is damaged.
 Result<wire::SpooledRequest> load_request(Transaction& transaction, const std::string& id);
 Result<wire::SpooledRequest> open_request(Transaction& transaction, const std::string& id, std::string_view sealed);
-// Also kNotFound for a lost outcome.
 Result<RequestRecord> convert_request(Transaction& transaction, const std::string& id,
                                       const Result<wire::SpooledRequest>& stored);
 

@@ -1,12 +1,5 @@
 #include "gateway/spool/spool.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <sstream>
-
-#include "base/file.h"
-#include "gateway/spool/heat_map_expiry.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/spool_transfer.h"
@@ -15,26 +8,16 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCountPerPurge = 500;
-constexpr const char* kWatermarkFileName = "spool.watermark";
-constexpr size_t kMaxWatermarkFileBytes = 64;
 
-// The file only adds evidence of a restore, so a gateway works without it.
-Watermark load_watermark(const std::filesystem::path& data_directory) {
-  const Result<std::string> text = read_file(data_directory / kWatermarkFileName, kMaxWatermarkFileBytes);
-  Watermark watermark;
-  std::istringstream(text.is_ok() && !data_directory.empty() ? *text : "") >> watermark.spool_id >>
-      watermark.event_count;
-  return watermark;
-}
-
-// Needs no sync, since an older or missing value is still a lower bound.
-void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark) {
-  const std::string text = fmt::format("{:020} {:020}\n", watermark.spool_id, watermark.event_count);
-  const int descriptor = open((data_directory / kWatermarkFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor >= 0) {
-    std::ignore = write(descriptor, text.data(), text.size());
-    close(descriptor);
+// An empty spool in place of a lost one would hide the loss of confirmed scans.
+Status check_creation_permission(const SpoolOptions& options) {
+  if (load_watermark(options.data_directory).spool_id != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "it is missing or empty, although this gateway has used a spool; restore it, or delete {} to "
+                      "start with an empty spool",
+                      (options.data_directory / kWatermarkFileName).string());
   }
+  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, "it is missing or empty"} : Status();
 }
 
 Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlConnection& connection) {
@@ -56,11 +39,14 @@ Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlCon
 }
 
 Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
+  const Status creation_permission = check_creation_permission(options);
+  if (options.database_url.empty() && !has_spool_file(options)) {
+    TWINFER_RETURN_IF_ERROR(creation_permission);
+  }
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
-  auto spool =
-      std::make_shared<Spool>(options, std::move(connection), std::move(key), load_watermark(options.data_directory));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime));
+  auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
@@ -100,11 +86,8 @@ Result<std::shared_ptr<Spool>> Spool::open_spool(const SpoolOptions& options) {
   return spool;
 }
 
-Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key,
-             Watermark watermark)
-    : options_(std::move(options)),
-      database_(std::move(connection), std::move(key), watermark),
-      saved_watermark_(watermark) {}
+Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key)
+    : options_(std::move(options)), database_(std::move(connection), std::move(key), options_.data_directory) {}
 
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
@@ -191,7 +174,10 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
 
 Status Spool::check_capacity(Transaction& transaction, const RequestContents& contents) const {
   const auto priority = Priority(contents.stored.priority());
-  const double limit_bytes = double(options_.limit_bytes) * kCapacityFractions[size_t(priority)];
+  const double volume_bytes = double(transaction.get_state().used_bytes()) +
+                              double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
+  const double limit_bytes =
+      std::min(double(options_.limit_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
   const int64_t free_bytes =
       int64_t(limit_bytes) - transaction.get_state().used_bytes() - kRowOverheadBytes -
       int64_t(contents.encoded_input.size() + contents.delivery_context.size() + contents.preview.size());
@@ -214,9 +200,11 @@ Status Spool::check_capacity(Transaction& transaction, const RequestContents& co
   if (!is_within_share(std::max(version_bytes / 2, sender_bytes), free_bytes)) {
     return make_error(
         ErrorCode::kResourceExhausted,
-        "the spool is full: {} requests may use {:.1f} MiB (spool_limit_mib = {}), and one sender or model "
+        "the spool is full: {} requests may use {:.1f} MiB ({}spool_limit_mib = {}), and one sender or model "
         "only a part of that; retry later",
-        get_name(priority), limit_bytes / (1 << 20), options_.limit_bytes >> 20);
+        get_name(priority), limit_bytes / (1 << 20),
+        volume_bytes < double(options_.limit_bytes) ? "the volume of data_directory lacks the space for " : "",
+        options_.limit_bytes >> 20);
   }
   return {};
 }
@@ -264,29 +252,15 @@ Result<SpoolUsage> Spool::run_maintenance() {
   database_.check_recovery();
   Result<SpoolUsage> usage = database_.run_write([&](Transaction& transaction) -> Result<SpoolUsage> {
     transaction.renew_leases();
-    expire_heat_maps(transaction, options_.limit_bytes);
     return delete_expired_requests(transaction);
   });
-  update_watermark_file();
+  database_.update_watermark_file();
   return usage;
-}
-
-void Spool::update_watermark_file() {
-  const Watermark watermark = database_.get_watermark();
-  if (watermark != std::exchange(saved_watermark_, watermark) && !options_.data_directory.empty()) {
-    save_watermark(options_.data_directory, watermark);
-  }
 }
 
 SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
   if (const uint64_t retention_us = to_microseconds(options_.retention); transaction.get_clock_us() > retention_us) {
-    std::vector<std::string> ids;
-    for (const SqlRow& row : transaction.query_rows(
-             "SELECT id FROM requests WHERE retention_start_us < ?1 ORDER BY retention_start_us LIMIT ?2",
-             {transaction.get_clock_us() - retention_us, kMaxExpiredCountPerPurge})) {
-      ids.push_back(row[0].bytes);
-    }
-    delete_requests(transaction, ids);
+    delete_requests(transaction, list_expired_requests(transaction, retention_us, kMaxExpiredCountPerPurge));
   }
   delete_expired_exclusions(transaction, options_.retention);
   const wire::SpoolState& state = transaction.get_state();

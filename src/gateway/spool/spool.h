@@ -43,8 +43,7 @@ class Spool {
 
   // Creates the spool, or opens it and converts an earlier format.
   static Result<std::shared_ptr<Spool>> open_spool(const SpoolOptions& options);
-  Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, Watermark watermark);
-  ~Spool() { update_watermark_file(); }
+  Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key);
 
   size_t get_limit_bytes() const { return options_.limit_bytes; }
   bool is_shared() const { return !options_.database_url.empty(); }
@@ -70,14 +69,12 @@ class Spool {
  private:
   Status check_capacity(Transaction& transaction, const RequestContents& contents) const;
   SpoolUsage delete_expired_requests(Transaction& transaction) const;
-  void update_watermark_file();
 
   const SpoolOptions options_;
   const uint64_t acceptor_token_ = get_system_random().generate_uint64() | 1;
   SpoolDatabase database_;
   ReportQueue reports_{database_};
   DocumentStore documents_{database_};
-  Watermark saved_watermark_;
 };
 
 }  // namespace twinfer::gateway

@@ -13,6 +13,13 @@ using namespace std::chrono_literals;
 
 // Most scans end before their lease needs a renewal.
 constexpr Duration kMinRenewalAge = 1s;
+constexpr Duration kMaxRenewalInterval = 2s;
+// A write that takes longer makes the spool unhealthy. Operations that wait behind it fail after some checks.
+constexpr Duration kWriteStallTimeout = 5s;
+constexpr Duration kStallCheckInterval = 1s;
+constexpr size_t kMaxStallCheckCount = 3;
+// The verifications of a damaged file are this many times their duration apart, since they delay reads.
+constexpr int kVerificationIntervalFactor = 10;
 // The time without a disk error after which the spool may be healthy again.
 constexpr Duration kRecoveryDelay = 5s;
 // After this many transactions in a row have found the database unavailable, no operation waits behind another.
@@ -54,14 +61,14 @@ Lease Transaction::acquire_lease(const char* table, const std::string& id) {
 
 void Transaction::update_lease(const Lease& lease, uint64_t token, uint64_t due_us) {
   execute_statement(
-      fmt::format(
-          "UPDATE {} SET lease_token = ?4, due_us = ?5 WHERE request_id = ?1 AND lease_token = ?2 AND due_us > ?3",
-          lease->table),
-      {lease->id, lease->token, get_clock_us(), token, due_us});
+      fmt::format("UPDATE {} SET lease_token = ?3, due_us = ?4 WHERE request_id = ?1 AND lease_token = ?2",
+                  lease->table),
+      {lease->id, lease->token, token, due_us});
 }
 
 void Transaction::renew_leases() {
   has_writes_ = true;
+  renewal_deadline_us_ = get_clock_us() + to_microseconds(kMaxRenewalInterval);
   std::erase_if(leases_, [](const auto& lease) { return lease.expired(); });
   for (const std::weak_ptr<const LeaseGrant>& entry : leases_) {
     const Lease lease = entry.lock();
@@ -92,58 +99,88 @@ std::shared_ptr<const model::ModelVersion> Transaction::read_version(const std::
   return version.is_ok() ? versions_[id] = *version : nullptr;
 }
 
-Status SpoolDatabase::initialize_tables(Duration max_downtime) {
+Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& creation_permission) {
+  // A former primary may accept connections, and only a transaction shows that it cannot commit.
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Status status = commit_transaction([&] { prepare_tables(max_downtime, creation_permission); });
+    if (status.is_ok() || is_disk_error(status) || attempt_count >= transaction_.connection_->get_server_count()) {
+      return status;
+    }
+  }
+}
+
+void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation_permission) {
   storage::SqlConnection& connection = *transaction_.connection_;
   wire::SpoolState& state = transaction_.state_;
-  return commit_transaction([&] {
-    if (!connection.has_table("spool")) {
-      for (const char* statement : get_format2_schema()) {
-        connection.execute_statement(statement);
-      }
-      state.set_spool_id(get_system_random().generate_uint64());
-      state.set_database_time_us(connection.read_unix_time().count());
-      state.set_storage_identity(connection.read_storage_identity("spool"));
-      connection.execute_statement("INSERT INTO spool (format_version) VALUES (?1)", {kSpoolFormatVersion});
-      store_state();
-    }
-    const bool has_format2 = !connection.has_table("identifiers");
-    for (const char* statement : has_format2 ? get_format3_schema() : std::span<const char* const>()) {
-      connection.execute_statement(statement);
-    }
-    if (!load_state()) {
+  const bool has_tables = connection.has_table("spool");
+  if (!has_tables) {
+    state_status_ = connection.has_table("format1_requests") ? Status() : creation_permission;
+    if (!state_status_.is_ok()) {
       return;
     }
-    if (!state.has_unindexed_event_count()) {
-      state.set_unindexed_event_count(state.event_count());
+    create_tables();
+  }
+  const bool has_format2 = !connection.has_table("identifiers");
+  for (const char* statement : has_format2 ? get_format3_schema() : std::span<const char* const>()) {
+    connection.execute_statement(statement);
+  }
+  if (!load_state()) {
+    return;
+  }
+  if (!state.has_unindexed_event_count()) {
+    state.set_unindexed_event_count(state.event_count());
+  }
+  state.clear_has_unlisted_loss();
+  if (const std::string identity = connection.read_storage_identity("spool"); identity != state.storage_identity()) {
+    mark_restored("its storage has changed");
+    state.set_storage_identity(identity);
+  } else if (!has_tables && watermark_.spool_id != 0) {
+    mark_restored("it has format 1, and this gateway has used a later format");
+  } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
+    // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
+    spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
+                 idle_time_us_ / 1'000'000, to_seconds(max_downtime));
+    hold_all_reports();
+  }
+  if (!connection.is_shared()) {  // Every lease belongs to a process that has ended.
+    connection.execute_statement("UPDATE pending SET lease_token = 0, due_us = 0 WHERE due_us <> 0");
+    connection.execute_statement("UPDATE reports SET lease_token = 0, due_us = 0 WHERE lease_token <> 0");
+  }
+  rebuild_queues(transaction_);
+  store_state();
+}
+
+void SpoolDatabase::create_tables() {
+  storage::SqlConnection& connection = *transaction_.connection_;
+  wire::SpoolState& state = transaction_.state_;
+  for (const char* statement : get_format2_schema()) {
+    connection.execute_statement(statement);
+  }
+  state.Clear();
+  state.set_spool_id(get_system_random().generate_uint64());
+  state.set_database_time_us(connection.read_unix_time().count());
+  if (connection.has_table("format1_requests")) {  // Its last known write is its last acceptance or outcome.
+    for (const SqlRow& row : connection.query_rows(
+             "SELECT coalesce(end_time_us, acceptance_time_us) FROM format1_requests ORDER BY 1 DESC LIMIT 1")) {
+      state.set_database_time_us(int64_t(row[0].integer));
     }
-    if (const std::string identity = connection.read_storage_identity("spool"); identity != state.storage_identity()) {
-      mark_restored("its storage has changed");
-      state.set_storage_identity(identity);
-    } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
-      // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
-      spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
-                   idle_time_us_ / 1'000'000, to_seconds(max_downtime));
-      ReportQueue::hold_all_reports(transaction_);
-    }
-    if (!connection.is_shared()) {  // Every lease belongs to a process that has ended.
-      connection.execute_statement("UPDATE pending SET lease_token = 0, due_us = 0 WHERE due_us <> 0");
-      connection.execute_statement("UPDATE reports SET lease_token = 0, due_us = 0 WHERE lease_token <> 0");
-    }
-    rebuild_queues(transaction_);
-    store_state();
-  });
+  }
+  state.set_storage_identity(connection.read_storage_identity("spool"));
+  connection.execute_statement("INSERT INTO spool (format_version) VALUES (?1)", {kSpoolFormatVersion});
+  store_state();
 }
 
 Status SpoolDatabase::declare_restored(std::string_view evidence) {
   return run_write([&](Transaction&) {
     mark_restored(evidence);
+    transaction_.state_.clear_move_id();
     return Status();
   });
 }
 
 Status SpoolDatabase::erase_deleted_rows() {
   const std::lock_guard lock(transaction_mutex_);
-  Status status = transaction_.connection_->erase_deleted_rows();
+  Status status = monitor_call([&] { return transaction_.connection_->erase_deleted_rows(); });
   if (!status.is_ok()) {
     const std::lock_guard health_lock(mutex_);
     return record_health(status);
@@ -157,14 +194,53 @@ Status SpoolDatabase::erase_stale_copies() {
     // Waiting writes go first, and a damaged file is not written.
     TWINFER_RETURN_IF_ERROR(run_write([](Transaction&) { return Status(); }));
     const std::lock_guard lock(transaction_mutex_);
-    TWINFER_ASSIGN_OR_RETURN(position, transaction_.connection_->erase_stale_copies(position));
+    const auto erase_next_part = [&]() -> Status {
+      TWINFER_ASSIGN_OR_RETURN(position, transaction_.connection_->erase_stale_copies(position));
+      return {};
+    };
+    TWINFER_RETURN_IF_ERROR(monitor_call(erase_next_part));
   } while (position != 0);
   return {};
 }
 
 Status SpoolDatabase::get_health() const {
   const std::lock_guard lock(mutex_);
-  return damage_.is_ok() || transaction_.connection_->is_shared() ? health_ : damage_;
+  if (!transaction_.connection_->is_shared()) {
+    TWINFER_RETURN_IF_ERROR(damage_);
+  }
+  return health_.is_ok() ? check_progress() : health_;
+}
+
+Status SpoolDatabase::monitor_call(const std::function<Status()>& call) {
+  std::unique_lock lock(mutex_);
+  call_start_time_ = std::chrono::steady_clock::now();
+  lock.unlock();
+  Status status = call();
+  lock.lock();
+  if (!check_progress().is_ok()) {
+    group_committed_.notify_all();
+  }
+  call_start_time_.reset();
+  return status;
+}
+
+Status SpoolDatabase::check_progress() const {
+  if (call_start_time_ && std::chrono::steady_clock::now() > *call_start_time_ + kWriteStallTimeout) {
+    return make_error(ErrorCode::kUnavailable, "a write has not ended within {:g} s", to_seconds(kWriteStallTimeout));
+  }
+  return {};
+}
+
+// One failed check proves no stall, since the process may have been paused.
+Status SpoolDatabase::wait_unless_stalled(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done) {
+  for (size_t failure_count = 0; !group_committed_.wait_for(lock, kStallCheckInterval, is_done);) {
+    Status progress = check_progress();
+    failure_count = progress.is_ok() ? 0 : failure_count + 1;
+    if (failure_count >= kMaxStallCheckCount) {
+      return progress;
+    }
+  }
+  return {};
 }
 
 bool SpoolDatabase::is_damaged() const {
@@ -172,7 +248,26 @@ bool SpoolDatabase::is_damaged() const {
   return !damage_.is_ok();
 }
 
+void SpoolDatabase::verify_damage() {
+  const std::lock_guard transaction_lock(transaction_mutex_);
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  if (start_time < next_verification_time_) {
+    return;
+  }
+  const bool is_intact = transaction_.connection_->check_integrity().is_ok();
+  next_verification_time_ = start_time + std::max(kRecoveryDelay, kVerificationIntervalFactor *
+                                                                      (std::chrono::steady_clock::now() - start_time));
+  if (is_intact) {
+    const std::lock_guard lock(mutex_);
+    damage_ = {};
+    health_ = Error{ErrorCode::kIoFailure, "a read has failed, but the file is intact"};
+  }
+}
+
 void SpoolDatabase::check_recovery() {
+  if (!transaction_.connection_->is_shared() && is_damaged()) {
+    verify_damage();
+  }
   std::unique_lock lock(mutex_);
   const auto error_time = disk_error_time_;
   if (!is_disk_error(health_) || std::chrono::steady_clock::now() < error_time + kRecoveryDelay) {
@@ -186,9 +281,14 @@ void SpoolDatabase::check_recovery() {
   }
 }
 
-Watermark SpoolDatabase::get_watermark() const {
-  const std::lock_guard lock(mutex_);
-  return watermark_;
+void SpoolDatabase::update_watermark_file() {
+  const std::lock_guard file_lock(watermark_file_mutex_);
+  std::unique_lock lock(mutex_);
+  const bool has_changed = std::exchange(saved_watermark_, watermark_) != watermark_;
+  lock.unlock();
+  if (has_changed) {
+    save_watermark(data_directory_, saved_watermark_);
+  }
 }
 
 SpoolPosition SpoolDatabase::get_position() const {
@@ -197,6 +297,10 @@ SpoolPosition SpoolDatabase::get_position() const {
 }
 
 Status SpoolDatabase::read_directly(const Body& body) {
+  {
+    std::unique_lock health_lock(mutex_);
+    TWINFER_RETURN_IF_ERROR(wait_unless_stalled(health_lock, [&] { return check_progress().is_ok(); }));
+  }
   const std::lock_guard lock(transaction_mutex_);
   const Status status = transaction_.connection_->run_read([&] {
     if (load_state()) {
@@ -217,7 +321,12 @@ Status SpoolDatabase::commit_in_group(const Body& body) {
     return health_;
   }
   queued_writes_.push_back(&write);
-  group_committed_.wait(lock, [&] { return write.status || !is_committing_; });
+  const auto can_proceed = [&] { return write.status || (!is_committing_ && check_progress().is_ok()); };
+  for (Status progress; !(progress = wait_unless_stalled(lock, can_proceed)).is_ok();) {
+    if (std::erase(queued_writes_, &write) > 0) {  // Otherwise it is part of the stalled commit.
+      return progress;
+    }
+  }
   if (write.status) {
     return *write.status;
   }
@@ -229,6 +338,9 @@ Status SpoolDatabase::commit_in_group(const Body& body) {
     transaction_.has_writes_ = transaction_.connection_->is_shared();
     if (!load_state()) {
       return;
+    }
+    if (!transaction_.leases_.empty() && transaction_.get_clock_us() >= transaction_.renewal_deadline_us_) {
+      transaction_.renew_leases();
     }
     for (const Write* member : group) {
       member->body(transaction_);
@@ -252,16 +364,26 @@ Status SpoolDatabase::commit_transaction(const std::function<void()>& body) {
   if (!transaction_.connection_->is_shared()) {
     TWINFER_RETURN_IF_ERROR(damage_);
   }
-  Status status = transaction_.connection_->run_transaction(body);
+  Status status = monitor_call([&] { return transaction_.connection_->run_transaction(body); });
   status = status.is_ok() ? state_status_ : status;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (status.is_ok()) {
     watermark_ = {transaction_.state_.spool_id(), transaction_.state_.event_count()};
     committed_clock_us_ = transaction_.get_clock_us();
   } else {
     transaction_.versions_.clear();
+    transaction_.renewal_deadline_us_ = 0;
   }
-  return record_health(status);
+  status = record_health(status);
+  lock.unlock();
+  if (transaction_.connection_->is_shared()) {
+    return status;
+  }
+  // Before the confirmation, since nothing else shows that the write-ahead log has lost its last commit.
+  return monitor_call([&] {
+    update_watermark_file();
+    return status;
+  });
 }
 
 Status SpoolDatabase::record_health(Status status) {
@@ -295,7 +417,7 @@ bool SpoolDatabase::load_state() {
     return false;
   }
   if (!is_intact && rows[0][1].bytes != key.compute_keyed_digest(kKeyCheckText)) {
-    state_status_ = Error{ErrorCode::kFailedPrecondition, "spool_key_file holds another key than the spool's"};
+    state_status_ = Error{ErrorCode::kFailedPrecondition, kWrongKeyMessage};
     return false;
   }
   state_status_ = {};
@@ -329,7 +451,8 @@ void SpoolDatabase::rebuild_state() {
   state.set_event_count(
       std::max(query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests")));
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
-                       query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports"));
+                       query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
+                       query_integer("sum(length(preview))", "previews"));
   state.set_exclusion_count(query_integer("max(number)", "exclusions"));
   state.set_undelivered_count(query_integer("count(lane)", "reports"));
   state.set_held_count(query_integer("count(hold_cause)", "reports"));
@@ -339,12 +462,17 @@ void SpoolDatabase::rebuild_state() {
 }
 
 void SpoolDatabase::mark_restored(std::string_view evidence) {
-  spdlog::warn("the spool is a restored copy, since {}; a request in it that fails now has an unknown outcome",
-               evidence);
+  spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
   transaction_.state_.set_restored_event_count(transaction_.state_.event_count());
-  ReportQueue::hold_all_reports(transaction_);
+  hold_all_reports();
+  transaction_.renewal_deadline_us_ = 0;
   transaction_.versions_.clear();
   transaction_.has_writes_ = true;
+}
+
+void SpoolDatabase::hold_all_reports() {
+  ReportQueue::hold_all_reports(transaction_);
+  transaction_.state_.set_holds_format1_reports(true);
 }
 
 void SpoolDatabase::store_state() {

@@ -10,6 +10,7 @@
 
 #include "gateway/request.h"
 #include "gateway/spool/spool_key.h"
+#include "gateway/spool/watermark.h"
 #include "spool.pb.h"
 #include "storage/sql_connection.h"
 
@@ -22,7 +23,8 @@ inline constexpr Duration kLeaseDuration = std::chrono::seconds(6);
 
 inline uint64_t to_microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
 
-// The right to write the row `id` of `table`, while that row has `token` and its `due_us` is in the future.
+// The right to write the row `id` of `table`, while that row has `token`. From the row's `due_us`, another gateway may
+// claim it. A transaction starts with any renewal that is overdue, so a gateway never sees its own lease as expired.
 struct LeaseGrant {
   const char* table = nullptr;
   std::string id;
@@ -82,16 +84,9 @@ class Transaction {
   wire::SpoolState state_;
   bool has_writes_ = false;
   std::vector<std::weak_ptr<const LeaseGrant>> leases_;
+  uint64_t renewal_deadline_us_ = 0;
   // Versions that the database is known to hold. Cleared after a failed transaction.
   std::map<std::string, std::shared_ptr<const model::ModelVersion>> versions_;
-};
-
-// The last durable event count that this gateway has seen. A lower count in the same spool shows a restored copy.
-struct Watermark {
-  uint64_t spool_id = 0;
-  uint64_t event_count = 0;
-
-  bool operator==(const Watermark&) const = default;
 };
 
 // Thread-safe. Every method that runs an operation blocks on the database.
@@ -100,13 +95,16 @@ class SpoolDatabase {
   // A larger step of the database's clock between two transactions counts as this much. Above kLeaseDuration.
   static constexpr Duration kMaxClockStep = std::chrono::seconds(10);
 
-  SpoolDatabase(std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, Watermark watermark)
-      : transaction_(std::move(connection), std::move(key)), watermark_(watermark) {}
+  // `data_directory` holds the watermark, and may be empty.
+  SpoolDatabase(std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, std::filesystem::path data_directory)
+      : transaction_(std::move(connection), std::move(key)), data_directory_(std::move(data_directory)) {}
+  ~SpoolDatabase() { update_watermark_file(); }
 
   // Creates the tables or checks their format and key, and rebuilds what can be derived. Precedes all other calls.
   // Holds the reports if the spool is a restored copy, or if its last write is more than `max_downtime` ago.
-  Status initialize_tables(Duration max_downtime);
-  // Treats the spool as a restored copy. `evidence` completes "since" in the log.
+  // If there is no spool yet, and `creation_permission` is an error, returns that.
+  Status initialize_tables(Duration max_downtime, const Status& creation_permission);
+  // Treats the spool as a restored copy, which abandons its move. `evidence` completes "since" in the log.
   Status declare_restored(std::string_view evidence);
 
   // Return the Status or Result of `operation(Transaction&)`, which may run on another caller's thread. Its own error
@@ -124,13 +122,14 @@ class SpoolDatabase {
   // Also erases their stale copies. Reads the whole file, while other operations continue.
   Status erase_stale_copies();
 
-  // The last failure of a write, until the database works again. Does not block.
+  // The last failure of a write, until the database works again, or an error while a write stalls. Does not block.
   Status get_health() const;
-  // Whether the database has ever reported a damaged page. A SQLite spool then refuses every write. Does not block.
+  // Whether the database has reported a damaged page. A SQLite spool then refuses every write. Does not block.
   bool is_damaged() const;
   // After a disk error, small writes may succeed while scans still fail. Only this call ends such a failure.
+  // SQLite reports a failed read as damage, so that also ends here, once the whole file has proved intact.
   void check_recovery();
-  Watermark get_watermark() const;
+  void update_watermark_file();
   SpoolPosition get_position() const;
 
  private:
@@ -153,6 +152,14 @@ class SpoolDatabase {
     return result;
   }
 
+  void prepare_tables(Duration max_downtime, const Status& creation_permission);
+  void create_tables();
+  // Requires `transaction_mutex_`. Returns the status of `call`, during which check_progress() detects a stall.
+  Status monitor_call(const std::function<Status()>& call);
+  // These two require `mutex_`.
+  Status check_progress() const;
+  Status wait_unless_stalled(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
+  void verify_damage();
   Status read_directly(const Body& body);
   Status commit_in_group(const Body& body);
   Status commit_transaction(const std::function<void()>& body);
@@ -162,6 +169,7 @@ class SpoolDatabase {
   bool load_state();
   void rebuild_state();
   void mark_restored(std::string_view evidence);
+  void hold_all_reports();
   void store_state();
 
   mutable std::mutex mutex_;
@@ -172,13 +180,19 @@ class SpoolDatabase {
   size_t unavailable_count_ = 0;  // Of consecutive transactions.
   Status damage_;                 // Written under both mutexes.
   std::chrono::steady_clock::time_point disk_error_time_;
+  std::optional<TimePoint> call_start_time_;  // Of monitor_call().
   uint64_t committed_clock_us_ = 0;
 
   std::mutex transaction_mutex_;
   Transaction transaction_;
   Status state_status_;
   int64_t idle_time_us_ = 0;  // Between the last write and load_state(), by the database's clock.
-  Watermark watermark_;       // Written under both mutexes.
+  TimePoint next_verification_time_;
+  const std::filesystem::path data_directory_;
+  Watermark watermark_ = load_watermark(data_directory_);  // Written under both mutexes.
+
+  std::mutex watermark_file_mutex_;
+  Watermark saved_watermark_ = watermark_;
 };
 
 }  // namespace twinfer::gateway

@@ -4,6 +4,7 @@
 #include "gateway/request.h"
 #include "storage/postgres_connection.h"
 #include "storage/sqlite_format.h"
+#include "storage/sqlite_log.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -60,8 +61,8 @@ constexpr const char* kUpgradeScript = R"(
   DROP TABLE deliveries;
 )";
 
-constexpr storage::SqliteFormat kFormat = {"twinfer spool", 0x54575350 /* "TWSP" */, kSpoolFormatVersion, "",
-                                           kUpgradeScript,  /*oldest_version=*/1};
+constexpr storage::SqliteFormat kFormat = {"twinfer spool", 0x54575350 /* "TWSP" */, kSpoolFormatVersion,  "",
+                                           kUpgradeScript,  /*oldest_version=*/1,    /*checks_pages=*/true};
 
 Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path) {
   using std::filesystem::perms;
@@ -76,6 +77,7 @@ Result<storage::SqliteDatabase> open_database(const std::filesystem::path& path)
   if (!std::filesystem::exists(path, error)) {  // SQLite gives its log the mode of the main file.
     TWINFER_RETURN_IF_ERROR(write_file_durably(path, "", 0600));
   }
+  TWINFER_RETURN_IF_ERROR(storage::check_write_ahead_log(path, kSpoolPageBytes));
   return storage::open_durable_database(
       path, kFormat,
       fmt::format("PRAGMA locking_mode = EXCLUSIVE; PRAGMA secure_delete = ON; PRAGMA temp_store = MEMORY; "
@@ -104,13 +106,17 @@ Error add_recovery_hint(Error error) {
   return error;
 }
 
+bool has_spool_file(const SpoolOptions& options) {
+  std::error_code error;
+  return !options.data_directory.empty() && std::filesystem::exists(options.data_directory / kSpoolFileName, error);
+}
+
 Result<std::unique_ptr<storage::SqlConnection>> open_spool_connection(const SpoolOptions& options) {
   if (!options.database_url.empty()) {
     return storage::create_postgres_connection(options.database_url);
   }
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   TWINFER_ASSIGN_OR_RETURN(storage::SqliteDatabase database, open_database(path));
-  TWINFER_RETURN_IF_ERROR(database.check_pages());
   const storage::UnixClock system_clock = [] { return get_wall_time().time_since_epoch(); };
   return storage::create_sqlite_connection(std::move(database), path,
                                            options.sqlite_clock ? options.sqlite_clock : system_clock);

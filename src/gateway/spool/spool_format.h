@@ -9,11 +9,13 @@
 
 namespace twinfer::gateway {
 
-constexpr uint64_t kSpoolFormatVersion = 3;
+constexpr uint64_t kSpoolFormatVersion = 4;
 constexpr uint64_t kOldestEncryptedFormatVersion = 2;
 constexpr size_t kSpoolPageBytes = 4096;
 constexpr const char* kSpoolFileName = "spool.sqlite";
 constexpr const char* kDefaultKeyFileName = "spool.key";
+constexpr const char* kWatermarkFileName = "spool.watermark";
+constexpr const char* kWrongKeyMessage = "spool_key_file holds another key than the spool's";
 
 struct SpoolOptions {
   std::filesystem::path data_directory;  // May be empty with `database_url`.
@@ -25,6 +27,7 @@ struct SpoolOptions {
   // A spool that no gateway has written for longer may be a restored snapshot, so opening it holds its reports.
   Duration max_downtime = std::chrono::minutes(10);
   storage::UnixClock sqlite_clock;  // Empty: the system's clock.
+  bool must_exist = false;
 };
 
 std::span<const char* const> get_format2_schema();
@@ -37,8 +40,10 @@ std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_vie
 // For an error of a SQLite spool. Changes only one with kDataLoss.
 Error add_recovery_hint(Error error);
 
+bool has_spool_file(const SpoolOptions& options);
+
 // With SQLite, restricts the data directory to its owner, and fails if another process has the spool open or if a page
-// is damaged.
+// or the write-ahead log is damaged.
 Result<std::unique_ptr<storage::SqlConnection>> open_spool_connection(const SpoolOptions& options);
 
 }  // namespace twinfer::gateway

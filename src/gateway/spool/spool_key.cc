@@ -15,6 +15,7 @@ using model::view_as_bytes;
 constexpr size_t kKeyBytes = 32;
 constexpr size_t kNonceBytes = 12;
 constexpr size_t kTagBytes = 16;
+static_assert(kNonceBytes + kTagBytes == SpoolKey::kSealOverheadBytes);
 constexpr size_t kKeyedDigestBytes = 16;
 constexpr size_t kMaxFileBytes = 4096;
 

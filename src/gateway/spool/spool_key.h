@@ -12,6 +12,9 @@ namespace twinfer::gateway {
 // Thread-safe.
 class SpoolKey {
  public:
+  // What seal_value() adds to a plaintext.
+  static constexpr size_t kSealOverheadBytes = 28;
+
   // The file holds 64 hexadecimal digits.
   static Result<SpoolKey> load_file(const std::filesystem::path& path);
   static Status create_file(const std::filesystem::path& path);

@@ -1,6 +1,9 @@
 #include "gateway/spool/spool_recovery.h"
 
 #include "base/file.h"
+#include "gateway/dicom/report.h"
+#include "gateway/spool/input_codec.h"
+#include "storage/sqlite_log.h"
 #include "storage/sqlite_salvage.h"
 
 namespace twinfer::gateway {
@@ -24,10 +27,14 @@ struct SalvagedRequest {
 };
 
 struct SalvagedSpool {
-  bool has_state = false;
+  std::optional<wire::SpoolState> state;
+  bool is_encrypted = false;  // It has a state row, under whichever key.
   std::map<std::string, SalvagedRequest> requests;
   std::map<std::string, std::shared_ptr<const model::ModelVersion>> versions;
   SqlRows documents;
+  // By request id. A value is an input or a delivery context.
+  std::map<std::string, SqlRow> format1_rows;
+  std::map<std::string, std::vector<std::string>> format1_values;
 };
 
 void add_request_row(const SqlRow& row, const std::string& serialized, SalvagedRequest& request) {
@@ -41,6 +48,56 @@ void add_request_row(const SqlRow& row, const std::string& serialized, SalvagedR
     request.contents.stored = std::move(stored);
     request.number = copy.number;
     request.has_no_report = copy.has_no_report;
+  }
+}
+
+bool has_state_columns(const SqlRow& row) {
+  constexpr size_t kKeyCheckBytes = 16;
+  return row.size() == 3 && row[0].integer >= kOldestEncryptedFormatVersion && row[1].bytes.size() == kKeyCheckBytes &&
+         row[2].bytes.size() > SpoolKey::kSealOverheadBytes && row[0].integer <= UINT8_MAX;
+}
+
+// Nothing authenticates a row of format 1, so this trusts it as far as the conversion does.
+void add_unencrypted_row(SqlRow row, SalvagedSpool& spool) {
+  spool.is_encrypted |= has_state_columns(row);
+  // A request's id has the size of a version's.
+  if (const auto version_id = ModelVersionId::parse_bytes(row[0].bytes); row.size() == 2 && version_id.is_ok()) {
+    if (const auto version = model::parse_version_for_client(row[1].bytes, *version_id); version.is_ok()) {
+      spool.versions[row[0].bytes] = *version;
+    } else {
+      spool.format1_values[row[0].bytes].push_back(std::move(row[1].bytes));
+    }
+  } else if (row.size() == format1::kInput && RequestId::parse_bytes(row[format1::kId].bytes).is_ok() &&
+             ModelVersionId::parse_bytes(row[format1::kVersionId].bytes).is_ok()) {
+    SqlRow& copy = spool.format1_rows[row[format1::kId].bytes];
+    if (copy.empty() || RequestState(copy[format1::kState].integer) == RequestState::kPending) {
+      copy = std::move(row);
+    }
+  }
+}
+
+// Those that a conversion has not reached. They follow the others, in the order of their acceptance.
+void add_format1_requests(SalvagedSpool& spool) {
+  for (auto& [id, row] : spool.format1_rows) {
+    SalvagedRequest& request = spool.requests[id];
+    const auto version = spool.versions.find(row[format1::kVersionId].bytes);
+    if (request.number != 0 || version == spool.versions.end()) {
+      continue;
+    }
+    row.resize(format1::kContext + 1);
+    const RequestRecord record = {.id = *RequestId::parse_bytes(id), .version = version->second};
+    for (std::string& value : spool.format1_values[id]) {
+      if (decode_input(record, model::view_as_bytes(value)).is_ok()) {
+        row[format1::kInput].bytes = std::move(value);
+      } else if (decode_delivery_context(value).is_ok()) {
+        row[format1::kContext].bytes = std::move(value);
+      }
+    }
+    if (Result<RequestContents> contents = convert_format1_row(row, version->second); contents.is_ok()) {
+      contents->hold_cause = HoldCause::kRestoredSpool;
+      request = {*std::move(contents), row[format1::kAcceptanceTime].integer, row[format1::kContext].bytes.empty()};
+    }
+    row.clear();
   }
 }
 
@@ -60,15 +117,58 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     RequestContents& contents = spool.requests[id].contents;
     contents.delivery_context = *std::move(context);
     contents.hold_cause = std::max(contents.hold_cause.value_or(HoldCause::kRestoredSpool), HoldCause(row[7].integer));
-  } else if (const auto version_id = ModelVersionId::parse_bytes(id); row.size() == 2 && version_id.is_ok()) {
-    if (const auto version = model::parse_version_for_client(row[1].bytes, *version_id); version.is_ok()) {
-      spool.versions[id] = *version;
-    }
   } else if (row.size() == 3 && key.open_value("documents", id + row[1].bytes, row[2].bytes)) {
     spool.documents.push_back(std::move(row));
-  } else if (row.size() == 3 && open_spool_state(key, row[2].bytes)) {
-    spool.has_state = true;
+  } else if (const auto serialized = row.size() == 3 ? open_spool_state(key, row[2].bytes) : std::nullopt) {
+    if (wire::SpoolState state;
+        state.ParseFromString(*serialized) && (!spool.state || state.clock_us() > spool.state->clock_us())) {
+      spool.state = std::move(state);
+    }
+  } else if (row.size() == 10 && is_lost_record(key, id, row[8].bytes)) {
+    spool.requests.try_emplace(id);
+  } else {
+    add_unencrypted_row(std::move(row), spool);
   }
+}
+
+// The primary key's index has the ids of lost records. Returns whether all of it can be read.
+bool add_indexed_ids(storage::SqliteDatabase& database, SalvagedSpool& spool) {
+  const auto add_id = [&](const storage::SqliteDatabase::Row& row) -> Status {
+    TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_bytes(row.get_bytes(0)));
+    spool.requests.try_emplace(id.to_bytes());
+    return {};
+  };
+  return database.run_statement("SELECT id FROM requests ORDER BY id", {}, add_id).is_ok();
+}
+
+// As SpoolState.used_bytes counts them.
+int64_t count_used_bytes(const SalvagedRequest& request) {
+  const auto get_sealed_size = [](size_t size) { return int64_t(size == 0 ? 0 : size + SpoolKey::kSealOverheadBytes); };
+  const RequestContents& contents = request.contents;
+  const bool is_pending = RequestState(contents.stored.state()) == RequestState::kPending;
+  return kRowOverheadBytes + int64_t(contents.stored.ByteSizeLong() + SpoolKey::kSealOverheadBytes) +
+         (is_pending ? get_sealed_size(contents.encoded_input.size()) : 0) +
+         (request.has_no_report
+              ? 0
+              : get_sealed_size(contents.delivery_context.size()) + get_sealed_size(contents.preview.size()));
+}
+
+// Adds the ids of lost records. Returns false if more may be lost: the authenticated state counts the bytes of all
+// rows.
+bool account_for_requests(storage::SqliteDatabase& database, const Watermark& watermark, SalvagedSpool& spool) {
+  int64_t missing_bytes = spool.state ? spool.state->used_bytes() : INT64_MAX;
+  for (const auto& [id, request] : spool.requests) {
+    missing_bytes -= count_used_bytes(request);
+  }
+  if (!spool.state) {
+    return add_indexed_ids(database, spool) && (spool.format1_rows.empty() || !spool.is_encrypted);
+  }
+  const size_t known_count = spool.requests.size();
+  const bool is_explained =
+      missing_bytes <= 0 || (add_indexed_ids(database, spool) && spool.requests.size() > known_count);
+  const bool lacks_events =
+      watermark.spool_id == spool.state->spool_id() && watermark.event_count > spool.state->event_count();
+  return is_explained && !lacks_events && !spool.state->has_unlisted_loss() && spool.format1_rows.empty();
 }
 
 // Returns the name of the request's first lost part, or null. Afterwards `request.contents` can be inserted.
@@ -113,17 +213,35 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     }
   }
   std::ranges::sort(requests, {}, &SalvagedRequest::number);
+  const wire::SpoolState previous_state = spool.state.value_or(wire::SpoolState());
+  // An interrupted move continues by the spool's id and the requests' numbers.
+  const auto skip_events = [&](Transaction& transaction, uint64_t event_count) {
+    wire::SpoolState& state = transaction.get_state();
+    state.set_event_count(std::max(state.event_count(), std::min(event_count, previous_state.event_count())));
+  };
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(options));
   SpoolDatabase& database = target->get_database();
   for (size_t start = 0; start < requests.size(); start += kInsertionBatchSize) {
     TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
       for (size_t index = start; index < std::min(start + kInsertionBatchSize, requests.size()); ++index) {
+        skip_events(transaction, requests[index]->number - 1);
         insert_request(transaction, requests[index]->contents, 0);
       }
       return Status();
     }));
   }
   TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
+    skip_events(transaction, previous_state.event_count());
+    wire::SpoolState& state = transaction.get_state();
+    state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
+    state.set_move_id(previous_state.move_id());
+    state.set_has_unlisted_loss(summary.has_unlisted_loss);
+    transaction.renew_leases();  // Stores the state.
+    for (const auto& [id, request] : spool.requests) {
+      if (request.number == 0) {
+        insert_lost_request(transaction, id);
+      }
+    }
     for (const SqlRow& row : spool.documents) {
       transaction.execute_statement("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO NOTHING",
                                     {row[0].bytes, row[1].bytes, row[2].bytes});
@@ -133,44 +251,53 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
   return database.erase_deleted_rows();
 }
 
-// Excludes gateways, and moves the write-ahead log's commits into the file. Neither step reads a table.
+// Excludes gateways, and reads no table.
 Result<storage::SqliteDatabase> lock_damaged_file(const fs::path& path) {
   TWINFER_ASSIGN_OR_RETURN(auto database, storage::SqliteDatabase::open_file(path, SQLITE_OPEN_READWRITE));
   const Status status = database.run_script("PRAGMA locking_mode = EXCLUSIVE; PRAGMA user_version");
   if (!status.is_ok() && status.get_error().code != ErrorCode::kDataLoss) {
     return status.get_error();
   }
-  const Status checkpoint_status = database.truncate_log();
-  if (std::error_code error; fs::file_size(path.string() + "-wal", error) > 0 && !error) {
-    return make_error(
-        ErrorCode::kIoFailure, "cannot apply the write-ahead log: {}",
-        checkpoint_status.is_ok() ? "SQLite has left it unchanged" : checkpoint_status.get_error().message);
-  }
   return database;
+}
+
+Status salvage_file(const fs::path& path, const fs::path& key_file, bool may_create_key, SalvagedSpool& spool) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string file_contents, read_file(path, SIZE_MAX));
+  if (std::error_code error; may_create_key && !fs::exists(key_file, error) && !error) {  // Format 1 has no key.
+    SalvagedSpool unkeyed;
+    storage::salvage_rows(file_contents, kSpoolPageBytes,
+                          [&](SqlRow row) { add_unencrypted_row(std::move(row), unkeyed); });
+    if (!unkeyed.is_encrypted && !unkeyed.format1_rows.empty()) {
+      TWINFER_RETURN_IF_ERROR(SpoolKey::create_file(key_file));
+    }
+  }
+  TWINFER_ASSIGN_OR_RETURN(const SpoolKey key, SpoolKey::load_file(key_file));
+  storage::salvage_rows(file_contents, kSpoolPageBytes, [&](SqlRow row) { add_row(key, std::move(row), spool); });
+  if (!spool.state && spool.requests.empty() && (spool.is_encrypted || spool.format1_rows.empty())) {
+    return make_error(ErrorCode::kDataLoss, "no row of format {} is intact under the key {}", kSpoolFormatVersion,
+                      key_file.string());
+  }
+  return {};
 }
 
 Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs::path& path) {
   const fs::path work_directory = options.data_directory / "recovery";
   const fs::path key_file = options.key_file.empty() ? options.data_directory / kDefaultKeyFileName : options.key_file;
-  TWINFER_ASSIGN_OR_RETURN(const SpoolKey key, SpoolKey::load_file(key_file));
-  // Closing any descriptor of a file releases the process's locks on it. So the file is locked again after reading it.
-  TWINFER_RETURN_IF_ERROR(lock_damaged_file(path));
+  TWINFER_RETURN_IF_ERROR(storage::apply_write_ahead_log(path, kSpoolPageBytes));
   std::error_code error;
   const auto write_time = fs::last_write_time(path, error);
   SalvagedSpool spool;
-  {
-    TWINFER_ASSIGN_OR_RETURN(const std::string file_contents, read_file(path, SIZE_MAX));
-    storage::salvage_rows(file_contents, kSpoolPageBytes, [&](SqlRow row) { add_row(key, std::move(row), spool); });
-  }
-  TWINFER_ASSIGN_OR_RETURN(const storage::SqliteDatabase lock, lock_damaged_file(path));
-  if (fs::last_write_time(path, error) != write_time) {
+  TWINFER_RETURN_IF_ERROR(salvage_file(path, key_file, options.key_file.empty(), spool));
+  // Closing any descriptor of a file releases the process's locks on it. So the file is locked after reading it.
+  TWINFER_ASSIGN_OR_RETURN(storage::SqliteDatabase damaged_database, lock_damaged_file(path));
+  const bool has_log = fs::file_size(path.string() + "-wal", error) > 0 && !error;
+  if (has_log || fs::last_write_time(path, error) != write_time) {
     return Error{ErrorCode::kFailedPrecondition, "another process has written it; stop the gateway"};
   }
-  if (!spool.has_state && spool.requests.empty()) {
-    return make_error(ErrorCode::kDataLoss, "no row of format {} is intact under the key {}", kSpoolFormatVersion,
-                      key_file.string());
-  }
+  const bool is_complete = account_for_requests(damaged_database, load_watermark(options.data_directory), spool);
+  add_format1_requests(spool);
   RecoverySummary summary = {
+      .has_unlisted_loss = !is_complete,
       .damaged_file = fmt::format("{}.damaged-{}", path.string(), get_wall_time().time_since_epoch().count())};
   fs::remove_all(work_directory, error);
   TWINFER_RETURN_IF_ERROR(write_spool(

@@ -1,7 +1,7 @@
 // Replaces a SQLite spool that has damaged pages with a new file that holds its intact rows.
 //
-// A row is intact if the spool's key authenticates it. The new spool counts as a restored copy, so its reports are
-// held.
+// A row is intact if the spool's key authenticates it, or if it is a valid row of format 1. The new spool counts as a
+// restored copy, so its reports are held.
 #pragma once
 
 #include "gateway/spool/spool_transfer.h"
@@ -18,6 +18,7 @@ struct IncompleteRequest {
 struct RecoverySummary {
   TransferSummary recovered;
   std::vector<IncompleteRequest> incomplete_requests;
+  bool has_unlisted_loss = false;      // Further requests may be lost or outdated.
   std::filesystem::path damaged_file;  // The previous file's new name.
 };
 

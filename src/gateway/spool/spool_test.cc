@@ -50,13 +50,12 @@ TEST_F(SpoolTest, ReopeningRestoresPendingRequestsByPriority) {
                                  generate_input(live)));
 }
 
-TEST_F(SpoolTest, WriteAfterTheLeaseHasEndedIsDiscardedAndFirstOutcomeIsFinal) {
+TEST_F(SpoolTest, WriteAfterAnotherClaimIsDiscardedAndFirstOutcomeIsFinal) {
   const RequestRecord record = add_request();
-  const LeasedRequest paused = claim_requests().at(0);
+  LeasedRequest paused = claim_requests().at(0);
+  paused.lease = std::make_shared<LeaseGrant>(*paused.lease);  // As another gateway's, this copy is not renewed.
   EXPECT_TRUE(claim_requests().empty());
   advance_clock(kLeaseDuration);
-  ASSERT_TRUE(spool_->run_maintenance().is_ok());  // A late renewal has no effect.
-  EXPECT_FALSE(store_outcome(paused, compute_reference(record)));
   const LeasedRequest current = claim_requests().at(0);
   EXPECT_FALSE(store_outcome(paused, compute_reference(record)));
   EXPECT_TRUE(store_outcome(current, kTimeoutError));
@@ -64,6 +63,30 @@ TEST_F(SpoolTest, WriteAfterTheLeaseHasEndedIsDiscardedAndFirstOutcomeIsFinal) {
   reopen_spool();
   EXPECT_EQ(spool_->read_request(record.id)->state, RequestState::kFailed);
   EXPECT_EQ(spool_->read_request(record.id)->error.message, "too late");
+}
+
+TEST_F(SpoolTest, LeasesThatNobodyHasClaimedOutlastSlowCommits) {
+  const RequestRecord record = add_request({.delivery_context = "context"});
+  const LeasedRequest request = claim_requests().at(0);
+  advance_clock(2 * kLeaseDuration);
+  EXPECT_TRUE(claim_requests().empty());
+  advance_clock(2 * kLeaseDuration);
+  ASSERT_TRUE(store_outcome(request, compute_reference(record)));
+  const LeasedReport report = claim_report().value();
+  advance_clock(2 * kLeaseDuration);
+  ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
+  EXPECT_EQ(spool_->run_maintenance()->undelivered_count, 0);
+}
+
+TEST_F(SpoolTest, DeferredTakeoverClaimsOnlyRequestsWithoutALease) {
+  add_request();
+  ASSERT_EQ(claim_requests().size(), 1);
+  const RequestRecord unleased = add_request();
+  advance_clock(2 * kLeaseDuration);
+  const WorkAssignment assignment = *spool_->exchange_work({.slots = SlotTable(), .defers_takeover = true});
+  ASSERT_EQ(assignment.requests.size(), 1);
+  EXPECT_EQ(assignment.requests[0].record.id, unleased.id);
+  EXPECT_EQ(claim_requests().size(), 1);
 }
 
 TEST_F(SpoolTest, LeaseIsRenewedOnlyWhileItsHandleExists) {
@@ -289,6 +312,29 @@ TEST_F(SpoolTest, OnlyDeliveredResultsExpire) {
   EXPECT_EQ(spool_->read_request(plain.id).get_error().code, ErrorCode::kNotFound);
   EXPECT_TRUE(spool_->read_request(pending.id).is_ok());
   EXPECT_EQ(claim_report()->record.logits_fixed_point, compute_reference(undelivered));
+}
+
+TEST_F(SpoolTest, DamagedRetentionStartDeletesNothingEarly) {
+  advance_clock(2 * options_.retention);
+  add_request({.delivery_context = "delivered"});
+  deliver_reports();
+  add_request();
+  const std::string format3_id = add_request().id.to_bytes();
+  add_request({.delivery_context = "undelivered"});
+  end_pending_requests();
+  add_request();
+  run_in_transaction([&](Transaction& transaction) {
+    wire::SpooledRequest stored = *load_request(transaction, format3_id);
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.clear_retention_start_us();
+    update_request(transaction, format3_id, stored, previous_size);
+    transaction.execute_statement("UPDATE requests SET retention_start_us = 1");
+  });
+  for (const size_t expected_count : {5, 2}) {
+    ASSERT_TRUE(spool_->run_maintenance().is_ok());
+    EXPECT_EQ(spool_->list_recent(10)->size(), expected_count);
+    advance_clock(options_.retention + 1s);
+  }
 }
 
 TEST_F(SpoolTest, FlippedBitAffectsOnlyItsRequestAndChangesNoResult) {

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.h"
+#include "fleet.pb.h"
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
+#include "gateway/spool/move_conflicts.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -15,30 +17,14 @@ namespace {
 constexpr uint64_t kConversionBatchSize = 1024;
 // Smaller, since running gateways wait for each batch.
 constexpr uint64_t kCopyBatchSize = 64;
+// A MoveCursor in the target, by the source's spool id.
+constexpr std::string_view kMoveDocumentKind = "move";
 
 constexpr const char* kFormat1Query =
     "SELECT number, r.id, version_id, priority, interface, acceptance_time_us, timeout_ms, substr(key_digest, 1, 16), "
     "substr(contents_digest, 1, 16), state, end_time_us, logits, error_code, error_message, input, context "
     "FROM format1_requests AS r LEFT JOIN format1_inputs AS i ON i.request_id = r.id "
     "LEFT JOIN format1_contexts AS c ON c.request_id = r.id ORDER BY number LIMIT ?1";
-enum Format1Column {
-  kNumber,
-  kId,
-  kVersionId,
-  kPriority,
-  kInterface,
-  kAcceptanceTime,
-  kTimeout,
-  kKeyDigest,
-  kContentsDigest,
-  kState,
-  kEndTime,
-  kLogits,
-  kErrorCode,
-  kErrorMessage,
-  kInput,
-  kContext
-};
 
 // Format 1 did not record a DICOM request's instance. While its report is undelivered, the attributes give it.
 void add_instance_digests(RequestId id, RequestContents& contents) {
@@ -58,39 +44,6 @@ void add_instance_digests(RequestId id, RequestContents& contents) {
       compute_input_digest(key.instance_digest, input.is_ok() ? std::span(*input) : std::span<const uint32_t>()));
 }
 
-Result<RequestContents> convert_format1_row(Transaction& transaction, const SqlRow& row) {
-  TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_bytes(row[kId].bytes));
-  RequestContents contents = {.id = row[kId].bytes,
-                              .version = transaction.read_version(row[kVersionId].bytes),
-                              .encoded_input = row[kInput].bytes,
-                              .delivery_context = row[kContext].bytes};
-  if (contents.version == nullptr) {
-    return make_error(ErrorCode::kDataLoss, "request {} has no valid model version", id.to_hex());
-  }
-  wire::SpooledRequest& stored = contents.stored;
-  stored.set_version_id(row[kVersionId].bytes);
-  stored.set_priority(uint32_t(row[kPriority].integer == 1 ? Priority::kBackfill : Priority::kLive));
-  stored.set_interface(uint32_t(std::min(row[kInterface].integer, uint64_t(Interface::kDicom))));
-  stored.set_acceptance_time_us(int64_t(row[kAcceptanceTime].integer));
-  stored.set_timeout_us(int64_t(uint32_t(std::min<uint64_t>(row[kTimeout].integer, UINT32_MAX))) * 1000);
-  stored.set_key_digest(row[kKeyDigest].bytes);
-  stored.set_contents_digest(row[kContentsDigest].bytes);
-  stored.set_state(uint32_t(row[kState].integer));
-  stored.set_end_time_us(int64_t(row[kEndTime].integer));
-  stored.set_error_code(uint32_t(row[kErrorCode].integer));
-  stored.set_error_message(row[kErrorMessage].bytes);
-  const bool has_succeeded = row[kState].integer == uint64_t(RequestState::kSucceeded);
-  Logits logits(has_succeeded ? contents.version->manifest.labels.size() : 0);
-  if (row[kState].integer > uint64_t(RequestState::kFailed) ||
-      row[kLogits].bytes.size() != logits.size() * sizeof(int64_t)) {
-    return make_error(ErrorCode::kDataLoss, "the outcome of request {} is damaged", id.to_hex());
-  }
-  std::ranges::copy(row[kLogits].bytes, reinterpret_cast<char*>(logits.data()));
-  stored.mutable_logits_fixed_point()->Assign(logits.begin(), logits.end());
-  add_instance_digests(id, contents);
-  return contents;
-}
-
 // Returns whether rows may remain.
 bool convert_format1_batch(Transaction& transaction) {
   if (transaction.get_connection().is_shared() || !transaction.get_connection().has_table("format1_requests")) {
@@ -99,13 +52,21 @@ bool convert_format1_batch(Transaction& transaction) {
   transaction.execute_statement("INSERT OR IGNORE INTO versions SELECT * FROM format1_versions");
   const SqlRows rows = transaction.query_rows(kFormat1Query, {kConversionBatchSize});
   for (const SqlRow& row : rows) {
-    if (const Result<RequestContents> contents = convert_format1_row(transaction, row); contents.is_ok()) {
+    const std::string& id = row[format1::kId].bytes;
+    auto contents = convert_format1_row(row, transaction.read_version(row[format1::kVersionId].bytes));
+    if (contents.is_ok()) {
+      if (transaction.get_state().holds_format1_reports() && !contents->delivery_context.empty()) {
+        contents->hold_cause = HoldCause::kRestoredSpool;
+      }
       insert_request(transaction, *contents, 0);
     } else {
       spdlog::error("dropping a damaged row of the spool: {}", contents.get_error().message);
     }
-    transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[kNumber].integer});
-    transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {row[kId].bytes});
+    if (!contents.is_ok() && !id.empty()) {
+      insert_lost_request(transaction, id);
+    }
+    transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[format1::kNumber].integer});
+    transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {id});
   }
   if (rows.empty()) {
     for (const char* table : {"versions", "requests", "inputs", "contexts"}) {
@@ -136,9 +97,15 @@ std::string index_report_batch(Transaction& transaction, const std::string& afte
   return rows.empty() ? "" : rows.back()[0].bytes;
 }
 
+struct ExportedRequest {
+  uint64_t number = 0;
+  RequestContents contents;
+  bool is_lost = false;  // Only its id is known.
+};
+
 // Advances `last_number`.
-std::vector<RequestContents> export_batch(Transaction& transaction, uint64_t& last_number, TransferSummary& summary) {
-  std::vector<RequestContents> batch;
+std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& last_number, TransferSummary& summary) {
+  std::vector<ExportedRequest> batch;
   for (const SqlRow& row : transaction.query_rows("SELECT id, number, record, context, input, hold_cause FROM requests "
                                                   "LEFT JOIN reports ON reports.request_id = id "
                                                   "LEFT JOIN inputs ON inputs.request_id = id "
@@ -148,25 +115,89 @@ std::vector<RequestContents> export_batch(Transaction& transaction, uint64_t& la
     last_number = row[1].integer;
     const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[2].bytes);
     const std::optional<std::string> context = transaction.get_key().open_value("reports", id, row[3].bytes);
-    if (!stored.is_ok() || (!row[3].bytes.empty() && !context)) {
+    RequestContents& contents = batch.emplace_back(ExportedRequest{last_number, {id}, !stored.is_ok()}).contents;
+    if (!stored.is_ok()) {
       ++summary.damaged_count;
       continue;
     }
-    batch.push_back({id, *stored, transaction.read_version(stored->version_id()),
-                     transaction.get_key().open_value("inputs", id, row[4].bytes).value_or(""), context.value_or("")});
-    batch.back().preview = context ? ReportQueue::load_preview(transaction, id) : "";
+    contents = {id, *stored, transaction.read_version(stored->version_id()),
+                transaction.get_key().open_value("inputs", id, row[4].bytes).value_or(""), context.value_or("")};
+    contents.preview = context ? ReportQueue::load_preview(transaction, id) : "";
     if (row[5].integer != 0) {
-      batch.back().hold_cause = HoldCause(row[5].integer);
+      contents.hold_cause = HoldCause(row[5].integer);
     }
-    batch.back().stored.clear_refused_correction_number();  // The target has its own event numbers.
-    summary.count_request(batch.back());
+    contents.stored.clear_refused_correction_number();  // The target has its own event numbers.
+    contents.stored.set_move_id(transaction.get_state().move_id());
+    const bool lacks_report = !row[3].bytes.empty() && !context;
+    const bool lacks_input = RequestState(stored->state()) == RequestState::kPending && contents.encoded_input.empty();
+    contents.stored.set_is_withdrawn(stored->is_withdrawn() || lacks_report);  // A resend then gets a report.
+    summary.damaged_count += size_t(lacks_report || lacks_input || contents.version == nullptr);
+    summary.count_request(contents);
   }
   return batch;
 }
 
-bool has_spool_file(const SpoolOptions& options) {
-  std::error_code error;
-  return !options.data_directory.empty() && std::filesystem::exists(options.data_directory / kSpoolFileName, error);
+// The cursor is committed with the batch, so a repeated move revives nothing that the target has erased since.
+void import_batch(Transaction& transaction, const std::vector<ExportedRequest>& batch, const wire::SpoolState& source,
+                  uint64_t copied_number, MoveConflictDetector& detector, TransferSummary& summary) {
+  std::vector<const RequestContents*> inserted;
+  for (const auto& [number, contents, is_lost] : batch) {
+    if (number <= copied_number) {
+      continue;
+    }
+    if (!transaction.query_rows("SELECT 1 FROM requests WHERE id = ?1", {contents.id}).empty()) {
+      // Before format 4, a gateway could use the source after an interrupted move.
+      if (contents.delivery_context.empty() || contents.hold_cause) {
+        ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
+      }
+    } else if (is_lost) {
+      insert_lost_request(transaction, contents.id);
+    } else {
+      insert_request(transaction, contents, 0);
+      inserted.push_back(&contents);
+    }
+  }
+  summary.conflict_count += detector.hold_conflicting_reports(transaction, inserted);
+  wire::MoveCursor cursor;
+  cursor.set_move_id(source.move_id());
+  cursor.set_last_number(batch.back().number);
+  DocumentStore::store_document(transaction, kMoveDocumentKind, std::to_string(source.spool_id()),
+                                cursor.SerializeAsString());
+}
+
+Result<wire::SpoolState> begin_move(Transaction& transaction) {
+  if (transaction.get_state().move_id() == 0) {
+    transaction.get_state().set_move_id(get_system_random().generate_uint64() | 1);
+    transaction.renew_leases();  // Stores the state.
+  }
+  return transaction.get_state();
+}
+
+// Of the last request that the target has received from `source`.
+Result<uint64_t> read_copied_number(Transaction& transaction, const wire::SpoolState& source) {
+  const auto document = DocumentStore::load_document(transaction, kMoveDocumentKind, std::to_string(source.spool_id()));
+  wire::MoveCursor cursor;
+  if (document && cursor.ParseFromString(*document) && cursor.move_id() != source.move_id()) {
+    return Error{ErrorCode::kFailedPrecondition,
+                 "the database has requests from another copy of this spool, or from an abandoned move; use another "
+                 "database, or finish this spool's requests and reports on SQLite and then delete it"};
+  }
+  return cursor.last_number();
+}
+
+// A gateway verifies the update when it applies it. The record's first line is its magic.
+uint64_t parse_pair_serial_number(const std::string& document) {
+  wire::SignedPairUpdate signed_update;
+  wire::PairUpdate update;
+  return signed_update.ParseFromString(document) &&
+                 update.ParseFromString(signed_update.record().substr(signed_update.record().find('\n') + 1))
+             ? update.serial_number()
+             : 0;
+}
+
+// The servers repeat every other signed document, but only the pair update finds the servers.
+bool is_newer_document(std::string_view key, const std::string& value, const std::string& target_value) {
+  return key == "pairs.update" && parse_pair_serial_number(value) > parse_pair_serial_number(target_value);
 }
 
 }  // namespace
@@ -184,6 +215,40 @@ SpoolOptions get_sqlite_options(SpoolOptions options) {
   }
   options.database_url.clear();
   return options;
+}
+
+Result<RequestContents> convert_format1_row(const SqlRow& row, std::shared_ptr<const model::ModelVersion> version) {
+  using enum format1::Column;
+  TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_bytes(row[kId].bytes));
+  RequestContents contents = {.id = row[kId].bytes,
+                              .version = std::move(version),
+                              .encoded_input = row[kInput].bytes,
+                              .delivery_context = row[kContext].bytes};
+  if (contents.version == nullptr) {
+    return make_error(ErrorCode::kDataLoss, "request {} has no valid model version", id.to_hex());
+  }
+  wire::SpooledRequest& stored = contents.stored;
+  stored.set_version_id(row[kVersionId].bytes);
+  stored.set_priority(uint32_t(row[kPriority].integer == 1 ? Priority::kBackfill : Priority::kLive));
+  stored.set_interface(uint32_t(std::min(row[kInterface].integer, uint64_t(Interface::kDicom))));
+  stored.set_acceptance_time_us(int64_t(row[kAcceptanceTime].integer));
+  stored.set_timeout_us(int64_t(uint32_t(std::min<uint64_t>(row[kTimeout].integer, UINT32_MAX))) * 1000);
+  stored.set_key_digest(row[kKeyDigest].bytes);
+  stored.set_contents_digest(row[kContentsDigest].bytes);
+  stored.set_state(uint32_t(row[kState].integer));
+  stored.set_end_time_us(int64_t(row[kEndTime].integer));
+  stored.set_error_code(uint32_t(row[kErrorCode].integer));
+  stored.set_error_message(row[kErrorMessage].bytes);
+  const bool has_succeeded = row[kState].integer == uint64_t(RequestState::kSucceeded);
+  Logits logits(has_succeeded ? contents.version->manifest.labels.size() : 0);
+  if (row[kState].integer > uint64_t(RequestState::kFailed) ||
+      row[kLogits].bytes.size() != logits.size() * sizeof(int64_t)) {
+    return make_error(ErrorCode::kDataLoss, "the outcome of request {} is damaged", id.to_hex());
+  }
+  std::ranges::copy(row[kLogits].bytes, reinterpret_cast<char*>(logits.data()));
+  stored.mutable_logits_fixed_point()->Assign(logits.begin(), logits.end());
+  add_instance_digests(id, contents);
+  return contents;
 }
 
 Status convert_format1_rows(SpoolDatabase& database) {
@@ -205,26 +270,28 @@ Status index_undelivered_reports(SpoolDatabase& database) {
 }
 
 Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
-  TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents()));
+  TWINFER_ASSIGN_OR_RETURN(const wire::SpoolState state, source.get_database().run_write(&begin_move));
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t copied_number, target.get_database().run_read([&](Transaction& transaction) {
+    return read_copied_number(transaction, state);
+  }));
+  TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TransferSummary summary;
+  MoveConflictDetector detector;
   for (uint64_t last_number = 0;;) {
-    const uint64_t previous_number = last_number;
-    std::vector<RequestContents> batch;
+    std::vector<ExportedRequest> batch;
     TWINFER_RETURN_IF_ERROR(source.get_database().run_read([&](Transaction& transaction) {
       batch = export_batch(transaction, last_number, summary);
       return Status();
     }));
-    if (last_number == previous_number) {
+    if (batch.empty()) {
       return summary;
     }
-    TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
-      for (const RequestContents& contents : batch) {
-        if (transaction.query_rows("SELECT 1 FROM requests WHERE id = ?1", {contents.id}).empty()) {
-          insert_request(transaction, contents, 0);
-        }
-      }
-      return Status();
-    }));
+    if (last_number > copied_number) {
+      TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
+        import_batch(transaction, batch, state, copied_number, detector, summary);
+        return Status();
+      }));
+    }
   }
 }
 
@@ -233,9 +300,19 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
     return make_error(ErrorCode::kFailedPrecondition, "expected database_url, and a file {} in data_directory",
                       kSpoolFileName);
   }
-  TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(options));
-  TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> source, Spool::open_spool(get_sqlite_options(options)));
-  TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(*source, *target));
+  SpoolOptions source_options = get_sqlite_options(options);
+  source_options.must_exist = true;
+  const Result<std::shared_ptr<Spool>> source = Spool::open_spool(source_options);
+  if (!source.is_ok() && !source_options.key_file.empty() && source.get_error().message.ends_with(kWrongKeyMessage)) {
+    return make_error(ErrorCode::kFailedPrecondition, "{}; copy the SQLite spool's key to {}",
+                      source.get_error().message, (options.data_directory / kDefaultKeyFileName).string());
+  }
+  TWINFER_RETURN_IF_ERROR(source);
+  SpoolOptions target_options = options;
+  target_options.data_directory.clear();  // Its watermark is the source's.
+  TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));
+  TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(**source, *target));
+  TWINFER_RETURN_IF_ERROR((*source)->get_database().erase_deleted_rows());
   // The file is still locked, and its log is empty.
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   std::error_code error;
@@ -246,6 +323,17 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
   std::filesystem::remove(path.string() + "-wal", error);
   TWINFER_RETURN_IF_ERROR(sync_directory(options.data_directory));
   return summary;
+}
+
+Status check_no_move_has_begun(Spool& spool) {
+  return spool.get_database().run_read([](Transaction& transaction) -> Status {
+    if (transaction.get_state().move_id() != 0) {
+      return Error{ErrorCode::kFailedPrecondition,
+                   "the spool's move to a database has begun; set database_url, and finish it with `twinfer spool move "
+                   "--config FILE`"};
+    }
+    return {};
+  });
 }
 
 Status check_spool_is_moved(const SpoolOptions& options) {

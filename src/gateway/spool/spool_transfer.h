@@ -8,6 +8,30 @@
 
 namespace twinfer::gateway {
 
+// The columns of format 1's table `requests`, and then the request's input and delivery context.
+namespace format1 {
+enum Column {
+  kNumber,
+  kId,
+  kVersionId,
+  kPriority,
+  kInterface,
+  kAcceptanceTime,
+  kTimeout,
+  kKeyDigest,
+  kContentsDigest,
+  kState,
+  kEndTime,
+  kLogits,
+  kErrorCode,
+  kErrorMessage,
+  kInput,
+  kContext
+};
+}  // namespace format1
+
+// `version` is null if the row's version is lost.
+Result<RequestContents> convert_format1_row(const SqlRow& row, std::shared_ptr<const model::ModelVersion> version);
 Status convert_format1_rows(SpoolDatabase& database);
 // Formats 1 and 2 hold a request's identifiers only in its undelivered report. Makes such requests findable.
 Status index_undelivered_reports(SpoolDatabase& database);
@@ -16,7 +40,8 @@ struct TransferSummary {
   size_t request_count = 0;
   size_t pending_count = 0;
   size_t report_count = 0;
-  size_t damaged_count = 0;  // Not copied.
+  size_t damaged_count = 0;
+  size_t conflict_count = 0;  // Copied requests whose image has another version in the target.
 
   void count_request(const RequestContents& contents);
 };
@@ -25,11 +50,14 @@ struct TransferSummary {
 SpoolOptions get_sqlite_options(SpoolOptions options);
 
 // `target` may be in use, and may hold requests of its own. The counts include requests that it already had.
+// Each request enters it once, and no gateway may use `source` from the first call on.
 Result<TransferSummary> copy_spool(Spool& source, Spool& target);
 
 // Copies the SQLite spool in the data directory to the database of `options`, and renames its file.
 Result<TransferSummary> move_spool_to_database(const SpoolOptions& options);
 // Fails if `options` name a database while their data directory still holds a spool.
 Status check_spool_is_moved(const SpoolOptions& options);
+// Fails if copy_spool() has begun to copy `spool`.
+Status check_no_move_has_begun(Spool& spool);
 
 }  // namespace twinfer::gateway

@@ -24,7 +24,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
   }
 
   // Requests that were pending in the backup and have succeeded since then can no longer be evaluated.
-  void expect_restore_to_hide_failures(const std::vector<std::string>& file_names) {
+  void expect_restore_to_mark_failures(const std::vector<std::string>& file_names) {
     const RequestRecord record = add_request({.delivery_context = "context"});
     spool_.reset();
     std::map<std::string, std::string> backup;
@@ -41,11 +41,17 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     reopen_spool();
     const RequestRecord later = add_request({.delivery_context = "later"});
     end_pending_requests(Error{ErrorCode::kNotFound, "the version is retired"});
-    EXPECT_THAT(spool_->read_request(record.id).get_error().message, HasSubstr("restored from an older copy"));
+    const Result<RequestRecord> failed = spool_->read_request(record.id);
+    ASSERT_TRUE(failed.is_ok());
+    EXPECT_EQ(failed->state, RequestState::kFailed);
+    EXPECT_THAT(failed->error.message, HasSubstr("the version is retired; the spool may be a restored copy"));
+    EXPECT_EQ(spool_->read_request(later.id)->error.message, "the version is retired");
     const std::optional<LeasedReport> report = claim_report();
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
     EXPECT_EQ(spool_->get_reports().list_held_reports(std::nullopt, 10)->at(0).request_id, record.id);
+    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 1);
+    EXPECT_EQ(claim_report().value().record.id, record.id);
   }
 };
 
@@ -90,13 +96,13 @@ TEST_F(SqliteSpoolTest, ClockStepsDeleteNoResultFailNoRequestAndDelayNoReport) {
   EXPECT_EQ(spool_->read_request(pending.id)->state, RequestState::kPending);
 }
 
-TEST_F(SqliteSpoolTest, RestoredDatabaseFileReportsNoFailureThatMayContradictASuccess) {
-  expect_restore_to_hide_failures({kSpoolFileName});
+TEST_F(SqliteSpoolTest, RestoredDatabaseFileMarksAFailureThatMayContradictASuccess) {
+  expect_restore_to_mark_failures({kSpoolFileName});
 }
 
-TEST_F(SqliteSpoolTest, RestoredDirectoryReportsNoFailureThatMayContradictASuccess) {
+TEST_F(SqliteSpoolTest, RestoredDirectoryMarksAFailureThatMayContradictASuccess) {
   ASSERT_TRUE(spool_->run_maintenance().is_ok());
-  expect_restore_to_hide_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName});
+  expect_restore_to_mark_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName});
 }
 
 TEST_F(SqliteSpoolTest, DowntimeAboveTheLimitHoldsTheReportsAndKeepsFailures) {
@@ -147,9 +153,9 @@ TEST_F(SqliteSpoolTest, MissingKeyIsNamedAndNotReplaced) {
 TEST_F(SqliteSpoolTest, LaterFormatVersionIsRefused) {
   spool_.reset();
   ASSERT_TRUE(storage::SqliteDatabase::open_file(directory_ / kSpoolFileName, SQLITE_OPEN_READWRITE)
-                  ->run_script("PRAGMA user_version = 4")
+                  ->run_script("PRAGMA user_version = 5")
                   .is_ok());
-  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 4, expected 3"));
+  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 5, expected 4"));
 }
 
 }  // namespace

@@ -39,19 +39,20 @@ bool can_be_late(const QueueKey& queue) { return queue.get_priority() != Priorit
 // Until its first lease, a row's due_us is kAcceptorPreference after its acceptance, and after a release it is 0. The
 // newest row that this shows to be older than the latency target is late, and so is every row before it.
 // Skips only leased rows, whose number the slots bound, and those that were accepted within the latency target.
-std::deque<SqlRow> list_claimable_rows(Transaction& transaction, const QueueKey& queue, bool is_draining,
+std::deque<SqlRow> list_claimable_rows(Transaction& transaction, const QueueKey& queue, const WorkReport& report,
                                        uint64_t acceptor_token) {
   const uint64_t now_us = transaction.get_clock_us();
   const uint64_t max_delay_us = to_microseconds(admission::kDefaultLatencyTarget - kAcceptorPreference);
   const uint64_t late_due_us = std::max(now_us, max_delay_us) - max_delay_us;
+  const uint64_t due_limit_us = report.defers_takeover ? 1 : now_us + 1;
   const SqlRows rows = transaction.query_rows(
       fmt::format("SELECT request_id, deadline_us FROM pending WHERE {0} AND (lease_token = ?4 OR due_us < ?5) AND "
                   "number {1} coalesce((SELECT number FROM pending WHERE {0} AND due_us <= ?7 ORDER BY number DESC "
                   "LIMIT {2}), -1) ORDER BY number LIMIT ?6",
                   "priority = ?1 AND version_id = ?2 AND sender = ?3", queue.is_late ? "<=" : ">",
                   can_be_late(queue) ? 1 : 0),
-      {queue.priority, queue.version_id, queue.sender, acceptor_token, is_draining ? 0 : now_us + 1, kMaxClaimCount,
-       late_due_us});
+      {queue.priority, queue.version_id, queue.sender, acceptor_token, report.is_draining ? 0 : due_limit_us,
+       kMaxClaimCount, late_due_us});
   return {rows.begin(), rows.end()};
 }
 
@@ -90,12 +91,12 @@ void lease_requests(Transaction& transaction, std::vector<Claim> claims, WorkAss
 }
 
 std::vector<Claim> select_claims(Transaction& transaction, const std::vector<Queue>& queues, SlotTable slots,
-                                 bool is_draining, uint64_t acceptor_token) {
+                                 const WorkReport& report, uint64_t acceptor_token) {
   std::vector<QueueKey> candidates;
   std::map<QueueKey, uint64_t> request_counts;  // Timely and late together.
   for (const Queue& queue : queues) {
     if (queue.request_count <= slots.get_total_running_count(queue.key) ||
-        (is_draining && queue.key.get_priority() == Priority::kBackfill)) {
+        (report.is_draining && queue.key.get_priority() == Priority::kBackfill)) {
       continue;
     }
     request_counts[candidates.emplace_back(queue.key)] = queue.request_count;
@@ -110,7 +111,7 @@ std::vector<Claim> select_claims(Transaction& transaction, const std::vector<Que
   for (std::optional<size_t> index; claims.size() < kMaxClaimCount && (index = slots.select_queue(candidates));) {
     const QueueKey queue = candidates[*index];
     if (!claimable_rows.contains(queue) && request_counts.at(queue) > slots.get_total_running_count(queue)) {
-      claimable_rows[queue] = list_claimable_rows(transaction, queue, is_draining, acceptor_token);
+      claimable_rows[queue] = list_claimable_rows(transaction, queue, report, acceptor_token);
     }
     std::deque<SqlRow>& rows = claimable_rows[queue];
     if (rows.empty()) {
@@ -138,6 +139,24 @@ void add_ended_requests(Transaction& transaction, const SqlRows& rows, WorkAssig
   }
 }
 
+void add_raised_requests(Transaction& transaction, const WorkReport& report, WorkAssignment& assignment) {
+  assignment.priority_raise_count = transaction.get_state().priority_raise_count();
+  if (assignment.priority_raise_count == report.priority_raise_count || report.running_requests.empty()) {
+    return;
+  }
+  std::map<RequestId, SqlRows> matches;
+  for (const auto& [id, priority] : report.running_requests) {
+    transaction.send_query(matches[id], "SELECT 1 FROM pending WHERE request_id = ?1 AND priority <> ?2",
+                           {id.bytes, uint64_t(priority)});
+  }
+  transaction.receive_rows();
+  for (const auto& [id, rows] : matches) {
+    if (!rows.empty()) {
+      assignment.raised_ids.push_back(id);
+    }
+  }
+}
+
 }  // namespace
 
 WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report, uint64_t acceptor_token) {
@@ -146,6 +165,7 @@ WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report,
   for (const auto& [lease, history] : report.released_leases) {
     release_request(transaction, lease, history);
   }
+  add_raised_requests(transaction, report, assignment);
   // A leased request is left to its holder.
   SqlRows expired_rows;
   transaction.send_query(
@@ -172,7 +192,7 @@ WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report,
     }
   }
   if (report.slots) {
-    std::vector<Claim> claims = select_claims(transaction, queues, *report.slots, report.is_draining, acceptor_token);
+    std::vector<Claim> claims = select_claims(transaction, queues, *report.slots, report, acceptor_token);
     assignment.has_more |= claims.size() == kMaxClaimCount;
     lease_requests(transaction, std::move(claims), assignment);
   }

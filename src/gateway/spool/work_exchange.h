@@ -17,10 +17,14 @@ struct WorkReport {
   std::optional<SlotTable> slots;
   // Claims only the urgent and live requests that this gateway has accepted and that no gateway has claimed before.
   bool is_draining = false;
+  // Leaves the expired leases of other gateways to them, since they too may have been unable to commit.
+  bool defers_takeover = false;
   // For the message of a timeout. By version id, with the empty id for any other version.
   std::map<std::string, std::string> failure_causes;
   // From the previous WorkAssignment, if any.
   std::optional<uint64_t> event_count;
+  uint64_t priority_raise_count = 0;
+  std::vector<std::pair<RequestId, Priority>> running_requests;  // With the priority of the claim.
 };
 
 struct LeasedRequest {
@@ -41,7 +45,9 @@ struct WorkAssignment {
   std::vector<LeasedRequest> requests;
   std::vector<RequestRecord> stored_records;  // The outcomes that this transaction has stored.
   std::vector<EndedRequest> ended_requests;   // Those of all gateways, after WorkReport::event_count.
+  std::vector<RequestId> raised_ids;          // The running requests whose priority a resend has raised.
   uint64_t event_count = 0;
+  uint64_t priority_raise_count = 0;
   bool has_more = false;  // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};

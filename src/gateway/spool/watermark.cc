@@ -1,0 +1,34 @@
+#include "gateway/spool/watermark.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "base/file.h"
+#include "gateway/spool/spool_format.h"
+
+namespace twinfer::gateway {
+
+Watermark load_watermark(const std::filesystem::path& data_directory) {
+  constexpr size_t kMaxWatermarkFileBytes = 64;
+  const Result<std::string> text = read_file(data_directory / kWatermarkFileName, kMaxWatermarkFileBytes);
+  Watermark watermark;
+  std::istringstream(text.is_ok() && !data_directory.empty() ? *text : "") >> watermark.spool_id >>
+      watermark.event_count;
+  return watermark;
+}
+
+void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark) {
+  if (data_directory.empty()) {
+    return;
+  }
+  const std::string text = fmt::format("{:020} {:020}\n", watermark.spool_id, watermark.event_count);
+  const int descriptor = open((data_directory / kWatermarkFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
+  if (descriptor >= 0) {
+    std::ignore = write(descriptor, text.data(), text.size());
+    close(descriptor);
+  }
+}
+
+}  // namespace twinfer::gateway

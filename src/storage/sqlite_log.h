@@ -1,0 +1,19 @@
+// Reads SQLite's write-ahead log without SQLite, which takes a damaged frame for the log's end and discards the commits
+// after it. See https://www.sqlite.org/fileformat2.html, section 4.
+#pragma once
+
+#include <filesystem>
+
+#include "base/result.h"
+
+namespace twinfer::storage {
+
+// kDataLoss if the log of the database at `path` is damaged before its last transaction. Damage in that one equals an
+// interrupted write.
+Status check_write_ahead_log(const std::filesystem::path& path, size_t page_bytes);
+
+// Moves the log's commits into the database at `path`, whatever its header says, and removes the log. After a damaged
+// log, only salvage_rows() can read the file. Fails if the database is open. An interrupted call can be repeated.
+Status apply_write_ahead_log(const std::filesystem::path& path, size_t page_bytes);
+
+}  // namespace twinfer::storage

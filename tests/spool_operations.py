@@ -1,0 +1,105 @@
+"""What the tests of a spool's faults and commands share. `gateway` is a ReportingGateway."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import signal
+
+from conftest import wait_until
+from harness.cluster import Cluster
+from harness.dicom_files import encode_dataset
+from harness.programs import DEFAULT_BINARY, Program
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS
+
+
+def preload_library(gateway, name):
+    return Program(gateway.cluster.program.binary, wrapper=["env", f"LD_PRELOAD={DEFAULT_BINARY.parent}/lib{name}.so"])
+
+
+def restart_with_library(gateway, name):
+    gateway.cluster.kill_node("gateway0")
+    Cluster(preload_library(gateway, name), gateway.cluster.directory).restart_node("gateway0")
+
+
+@contextlib.contextmanager
+def inject_fault(gateway, name, value):
+    path = gateway.data_directory.parent / name
+    path.write_text(str(value))
+    try:
+        yield
+    finally:
+        path.unlink()
+
+
+def run_spool_command(gateway, name, check=True):
+    return gateway.cluster.run_twinfer("spool", name, "--config", gateway.config_file, check=check)
+
+
+def run_until_sync(gateway, name, sync_number):
+    """Runs `twinfer spool NAME`. Returns whether it has reached that sync, at which it is killed."""
+    with inject_fault(gateway, "fatal_sync_number", sync_number):
+        program = preload_library(gateway, "spool_fault_shim")
+        result = program.run_process("spool", name, "--config", gateway.config_file, check=False)
+    return result.returncode == -signal.SIGKILL
+
+
+def iterate_interruptions(gateway, name):
+    """Each step leaves the present files as `twinfer spool NAME` does if it is killed at its next sync."""
+    snapshot = gateway.data_directory.rename(gateway.data_directory.with_name("snapshot"))
+    for sync_number in itertools.count(1):
+        shutil.copytree(snapshot, gateway.data_directory)
+        is_killed = run_until_sync(gateway, name, sync_number)
+        yield
+        if not is_killed:
+            return
+        shutil.rmtree(gateway.data_directory)
+
+
+def kill_at_each_sync(gateway, name):
+    """Repeats the command after each interruption. Returns the exit code and the first line, which must not vary."""
+    results = [run_spool_command(gateway, name, check=False) for _ in iterate_interruptions(gateway, name)]
+    outcomes = {(result.returncode, result.stdout.partition("\n")[0]) for result in results}
+    assert len(results) > len(outcomes) == 1, outcomes
+    return outcomes.pop()
+
+
+def read_start_error(gateway):
+    result = gateway.cluster.run_twinfer("gateway", "--config", gateway.config_file, check=False, timeout_s=30)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def set_database_url(gateway, database_url):
+    """Returns the previous text of the gateway's file."""
+    text = gateway.config_file.read_text()
+    (gateway.config_file.parent / "shared.key").write_text("5a" * 32)
+    gateway.config_file.write_text(f"database_url = {json.dumps(database_url)}\nspool_key_file = 'shared.key'\n{text}")
+    return text
+
+
+def store_scan(gateway, scan):
+    return gateway.send_request("/dicomweb/studies", encode_dataset(scan), {"Content-Type": "application/dicom"}).status
+
+
+def is_ready(gateway):
+    return gateway.send_request("/v2/health/ready").status == 200
+
+
+def list_hold_causes(gateway):
+    return sorted(report["cause"] for report in gateway.send_request("/v1/reports/held").json["reports"])
+
+
+def refuse_all_reports(gateway):
+    gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
+
+
+def deliver_reports(gateway):
+    """Returns the Patient IDs in the PACS, once every request has ended and every report that is not held has left."""
+    gateway.pacs.select_status = lambda _: SUCCESS
+    for request in gateway.send_request("/v1/status").json["recent_requests"]:
+        gateway.wait_for_result(request["request_id"])
+    gateway.wait_for_outcomes()
+    gateway.send_request("/v1/reports/retry", method="POST")
+    wait_until(lambda: not gateway.send_request("/v1/reports").json["reports"], 60)
+    return sorted({report.PatientID for report in gateway.pacs.stored_reports})
