@@ -4,7 +4,6 @@
 #include <prometheus/gauge.h>
 
 namespace twinfer::gateway {
-namespace {
 
 Status check_dicom_keys(const DicomConfig& dicom) {
   const auto& reports = dicom.report_destination;
@@ -32,8 +31,6 @@ Status check_dicom_keys(const DicomConfig& dicom) {
   }
   return {};
 }
-
-}  // namespace
 
 Result<InterfaceCertificates> InterfaceCertificates::load_files(const GatewayConfig& config) {
   std::map<std::string, DicomTlsFiles> tables = {

@@ -20,8 +20,9 @@ class InterfaceCertificates {
   std::map<std::string, std::chrono::sys_seconds> expiry_times_;  // By configuration key.
 };
 
-// Fails for a configuration with which a gateway can run, but exposes scans or loses results. A starting gateway only
-// logs the error, so that an upgrade or a restart causes no outage.
+// Fails for a configuration that exposes scans or loses results, unless it allows that. No gateway starts with it.
+Status check_dicom_keys(const DicomConfig& dicom);
+// Also fails for an expired certificate. A starting gateway only logs that, so that its other interfaces still work.
 Status check_deployment(const GatewayConfig& config);
 
 }  // namespace twinfer::gateway

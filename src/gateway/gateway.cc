@@ -19,6 +19,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                         const identity::SignatureVerifier& verifier,
                                                         config::ClusterOwner& cluster_owner,
                                                         prometheus::Registry& metrics) {
+  TWINFER_RETURN_IF_ERROR(check_dicom_keys(config.dicom));
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
@@ -62,7 +63,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
       dicom_service_(config_.dicom, service_, decoders_, metrics),
       http_server_(
-          config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log()) {}
+          config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log(),
+          [this] { return service_.create_receipt(); }) {}
 
 Gateway::~Gateway() {
   service_.cancel_waits();

@@ -72,7 +72,7 @@ struct ResendIdentity {
   std::string instance;
   // With `instance`: whatever the report copies from the image.
   std::string attributes;
-  // With `instance`: the rotation and mirroring that the attributes select. Inputs are comparable only if it is equal.
+  // With `instance`: the rotation and mirroring that the attributes select.
   uint32_t rendering = 0;
 };
 
@@ -84,9 +84,17 @@ struct SpoolPosition {
 
 // Tells a new correction from an earlier submission that was delayed in the gateway. See check_submission_order().
 struct Receipt {
-  SpoolPosition position;  // When the gateway had received the submission.
+  // Above the time for which a running gateway does not see another's commits, and below any sender's timeout.
+  static constexpr Duration kMaxAge = std::chrono::seconds(2);
+
+  SpoolPosition position;  // When the head of the message had reached the gateway.
   // Whether the sender has stopped waiting for the response. Does not block, and may run on any thread.
   std::function<bool()> is_abandoned;
+  uint64_t message_id = 0;  // Shared by the parts of one message, which apply in their order. 0: none.
+
+  bool is_delayed(uint64_t clock_us) const {
+    return std::chrono::microseconds(int64_t(clock_us - position.clock_us)) > kMaxAge;
+  }
 };
 
 }  // namespace twinfer::gateway

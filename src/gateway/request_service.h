@@ -1,6 +1,7 @@
 // What the HTTP and DICOM interfaces share: durable submission, results, and the queue of undelivered reports.
 #pragma once
 
+#include <set>
 #include <string_view>
 
 #include "gateway/access_log.h"
@@ -20,7 +21,7 @@ struct Submission {
   std::string sender;
   // Its scope is the interface and the model name. See Spool::add_request() for the rule.
   ResendIdentity identity;
-  std::optional<Receipt> receipt;  // For a submission that can be a correction.
+  std::optional<Receipt> receipt;
   // If not empty, the ended request enters the ReportQueue, and does not expire while it is there.
   std::string delivery_context;
   OverlayPolicy overlay_policy = OverlayPolicy::kNever;  // Requires a delivery context.
@@ -48,7 +49,14 @@ class RequestService {
   // For an image with an instance that is not accepted, for any cause. Withdraws or holds the reports that it corrects.
   // After an error, the sender must send the image again.
   virtual Status apply_refused_image(const Submission& submission, std::string_view file_contents) = 0;
+  // The models, except for `excluded_names`, that have a DICOM request for the instance of `identity`.
+  virtual Result<std::set<std::string>> list_models_of_instance(const ResendIdentity& identity,
+                                                                std::span<const std::string> excluded_names) = 0;
+  // Whether the spool's last transaction has reached its database. Does not block.
+  virtual bool is_spool_reachable() const = 0;
 
+  // Counts and logs a submission that its interface has refused.
+  virtual void record_refusal(const Submission& submission, const Error& cause) = 0;
   // Stores why an image has no request, unless the spool fails.
   virtual void record_exclusion(const Submission& submission, const Error& cause) = 0;
   // See render_result_on_file().
@@ -68,11 +76,8 @@ class RequestService {
   // event loop's thread and must not block or release a handle. It does not run after the handle's destruction.
   [[nodiscard]] virtual std::shared_ptr<void> watch_request(RequestId id, EndCallback on_ended) = 0;
 
-  // Ends the watches of erased requests with kNotFound. Does not block.
-  virtual void notify_erasure(std::vector<RequestId> ids) = 0;
-
-  // Does not block.
-  virtual SpoolPosition get_spool_position() const = 0;
+  // For a message whose head has just been read. The caller sets `is_abandoned`. Does not block.
+  virtual Receipt create_receipt() = 0;
 
   virtual ReportQueue& get_report_queue() = 0;
   virtual AccessLog& get_access_log() = 0;

@@ -3,8 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
-#include "gateway/dicom/character_set.h"
-#include "gateway/dicom/instance_header.h"
+#include "gateway/dicom/image_identifiers.h"
 #include "gateway/spool/input_codec.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
@@ -80,17 +79,16 @@ void add_findings(const model::Manifest& manifest, const model::Prediction& pred
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
-  DcmDataset dataset;
-  copy_study_attributes(source, dataset);
-  std::ignore = convert_to_utf8(dataset);  // Otherwise the panel marks each invalid byte.
+  const imaging::DicomAttributes text = convert_attributes_to_utf8(source);  // The panel marks each invalid byte.
   std::vector<TextRow> rows;
-  std::string name = absl::StrReplaceAll(imaging::get_string(dataset, DCM_PatientName), {{"^", " "}});
+  std::string name = absl::StrReplaceAll(text.patient_name, {{"^", " "}});
   if (absl::StripAsciiWhitespace(&name); !name.empty()) {
     rows.push_back(create_heading(name));
   }
-  for (const auto& [title, tag] :
-       {std::pair("Patient ID", DCM_PatientID), {"Accession", DCM_AccessionNumber}, {"Study date", DCM_StudyDate}}) {
-    if (const std::string value = imaging::get_string(dataset, tag); !value.empty()) {
+  for (const auto& [title, value] : {std::pair("Patient ID", text.patient_id),
+                                     {"Accession", text.accession_number},
+                                     {"Study date", text.study_date}}) {
+    if (!value.empty()) {
       rows.push_back({.text = fmt::format("{}: {}", title, value), .colour = kMutedColour});
     }
   }

@@ -4,7 +4,7 @@
 
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/result_picture.h"
-#include "gateway/spool/identifier_index.h"
+#include "gateway/spool/request_search.h"
 #include "model/contract.h"
 #include "model/scan_input.h"
 
@@ -12,6 +12,8 @@ namespace twinfer::gateway {
 namespace {
 
 using model::view_as_bytes;
+
+constexpr Duration kReceiptPollInterval = std::chrono::milliseconds(100);
 
 Error make_draining_error() { return {ErrorCode::kUnavailable, "the gateway is shutting down"}; }
 
@@ -27,6 +29,7 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
                                  Telemetry& telemetry)
     : options_(options),
       loop_(loop),
+      disk_executor_(disk_executor),
       client_(client),
       decoders_(decoders),
       spool_(std::move(spool)),
@@ -34,26 +37,50 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
       decoder_quota_(options.decoder_process_count),
       access_log_(options.access_log_file),
       dispatcher_(loop, disk_executor, get_system_random(), client, spool_,
-                  [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {}
+                  [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {
+  poll_receipt_clock();
+}
+
+Receipt SpoolingService::create_receipt() {
+  const SpoolPosition position = spool_->get_database().get_position();
+  return {.position = receipt_clock_.get_receipt_position(loop_.get_time(), position),
+          .message_id = get_system_random().generate_uint64() | 1};
+}
+
+// The first call is after the gateway's start, which would otherwise count as a pause.
+void SpoolingService::poll_receipt_clock() {
+  loop_.post_after(kReceiptPollInterval, lifetime_.bind_callback([this] {
+    create_receipt();
+    poll_receipt_clock();
+  }));
+}
+
+bool SpoolingService::is_spool_reachable() const {
+  const Status health = spool_->get_database().get_health();
+  return health.is_ok() || health.get_error().code != ErrorCode::kUnavailable;
+}
 
 Result<Acceptance> SpoolingService::submit_image(const Submission& submission, std::string_view file_contents) {
-  return submit_input(submission, view_as_bytes(file_contents),
-                      [&](const model::Manifest& manifest, std::string* encoded_preview) -> Result<RingArray> {
-                        const bool keeps_preview =
-                            encoded_preview != nullptr && needs_overlay(submission.overlay_policy, manifest);
-                        imaging::Preview preview;
-                        TWINFER_ASSIGN_OR_RETURN(RingArray input, decode_image(file_contents, manifest,
-                                                                               {submission.priority, submission.sender},
-                                                                               keeps_preview ? &preview : nullptr));
-                        // The sender keeps the scan and retries, so it is scored once a version with labels is active.
-                        if (!submission.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
-                          return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
-                        }
-                        if (keeps_preview) {
-                          *encoded_preview = imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs);
-                        }
-                        return input;
-                      });
+  return submit_input(
+      submission, view_as_bytes(file_contents),
+      [&](const model::Manifest& manifest, std::string* encoded_preview) -> Result<RingArray> {
+        if (encoded_preview == nullptr) {
+          return decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender});
+        }
+        const bool keeps_preview = needs_overlay(submission.overlay_policy, manifest);
+        imaging::Preview preview;
+        TWINFER_ASSIGN_OR_RETURN(RingArray input,
+                                 decode_image(file_contents, manifest, {submission.priority, submission.sender},
+                                              keeps_preview ? &preview : nullptr));
+        // The sender keeps the scan and retries, so it is scored once a version with labels is active.
+        if (!submission.delivery_context.empty() && model::has_placeholder_labels(manifest)) {
+          return make_error(ErrorCode::kUnavailable, "{}", model::kPlaceholderLabelsMessage);
+        }
+        if (keeps_preview) {
+          *encoded_preview = imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs);
+        }
+        return input;
+      });
 }
 
 Result<Acceptance> SpoolingService::submit_tensor(const Submission& submission, std::span<const float> tensor) {
@@ -88,14 +115,20 @@ Status SpoolingService::apply_refused_image(const Submission& submission, std::s
        }});
 }
 
+Result<RingArray> SpoolingService::decode_for_comparison(std::string_view file_contents,
+                                                         const model::Manifest& manifest, const Claimant& claimant) {
+  const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
+  TWINFER_ASSIGN_OR_RETURN(const auto pixels,
+                           decoders_.preprocess_image(file_contents, manifest.preprocessing, /*checks_content=*/false));
+  return model::quantize_pixels(manifest, pixels);
+}
+
 ImageInspection SpoolingService::inspect_image(std::string_view file_contents, const model::Manifest& manifest,
                                                const Claimant& claimant) {
   Result<RingArray> input = decode_image(file_contents, manifest, claimant);
   const bool is_ineligible = !input.is_ok() && imaging::find_ineligibility_cause(input.get_error());
-  if (is_ineligible) {
-    const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
-    const auto pixels = decoders_.preprocess_image(file_contents, manifest.preprocessing, /*checks_content=*/false);
-    input = pixels.is_ok() ? model::quantize_pixels(manifest, *pixels) : pixels.get_error();
+  if (is_ineligible || (!input.is_ok() && input.get_error().code == ErrorCode::kUnavailable)) {
+    input = decode_for_comparison(file_contents, manifest, claimant);
   }
   return {input.is_ok() ? std::optional(*std::move(input)) : std::nullopt, is_ineligible};
 }
@@ -106,10 +139,7 @@ Result<Acceptance> SpoolingService::submit_input(const Submission& submission, B
   ++submission_count_;
   Result<Acceptance> acceptance =
       is_draining_ ? make_draining_error() : accept_input(submission, contents, create_input);
-  telemetry_.record_submission(submission.interface, acceptance, loop_.get_time() - start_time);
-  access_log_.record_event(
-      submission.caller, {"submit", acceptance.is_ok() ? std::vector{acceptance->record.id} : std::vector<RequestId>(),
-                          get_outcome_name(acceptance)});
+  record_submission(submission, acceptance, loop_.get_time() - start_time);
   if (acceptance.is_ok() && !acceptance->is_duplicate) {
     loop_.post(lifetime_.bind_callback([this, priority = submission.priority] {
       dispatcher_.notify_acceptance(priority);
@@ -121,12 +151,24 @@ Result<Acceptance> SpoolingService::submit_input(const Submission& submission, B
   return acceptance;
 }
 
+void SpoolingService::record_submission(const Submission& submission, const Result<Acceptance>& acceptance,
+                                        Duration duration) {
+  telemetry_.record_submission(submission.interface, acceptance, duration);
+  access_log_.record_event(
+      submission.caller, {"submit", acceptance.is_ok() ? std::vector{acceptance->record.id} : std::vector<RequestId>(),
+                          get_outcome_name(acceptance)});
+}
+
 Result<Acceptance> SpoolingService::accept_input(const Submission& submission, Bytes contents,
                                                  const InputFactory& create_input) {
   const TimePoint submission_time = std::chrono::steady_clock::now();
-  const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity,
-                                           submission.version_id, contents);
-  if (!key.key_digest.empty() && key.instance_digest.empty()) {  // A replay needs neither a server nor a decoder.
+  ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity,
+                                     submission.version_id, contents);
+  if (!key.key_digest.empty() && key.instance_digest.empty()) {  // A replay needs no server, and decodes no pixel.
+    if (!submission.identifiers.patient_id().empty()) {
+      TWINFER_ASSIGN_OR_RETURN(const wire::RequestOrigin origin, create_origin(submission, contents));
+      key.patient = origin.identifiers();
+    }
     TWINFER_ASSIGN_OR_RETURN(std::optional<RequestRecord> first_record,
                              spool_->find_equal_request(key, submission.priority));
     if (first_record) {
@@ -182,13 +224,24 @@ void SpoolingService::record_exclusion(const Submission& submission, const Error
   });
 }
 
-void SpoolingService::notify_erasure(std::vector<RequestId> ids) {
-  loop_.post(lifetime_.bind_callback([this, ids = std::move(ids)] {
-    for (const RequestId& id : ids) {
-      notify_watchers(
-          std::array{EndedRequest{id, make_error(ErrorCode::kNotFound, "request {} is erased", id.to_hex())}});
-    }
-  }));
+void SpoolingService::notify_erasure() {
+  std::vector<RequestId> ids;
+  {
+    const std::lock_guard lock(watches_->mutex);
+    std::ranges::transform(watches_->callbacks, std::back_inserter(ids), [](const auto& entry) { return entry.first; });
+  }
+  run_in_background(
+      disk_executor_, 0, loop_, [spool = spool_, ids] { return list_missing_requests(spool->get_database(), ids); },
+      lifetime_.bind_callback([this](const Result<std::vector<RequestId>>& missing_ids) {
+        if (!missing_ids.is_ok()) {
+          erasure_number_ = 0;  // The next assignment retries.
+          return;
+        }
+        for (const RequestId& id : *missing_ids) {
+          notify_watchers(
+              std::array{EndedRequest{id, make_error(ErrorCode::kNotFound, "request {} is erased", id.to_hex())}});
+        }
+      }));
 }
 
 client::VersionResult SpoolingService::resolve_model(const std::string& name,
@@ -223,6 +276,9 @@ void SpoolingService::handle_assignment(const WorkAssignment& assignment) {
     telemetry_.record_outcome(record);
   }
   notify_watchers(assignment.ended_requests);
+  if (std::exchange(erasure_number_, assignment.erasure_number) != assignment.erasure_number) {
+    notify_erasure();
+  }
 }
 
 void SpoolingService::notify_watchers(std::span<const EndedRequest> requests) {

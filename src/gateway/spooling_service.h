@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "gateway/dispatcher.h"
+#include "gateway/receipt_clock.h"
 #include "gateway/request_service.h"
 #include "gateway/telemetry.h"
 #include "imaging/decoder_pool.h"
@@ -38,11 +39,18 @@ class SpoolingService final : public RequestService {
   ResourceQuota::Reservation reserve_decoder(const Claimant& claimant) override {
     return decoder_quota_.wait_for_reservation(claimant);
   }
-  SpoolPosition get_spool_position() const override { return spool_->get_database().get_position(); }
+  Result<std::set<std::string>> list_models_of_instance(const ResendIdentity& identity,
+                                                        std::span<const std::string> excluded_names) override {
+    return spool_->list_models_of_instance(Interface::kDicom, identity, excluded_names);
+  }
+  bool is_spool_reachable() const override;
+  Receipt create_receipt() override;
   ReportQueue& get_report_queue() override { return spool_->get_reports(); }
   AccessLog& get_access_log() override { return access_log_; }
+  void record_refusal(const Submission& submission, const Error& cause) override {
+    record_submission(submission, cause, {});
+  }
   void record_exclusion(const Submission& submission, const Error& cause) override;
-  void notify_erasure(std::vector<RequestId> ids) override;
 
   // The following are called on the event loop's thread.
   const Dispatcher& get_dispatcher() const { return dispatcher_; }
@@ -66,20 +74,30 @@ class SpoolingService final : public RequestService {
   Result<Acceptance> accept_input(const Submission& submission, Bytes contents, const InputFactory& create_input);
   Result<RingArray> decode_image(std::string_view file_contents, const model::Manifest& manifest,
                                  const Claimant& claimant, imaging::Preview* preview = nullptr);
+  // Whether or not the image is eligible, and also while the gateway drains.
+  Result<RingArray> decode_for_comparison(std::string_view file_contents, const model::Manifest& manifest,
+                                          const Claimant& claimant);
   ImageInspection inspect_image(std::string_view file_contents, const model::Manifest& manifest,
                                 const Claimant& claimant);
   Result<wire::RequestOrigin> create_origin(const Submission& submission, Bytes contents);
+  void record_submission(const Submission& submission, const Result<Acceptance>& acceptance, Duration duration);
   void notify_watchers(std::span<const EndedRequest> requests);
   void handle_assignment(const WorkAssignment& assignment);
+  // Ends the watches of the requests that any gateway has erased, with kNotFound.
+  void notify_erasure();
+  void poll_receipt_clock();
 
   const ServiceOptions options_;
   EventLoop& loop_;
+  Executor& disk_executor_;
   client::Client& client_;
   imaging::DecoderPool& decoders_;
   const std::shared_ptr<Spool> spool_;
   Telemetry& telemetry_;
   ResourceQuota decoder_quota_;
   AccessLog access_log_;
+  ReceiptClock receipt_clock_;
+  uint64_t erasure_number_ = 0;  // The last one for which the watched requests were read.
 
   std::atomic<bool> is_draining_ = false;
   std::atomic<bool> are_waits_cancelled_ = false;

@@ -38,6 +38,9 @@ struct HttpListenerOptions {
   std::function<void(int status)> on_response = [](int) {};
 };
 
+// A resumed session verifies no certificate, and so would outlast an expired one.
+void disable_session_resumption(SSL_CTX* context);
+
 // Null without TLS credentials.
 Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity::CredentialFiles>& credentials,
                                                     const std::filesystem::path& client_ca_certificate);

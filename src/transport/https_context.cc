@@ -5,6 +5,12 @@
 
 namespace twinfer::transport {
 
+void disable_session_resumption(SSL_CTX* context) {
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
+  SSL_CTX_set_num_tickets(context, 0);
+}
+
 Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity::CredentialFiles>& credentials,
                                                     const std::filesystem::path& client_ca_certificate) {
   if (!credentials) {
@@ -12,9 +18,6 @@ Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity
   }
   std::shared_ptr<SSL_CTX> owner = identity::adopt_pointer(SSL_CTX_new(TLS_server_method()), SSL_CTX_free);
   SSL_CTX* context = owner.get();
-  // With client certificates, a session can be resumed only within a named context.
-  constexpr std::array<unsigned char, 1> kSessionContext = {1};
-  TWINFER_CHECK(SSL_CTX_set_session_id_context(context, kSessionContext.data(), kSessionContext.size()) == 1);
   TWINFER_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION) == 1);
   SSL_CTX_set_options(context, SSL_OP_CLEANSE_PLAINTEXT);  // Asio frees a session's buffers between records.
   SSL_CTX_set_default_passwd_cb(context, identity::refuse_passphrase);
@@ -29,6 +32,7 @@ Result<std::shared_ptr<SSL_CTX>> load_https_context(const std::optional<identity
   if (!client_ca_certificate.empty()) {
     SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
     identity::trust_intermediate_authorities(context);
+    disable_session_resumption(context);
     if (SSL_CTX_load_verify_file(context, client_ca_certificate.c_str()) != 1) {
       return make_load_error("http.client_ca_certificate");
     }

@@ -45,6 +45,16 @@ std::optional<uint16_t> get_store_message_id(DcmDataset& command) {
   return message_id;
 }
 
+template <typename Element>
+std::vector<Element> copy_list(LST_HEAD* list) {
+  std::vector<Element> elements;
+  for (void* node = list == nullptr ? nullptr : LST_Position(&list, LST_Head(&list)); node != nullptr;
+       node = LST_Next(&list)) {
+    elements.push_back(*static_cast<Element*>(node));
+  }
+  return elements;
+}
+
 // Null without a comment.
 std::unique_ptr<DcmDataset> create_status_detail(const StoreOutcome& outcome) {
   if (outcome.comment.empty()) {
@@ -184,17 +194,18 @@ class Association {
   // is chosen, since it is usually that of its file.
   void negotiate_contexts() {
     T_ASC_Parameters* parameters = association_->params;
-    for (int index = 0; index < ASC_countPresentationContexts(parameters); ++index) {
-      T_ASC_PresentationContext proposal{};
-      ASC_getPresentationContext(parameters, index, &proposal);
-      const std::span syntaxes(proposal.proposedTransferSyntaxes, proposal.transferSyntaxCount);
-      const auto syntax = std::ranges::find_if(syntaxes, imaging::is_readable_transfer_syntax);
+    // ASC_getPresentationContext() fails for more than 50 transfer syntaxes.
+    for (const auto& proposal :
+         copy_list<DUL_PRESENTATIONCONTEXT>(parameters->DULparams.requestedPresentationContext)) {
+      const auto syntaxes = copy_list<DUL_TRANSFERSYNTAX>(proposal.proposedTransferSyntax);
+      const auto syntax =
+          std::ranges::find_if(syntaxes, imaging::is_readable_transfer_syntax, &DUL_TRANSFERSYNTAX::transferSyntax);
       if (!is_served_class(proposal.abstractSyntax)) {
         ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_ABSTRACTSYNTAXNOTSUPPORTED);
       } else if (syntax == syntaxes.end()) {
         ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_TRANSFERSYNTAXESNOTSUPPORTED);
       } else {
-        ASC_acceptPresentationContext(parameters, proposal.presentationContextID, *syntax);
+        ASC_acceptPresentationContext(parameters, proposal.presentationContextID, syntax->transferSyntax);
       }
     }
   }
@@ -229,6 +240,8 @@ class Association {
     if (claimant.priority == Priority::kLive && request.Priority == DIMSE_PRIORITY_HIGH) {
       claimant.priority = Priority::kUrgent;
     }
+    Receipt receipt = context_.intake.create_receipt();
+    receipt.is_abandoned = [this] { return connection_.layer.has_peer_closed(); };
     InstanceBuffer buffer(context_.memory_quota, claimant);
     InstanceStream stream(buffer);
     const std::string header = format_file_header(presentation.acceptedTransferSyntax);
@@ -240,9 +253,8 @@ class Association {
       return condition.bad() ? condition : DIMSE_NOVALIDPRESENTATIONCONTEXTID;
     }
     const Result<std::string_view> contents = buffer.get_contents();
-    const auto is_abandoned = [this] { return connection_.layer.has_peer_closed(); };
     const StoreOutcome outcome = contents.is_ok()
-                                     ? context_.intake.store_instance(*contents, claimant, caller_, is_abandoned)
+                                     ? context_.intake.store_instance(*contents, claimant, caller_, receipt)
                                      : context_.intake.refuse_unidentified_instance(contents.get_error(), caller_);
     T_DIMSE_C_StoreRSP response{};
     response.DimseStatus = static_cast<uint16_t>(outcome.status);

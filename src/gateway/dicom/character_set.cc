@@ -4,11 +4,9 @@
 #include <absl/strings/str_split.h>
 #include <dcmtk/ofstd/ofchrenc.h>
 
-#include <map>
 #include <optional>
-#include <set>
 
-#include "imaging/dicom/dataset.h"
+#include "imaging/dicom/attribute_fields.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -21,18 +19,44 @@ struct Designations {
   std::string upper_set;
 };
 
-// Rewrites one run of characters of one set for iconv. Returns the name of its encoding, or null.
-const char* prepare_run(const std::string& set, std::string& run) {
-  static const std::map<std::string, const char*> kEncodings = {{"(B", "ASCII"},         {"(J", "ASCII"},
-                                                                {"$B", "ISO-2022-JP-2"}, {"$(D", "ISO-2022-JP-2"},
-                                                                {")I", "SHIFT_JIS"},     {"-A", "ISO-8859-1"}};
-  if (set.starts_with('$')) {
-    run = kEscape + set + run;
-  }
-  return kEncodings.contains(set) ? kEncodings.at(set) : nullptr;
+struct GraphicSet {
+  std::string_view registration;  // The number in the defined terms "ISO_IR 100" and "ISO 2022 IR 100".
+  std::string_view designation;   // The escape sequence, without its first byte.
+  const char* encoding;           // For iconv.
+};
+
+// PS3.3 C.12.1.1.2.
+constexpr GraphicSet kGraphicSets[] = {{"6", "(B", "ASCII"},          {"14", "(J", "ASCII"},
+                                       {"87", "$B", "ISO-2022-JP-2"}, {"159", "$(D", "ISO-2022-JP-2"},
+                                       {"13", ")I", "SHIFT_JIS"},     {"100", "-A", "ISO-8859-1"},
+                                       {"101", "-B", "ISO-8859-2"},   {"109", "-C", "ISO-8859-3"},
+                                       {"110", "-D", "ISO-8859-4"},   {"144", "-L", "ISO-8859-5"},
+                                       {"127", "-G", "ISO-8859-6"},   {"126", "-F", "ISO-8859-7"},
+                                       {"138", "-H", "ISO-8859-8"},   {"148", "-M", "ISO-8859-9"},
+                                       {"203", "-b", "ISO-8859-15"},  {"166", "-T", "TIS-620"},
+                                       {"149", "$)C", "EUC-KR"},      {"58", "$)A", "GB2312"}};
+
+bool is_upper_set(std::string_view designation) { return designation.find_first_of(")-") != std::string_view::npos; }
+
+std::optional<std::string> decode_text(const std::string& text, const char* encoding) {
+  OFCharacterEncoding converter;
+  OFString decoded;
+  const bool is_valid =
+      converter.selectEncoding(encoding, "UTF-8").good() && converter.convertString(text, decoded).good();
+  return is_valid ? std::optional(decoded) : std::nullopt;
 }
 
-std::optional<std::string> decode_japanese_value(const std::string& value, Designations sets) {
+// `run` has characters of one set.
+std::optional<std::string> decode_run(const std::string& designation, const std::string& run) {
+  const GraphicSet* set = std::ranges::find(kGraphicSets, designation, &GraphicSet::designation);
+  if (set == std::end(kGraphicSets)) {
+    return std::nullopt;
+  }
+  const bool needs_escape = designation.starts_with('$') && !is_upper_set(designation);
+  return decode_text(needs_escape ? kEscape + designation + run : run, set->encoding);
+}
+
+std::optional<std::string> decode_iso_2022_value(const std::string& value, Designations sets) {
   std::string decoded;
   for (auto begin = value.begin(); begin != value.end();) {
     if (*begin == kEscape) {
@@ -41,38 +65,41 @@ std::optional<std::string> decode_japanese_value(const std::string& value, Desig
         return std::nullopt;
       }
       const std::string set(std::exchange(begin, final_byte + 1), final_byte + 1);
-      (set.find_first_of(")-") == std::string::npos ? sets.lower_set : sets.upper_set) = set;
+      (is_upper_set(set) ? sets.upper_set : sets.lower_set) = set;
       continue;
     }
     const bool is_upper = !absl::ascii_isascii(*begin);
     const auto end = std::find_if(begin, value.end(),
                                   [&](char byte) { return byte == kEscape || absl::ascii_isascii(byte) == is_upper; });
-    std::string run(std::exchange(begin, end), end);
-    const char* encoding = prepare_run(is_upper ? sets.upper_set : sets.lower_set, run);
-    OFCharacterEncoding converter;
-    OFString text;
-    if (encoding == nullptr || converter.selectEncoding(encoding, "UTF-8").bad() ||
-        converter.convertString(run, text).bad()) {
+    const auto text = decode_run(is_upper ? sets.upper_set : sets.lower_set, {std::exchange(begin, end), end});
+    if (!text) {
       return std::nullopt;
     }
-    decoded += text;
+    decoded += *text;
   }
   return decoded;
 }
 
-// DCMTK lacks the Japanese code extensions when it is built with the C library's iconv, as in Debian.
-bool convert_japanese_to_utf8(DcmDataset& dataset) {
+// DCMTK lacks Latin-9, and code extensions with only one term. With the C library's iconv, as in Debian, it also lacks
+// the Japanese ones.
+bool convert_iso_2022_to_utf8(DcmDataset& dataset) {
   const std::vector<std::string> terms = absl::StrSplit(imaging::get_string(dataset, DCM_SpecificCharacterSet), '\\');
-  const std::set<std::string> kJapaneseTerms = {"ISO 2022 IR 13", "ISO 2022 IR 87", "ISO 2022 IR 159"};
-  if (std::ranges::none_of(terms, [&](const std::string& term) { return kJapaneseTerms.contains(term); })) {
+  Designations initial_sets;
+  bool has_known_term = false;
+  for (const GraphicSet& set : kGraphicSets) {
+    const auto term = std::ranges::find_if(
+        terms, [&](const std::string& text) { return text.ends_with(fmt::format("IR {}", set.registration)); });
+    has_known_term |= term != terms.end();
+    if (term == terms.begin() && is_upper_set(set.designation)) {
+      initial_sets.upper_set = set.designation;
+    }
+  }
+  if (!has_known_term) {
     return false;
   }
-  const Designations initial_sets = {.upper_set = terms[0].ends_with("IR 13")    ? ")I"
-                                                  : terms[0].ends_with("IR 100") ? "-A"
-                                                                                 : ""};
   for (DcmObject* element = nullptr; (element = dataset.nextInContainer(element)) != nullptr;) {
     if (element->isLeaf() && element->isAffectedBySpecificCharacterSet()) {
-      const auto text = decode_japanese_value(imaging::get_string(dataset, element->getTag()), initial_sets);
+      const auto text = decode_iso_2022_value(imaging::get_verbatim_string(dataset, element->getTag()), initial_sets);
       if (!text || static_cast<DcmElement*>(element)->putOFStringArray(*text).bad()) {
         return false;
       }
@@ -87,8 +114,12 @@ bool convert_with_dcmtk(DcmDataset& dataset) { return dataset.convertToUTF8().go
 
 bool is_ascii(std::string_view text) { return std::ranges::all_of(text, absl::ascii_isascii); }
 
+std::string decode_utf8_or_latin1(const std::string& text) {
+  return is_ascii(text) || decode_text(text, "UTF-8") ? text : decode_text(text, "ISO-8859-1").value_or(text);
+}
+
 bool convert_to_utf8(DcmDataset& dataset) {
-  for (const auto convert_dataset : {convert_japanese_to_utf8, convert_with_dcmtk}) {
+  for (const auto convert_dataset : {convert_with_dcmtk, convert_iso_2022_to_utf8}) {
     if (DcmDataset converted(dataset); convert_dataset(converted)) {
       dataset = converted;
       return true;

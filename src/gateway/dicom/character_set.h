@@ -8,6 +8,9 @@ namespace twinfer::gateway {
 
 bool is_ascii(std::string_view text);
 
+// For text without a declared encoding, such as an HTTP header. Returns UTF-8.
+std::string decode_utf8_or_latin1(const std::string& text);
+
 // Returns false, and leaves `dataset` unchanged, if its character set is unknown or a value is not valid in it.
 // Only top-level values may be outside ASCII.
 bool convert_to_utf8(DcmDataset& dataset);

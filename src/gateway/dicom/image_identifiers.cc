@@ -4,6 +4,7 @@
 
 #include "gateway/dicom/character_set.h"
 #include "imaging/dicom/attribute_fields.h"
+#include "model/digest.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -15,6 +16,7 @@ constexpr size_t kMaxIdentifierBytes = 256;
 imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes attributes) {
   for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
     std::string& value = attributes.*field.member;
+    value.erase(0, value.find_first_not_of(' '));
     if (std::ranges::all_of(value, absl::ascii_isprint)) {
       continue;
     }
@@ -28,7 +30,7 @@ imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes att
 }
 
 std::string normalize_identifier(const std::string& value) {
-  return std::string(absl::StripAsciiWhitespace(value).substr(0, kMaxIdentifierBytes));
+  return std::string(absl::StripAsciiWhitespace(decode_utf8_or_latin1(value)).substr(0, kMaxIdentifierBytes));
 }
 
 wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& attributes) {
@@ -39,6 +41,12 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_study_instance_uid(normalize_identifier(text.study_instance_uid));
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
+  // Some archives keep an ID with leading spaces apart from the one without.
+  if (identifiers.patient_id().empty() || attributes.patient_id.starts_with(' ')) {
+    const std::string patient = fmt::format("{}\\{}", text.patient_name, text.patient_birth_date);
+    identifiers.set_patient_digest(
+        std::string(model::view_as_text(model::compute_digest({model::view_as_bytes(patient)}))));
+  }
   return identifiers;
 }
 

@@ -1,5 +1,6 @@
 #include "gateway/dicom/instance_header.h"
 
+#include <absl/strings/ascii.h>
 #include <dcmtk/dcmdata/dcvrtm.h>
 #include <dcmtk/dcmsr/codes/dcm.h>
 #include <fmt/chrono.h>
@@ -14,10 +15,13 @@ namespace {
 
 using imaging::DicomAttributes;
 
-// Starts every delivery context except those of release 0.1.0.
-constexpr std::string_view kContextPrefix = "2:";
+constexpr size_t kMaxUidLength = 64;
 
-// What the report's UIDs depend on. A report that release 0.1.0 may already have sent keeps its UIDs.
+// Starts a delivery context. Those of release 0.2.0 have the second prefix, and those of 0.1.0 none.
+constexpr std::string_view kContextPrefix = "3:";
+constexpr std::string_view kFormerContextPrefix = "2:";
+
+// What the UIDs depend on for a report of release 0.1.0 or 0.2.0, which may already have been sent.
 std::string get_report_identity(const RequestRecord& record, const DicomAttributes& source, bool covers_attributes) {
   const std::string outcome = record.state == RequestState::kSucceeded && record.superseded_ids.empty()
                                   ? fmt::format("{}", fmt::join(record.logits_fixed_point, ","))
@@ -44,21 +48,50 @@ std::tm convert_to_study_time(WallTime time, DcmItem& dataset) {
   return fmt::localtime(seconds);
 }
 
+Status copy_study_attributes(const DicomAttributes& source, DcmItem& dataset) {
+  for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
+    // An empty character set is invalid. The other attributes may or must be present when empty.
+    if (field.is_shared_by_study && (field.tag != DCM_SpecificCharacterSet || !source.character_set.empty())) {
+      TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{field.tag, source.*field.member}}));
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+// Anonymizers write UIDs with letters, which a PACS accepts. DCMTK would write a value with a leading "=" as the UID of
+// that name.
+Status check_uids(const DicomAttributes& attributes) {
+  const auto is_allowed = [](char character) { return absl::ascii_isgraph(character) && character != '\\'; };
+  for (const auto& [tag, uid] : {std::pair(DCM_SOPClassUID, attributes.sop_class_uid),
+                                 {DCM_SOPInstanceUID, attributes.sop_instance_uid},
+                                 {DCM_SeriesInstanceUID, attributes.series_instance_uid},
+                                 {DCM_StudyInstanceUID, attributes.study_instance_uid}}) {
+    if (uid.empty() || uid.size() > kMaxUidLength || uid.starts_with('=') || !std::ranges::all_of(uid, is_allowed)) {
+      return imaging::make_attribute_error(tag, uid.empty() ? "is missing" : "is invalid");
+    }
+  }
+  return {};
+}
 
 std::string encode_delivery_context(const DicomAttributes& source) {
   return std::string(kContextPrefix) + imaging::serialize_dicom_attributes(source);
 }
 
 Result<DicomAttributes> decode_delivery_context(std::string_view delivery_context) {
-  delivery_context.remove_prefix(delivery_context.starts_with(kContextPrefix) ? kContextPrefix.size() : 0);
+  const bool has_prefix =
+      delivery_context.starts_with(kContextPrefix) || delivery_context.starts_with(kFormerContextPrefix);
+  delivery_context.remove_prefix(has_prefix ? kContextPrefix.size() : 0);
   return imaging::parse_dicom_attributes(delivery_context);
 }
 
 Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_view delivery_context) {
-  const bool has_prefix = delivery_context.starts_with(kContextPrefix);
   TWINFER_ASSIGN_OR_RETURN(DicomAttributes source, decode_delivery_context(delivery_context));
-  std::string identity = get_report_identity(record, source, /*covers_attributes=*/has_prefix);
+  TWINFER_RETURN_IF_ERROR(check_uids(source));
+  std::string identity = delivery_context.starts_with(kContextPrefix)
+                             ? record.id.to_hex()
+                             : get_report_identity(record, source, delivery_context.starts_with(kFormerContextPrefix));
   return ReportSubject{std::move(source), std::move(identity)};
 }
 
@@ -73,35 +106,29 @@ std::string derive_uid(std::string_view purpose, const std::string& identity) {
   return fmt::format("2.25.{}", uuid);
 }
 
-void put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values) {
+Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values) {
   for (const auto& [tag, value] : values) {
-    TWINFER_CHECK(item.putAndInsertOFStringArray(tag, value).good());
-  }
-}
-
-void copy_study_attributes(const DicomAttributes& source, DcmItem& dataset) {
-  for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
-    // An empty character set is invalid. The other attributes may or must be present when empty.
-    if (field.is_shared_by_study && (field.tag != DCM_SpecificCharacterSet || !source.character_set.empty())) {
-      put_strings(dataset, {{field.tag, source.*field.member}});
+    if (item.putAndInsertOFStringArray(tag, value).bad()) {
+      return imaging::make_attribute_error(tag, "cannot be written");
     }
   }
+  return {};
 }
 
-void write_instance_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
-  copy_study_attributes(source, dataset);
+Status write_instance_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
+  TWINFER_RETURN_IF_ERROR(copy_study_attributes(source, dataset));
   const std::tm end_time = convert_to_study_time(record.end_time, dataset);
-  put_strings(dataset, {{DCM_InstanceNumber, "1"},
-                        {DCM_Manufacturer, "twinfer"},
-                        {DCM_SoftwareVersions, TWINFER_VERSION},
-                        {DCM_ContentDate, fmt::format("{:%Y%m%d}", end_time)},
-                        {DCM_ContentTime, fmt::format("{:%H%M%S}", end_time)}});
+  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_InstanceNumber, "1"},
+                                                {DCM_Manufacturer, "twinfer"},
+                                                {DCM_SoftwareVersions, TWINFER_VERSION},
+                                                {DCM_ContentDate, fmt::format("{:%Y%m%d}", end_time)},
+                                                {DCM_ContentTime, fmt::format("{:%H%M%S}", end_time)}}));
   DcmItem* equipment = nullptr;
   TWINFER_CHECK(dataset.findOrCreateSequenceItem(DCM_ContributingEquipmentSequence, equipment).good());
-  put_strings(*equipment, {{DCM_Manufacturer, "twinfer"},
-                           {DCM_ManufacturerModelName, record.version->manifest.name},
-                           {DCM_SoftwareVersions, record.version->id.to_hex()}});
   DSRCodedEntryValue(CODE_DCM_ProcessingEquipment).writeSequence(*equipment, DCM_PurposeOfReferenceCodeSequence);
+  return put_strings(*equipment, {{DCM_Manufacturer, "twinfer"},
+                                  {DCM_ManufacturerModelName, record.version->manifest.name},
+                                  {DCM_SoftwareVersions, record.version->id.to_hex()}});
 }
 
 }  // namespace twinfer::gateway

@@ -8,6 +8,9 @@
 
 namespace twinfer::gateway {
 
+// A report needs these UIDs to find its study.
+Status check_uids(const imaging::DicomAttributes& attributes);
+
 // What the spool keeps of an image's attributes until its report is delivered.
 std::string encode_delivery_context(const imaging::DicomAttributes& source);
 Result<imaging::DicomAttributes> decode_delivery_context(std::string_view delivery_context);
@@ -22,12 +25,9 @@ Result<ReportSubject> parse_subject(const RequestRecord& record, std::string_vie
 // The form 2.25.<UUID>, with a version 8 UUID from a digest.
 std::string derive_uid(std::string_view purpose, const std::string& identity);
 
-void put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values);
+Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values);
 
-// The patient's and the study's attributes, in the source's character set.
-void copy_study_attributes(const imaging::DicomAttributes& source, DcmItem& dataset);
-
-// Those, the content's time, and the equipment.
-void write_instance_header(const RequestRecord& record, const imaging::DicomAttributes& source, DcmItem& dataset);
+// The patient's and the study's attributes in the source's character set, the content's time, and the equipment.
+Status write_instance_header(const RequestRecord& record, const imaging::DicomAttributes& source, DcmItem& dataset);
 
 }  // namespace twinfer::gateway

@@ -1,6 +1,5 @@
 #include "gateway/dicom/intake.h"
 
-#include <absl/strings/ascii.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/dicom/image_identifiers.h"
@@ -8,28 +7,11 @@
 #include "gateway/dicom/resend_identity.h"
 #include "gateway/dicom/secondary_capture.h"
 #include "gateway/telemetry.h"
-#include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
 namespace {
 
 using imaging::DicomAttributes;
-
-constexpr size_t kMaxUidLength = 64;
-
-// A report needs these to find its study. Anonymizers write UIDs with letters, which a PACS accepts.
-Status check_uids(const DicomAttributes& attributes) {
-  const auto is_allowed = [](char character) { return absl::ascii_isgraph(character) && character != '\\'; };
-  for (const auto& [tag, uid] : {std::pair(DCM_SOPClassUID, attributes.sop_class_uid),
-                                 {DCM_SOPInstanceUID, attributes.sop_instance_uid},
-                                 {DCM_SeriesInstanceUID, attributes.series_instance_uid},
-                                 {DCM_StudyInstanceUID, attributes.study_instance_uid}}) {
-    if (uid.empty() || uid.size() > kMaxUidLength || !std::ranges::all_of(uid, is_allowed)) {
-      return imaging::make_attribute_error(tag, uid.empty() ? "is missing" : "is invalid");
-    }
-  }
-  return {};
-}
 
 // The sender gets the highest-ranking status among the models: it must repeat an image that any model could not take
 // for now, and the others then recognise the resend.
@@ -37,6 +19,18 @@ ptrdiff_t get_rank(const StoreOutcome& outcome) {
   constexpr std::array kOrder = {StoreStatus::kFiltered, StoreStatus::kUnreadable, StoreStatus::kAccepted,
                                  StoreStatus::kOutOfResources};
   return std::ranges::find(kOrder, outcome.status) - kOrder.begin();
+}
+
+// A PACS may forward the gateway's own results, also for a model that accepts every image.
+Status check_is_not_result(const DicomAttributes& attributes) {
+  using enum imaging::IneligibilityCause;
+  if (is_overlay(attributes)) {
+    return imaging::make_ineligibility_error(kNotAnatomy, "the image is a gateway's overlay");
+  }
+  if (attributes.sop_class_uid.starts_with("1.2.840.10008.5.1.4.1.1.88.")) {
+    return imaging::make_ineligibility_error(kNotAnatomy, "the instance is a structured report");
+  }
+  return {};
 }
 
 }  // namespace
@@ -49,8 +43,7 @@ DicomIntake::DicomIntake(const DicomConfig& config, RequestService& service, ima
       instances_(metrics, "twinfer_gateway_dicom_instances_total", "Instances received by C-STORE or STOW-RS") {}
 
 StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
-                                         std::function<bool()> is_abandoned, std::string_view study_instance_uid) {
-  const Receipt receipt = {service_.get_spool_position(), std::move(is_abandoned)};
+                                         const Receipt& receipt, std::string_view study_instance_uid) {
   const Result<DicomAttributes> attributes = [&] {
     const ResourceQuota::Reservation decoder = service_.reserve_decoder(claimant);
     return decoders_.read_dicom_attributes(file_contents);
@@ -58,33 +51,39 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   if (!attributes.is_ok()) {
     return refuse_unidentified_instance(attributes.get_error(), caller);
   }
+  Submission submission = create_submission(*attributes, claimant, caller, receipt);
   StoreOutcome outcome;
+  Status correction_status;
   if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
     instances_.count_outcome("wrong_study");
     outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
     record_refusal({ErrorCode::kInvalidArgument, outcome.comment}, caller);
-  } else if (is_overlay(*attributes)) {  // A model that accepts every image would otherwise cause an endless loop.
-    outcome = refuse_instance(record_refusal(
-        imaging::make_ineligibility_error(imaging::IneligibilityCause::kNotAnatomy, "the image is a gateway's overlay"),
-        caller));
+    correction_status = correct_other_models(submission, file_contents, {});
+  } else if (const Status status = check_is_not_result(*attributes); !status.is_ok()) {
+    outcome = refuse_instance(record_refusal(status.get_error(), caller));
   } else {
     std::vector<StoreOutcome> outcomes(config_.model_names.size());
     std::ranges::transform(config_.model_names, outcomes.begin(), [&](const std::string& model_name) {
-      return submit_instance(model_name, *attributes, file_contents, claimant, caller, receipt);
+      submission.model_name = model_name;
+      return submit_instance(submission, *attributes, file_contents);
     });
     outcome = std::ranges::max(outcomes, {}, get_rank);
+    if (outcome.status != StoreStatus::kOutOfResources || service_.is_spool_reachable()) {
+      correction_status = correct_other_models(submission, file_contents, config_.model_names);
+    }
+  }
+  if (!correction_status.is_ok()) {
+    outcome = refuse_instance(correction_status.get_error());
   }
   outcome.sop_class_uid = attributes->sop_class_uid;
   outcome.sop_instance_uid = attributes->sop_instance_uid;
   return outcome;
 }
 
-StoreOutcome DicomIntake::submit_instance(const std::string& model_name, const DicomAttributes& attributes,
-                                          std::string_view file_contents, const Claimant& claimant,
-                                          const Caller& caller, const Receipt& receipt) {
+Submission DicomIntake::create_submission(const DicomAttributes& attributes, const Claimant& claimant,
+                                          const Caller& caller, const Receipt& receipt) const {
   const bool is_urgent_order = claimant.priority == Priority::kLive && attributes.requested_priority == "STAT";
-  const Submission submission = {
-      .model_name = model_name,
+  return {
       .priority = is_urgent_order ? Priority::kUrgent : claimant.priority,
       .interface = Interface::kDicom,
       .sender = claimant.sender,
@@ -94,13 +93,30 @@ StoreOutcome DicomIntake::submit_instance(const std::string& model_name, const D
       .overlay_policy = config_.report_destination ? config_.report_destination->overlay_policy : OverlayPolicy::kNever,
       .caller = caller,
       .identifiers = get_image_identifiers(attributes)};
+}
+
+Status DicomIntake::correct_other_models(Submission submission, std::string_view file_contents,
+                                         std::span<const std::string> submitted_names) {
+  if (submission.identity.instance.empty()) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto names, service_.list_models_of_instance(submission.identity, submitted_names));
+  for (const std::string& name : names) {
+    submission.model_name = name;
+    TWINFER_RETURN_IF_ERROR(service_.apply_refused_image(submission, file_contents));
+  }
+  return {};
+}
+
+StoreOutcome DicomIntake::submit_instance(const Submission& submission, const DicomAttributes& attributes,
+                                          std::string_view file_contents) {
   const Status uid_status = check_uids(attributes);
   const Result<Acceptance> acceptance = uid_status.is_ok() ? service_.submit_image(submission, file_contents)
-                                                           : record_refusal(uid_status.get_error(), caller);
+                                                           : record_refusal(uid_status.get_error(), submission.caller);
   if (!acceptance.is_ok()) {
     // The sender repeats the image after kUnavailable, and a second wait for the database could exceed its timeout.
-    const bool can_correct =
-        !attributes.sop_instance_uid.empty() && acceptance.get_error().code != ErrorCode::kUnavailable;
+    const bool can_correct = !attributes.sop_instance_uid.empty() &&
+                             (acceptance.get_error().code != ErrorCode::kUnavailable || service_.is_spool_reachable());
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
     service_.record_exclusion(submission, acceptance.get_error());
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());

@@ -33,21 +33,28 @@ class DicomIntake {
               prometheus::Registry& metrics);
 
   // Blocks until each model's request is durable or refused. If `study_instance_uid` is not empty, the file must be in
-  // that study. See Receipt for `is_abandoned`.
+  // that study.
   StoreOutcome store_instance(std::string_view file_contents, const Claimant& claimant, const Caller& caller,
-                              std::function<bool()> is_abandoned, std::string_view study_instance_uid = {});
+                              const Receipt& receipt, std::string_view study_instance_uid = {});
   // For an instance whose attributes are unknown.
   StoreOutcome refuse_unidentified_instance(const Error& error, const Caller& caller);
   const AccessLog& get_access_log() const { return service_.get_access_log(); }
+  Receipt create_receipt() { return service_.create_receipt(); }
 
  private:
   // Counts and logs a refusal.
   StoreOutcome refuse_instance(const Error& error);
   // For an instance that is not submitted to the service.
   Error record_refusal(const Error& error, const Caller& caller) const;
-  StoreOutcome submit_instance(const std::string& model_name, const imaging::DicomAttributes& attributes,
-                               std::string_view file_contents, const Claimant& claimant, const Caller& caller,
-                               const Receipt& receipt);
+  // Without a model's name.
+  Submission create_submission(const imaging::DicomAttributes& attributes, const Claimant& claimant,
+                               const Caller& caller, const Receipt& receipt) const;
+  StoreOutcome submit_instance(const Submission& submission, const imaging::DicomAttributes& attributes,
+                               std::string_view file_contents);
+  // Withdraws or holds the instance's reports of every model but `submitted_names`, such as one that has left
+  // dicom.models or that only another gateway uses.
+  Status correct_other_models(Submission submission, std::string_view file_contents,
+                              std::span<const std::string> submitted_names);
 
   const DicomConfig& config_;
   RequestService& service_;

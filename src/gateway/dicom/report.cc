@@ -181,7 +181,9 @@ OFCondition write_references(const DcmTagKey& sequence, const std::string& sop_c
                              const std::vector<std::string>& references, DcmItem& dataset) {
   DSRSOPInstanceReferenceList list(sequence);
   for (const std::string& reference : references) {
-    if (const std::vector<std::string> uids = absl::StrSplit(reference, '\\'); uids.size() == 3) {
+    // Release 0.2.0 stored the reference of a report that it then could not build: see check_uids().
+    if (const std::vector<std::string> uids = absl::StrSplit(reference, '\\');
+        uids.size() == 3 && !reference.starts_with('=')) {
       if (const OFCondition condition = list.addItem(uids[0], uids[1], sop_class_uid, uids[2], /*check=*/OFFalse);
           condition.bad()) {
         return condition;
@@ -210,16 +212,17 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
   TWINFER_ASSIGN_OR_RETURN(const ReportSubject subject, parse_subject(record, delivery_context));
   const DicomAttributes& source = subject.source;
   auto dataset = std::make_unique<DcmDataset>();
-  write_instance_header(record, source, *dataset);
+  TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const bool has_scores = describe_missing_scores(record).empty();
-  put_strings(*dataset, {{DCM_SOPClassUID, UID_EnhancedSRStorage},
-                         {DCM_SOPInstanceUID, derive_uid("instance", subject.identity)},
-                         {DCM_SeriesInstanceUID, derive_uid("series", subject.identity)},
-                         {DCM_Modality, "SR"},
-                         {DCM_SeriesNumber, "9001"},
-                         {DCM_SeriesDescription, has_scores ? "Model scores" : "Model failure: no scores"},
-                         {DCM_CompletionFlag, "COMPLETE"},
-                         {DCM_VerificationFlag, "UNVERIFIED"}});
+  TWINFER_RETURN_IF_ERROR(
+      put_strings(*dataset, {{DCM_SOPClassUID, UID_EnhancedSRStorage},
+                             {DCM_SOPInstanceUID, derive_uid("instance", subject.identity)},
+                             {DCM_SeriesInstanceUID, derive_uid("series", subject.identity)},
+                             {DCM_Modality, "SR"},
+                             {DCM_SeriesNumber, "9001"},
+                             {DCM_SeriesDescription, has_scores ? "Model scores" : "Model failure: no scores"},
+                             {DCM_CompletionFlag, "COMPLETE"},
+                             {DCM_VerificationFlag, "UNVERIFIED"}}));
   dataset->insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);
   dataset->insertEmptyElement(DCM_PerformedProcedureCodeSequence);
   const std::string evidence =

@@ -8,8 +8,7 @@
 namespace twinfer::gateway {
 
 // An Enhanced SR (TID 1500) in the image's study, with the result or the failure. Equal arguments give an equal one.
-// The UIDs of a success that supersedes no request depend only on the copied attributes, the model version and the
-// logits, so a PACS also recognises a copy from another spool, or from after the result has expired.
+// The UIDs depend only on the request id, so they reveal no result, and no two requests share one.
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,
                                                  const std::vector<std::string>& predecessor_references);
 // That report's UIDs, for a report that supersedes it. Empty if the report cannot be built.

@@ -41,6 +41,7 @@ void log_queue_error(const Status& status) {
 ReportSender::ReportSender(const DicomConfig& config, const std::shared_ptr<DcmTLSTransportLayer>& tls_layer,
                            ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
+      sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
       queue_(queue),
       access_log_(access_log),
       pacs_{"dicom", config.report_destination->ae_title, config.report_destination->address.host},
@@ -187,7 +188,11 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
   Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
-  if (status.is_ok() && !report.preview.empty()) {  // Second, so that its failure withholds no scores.
+  if (status.is_ok()) {
+    access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
+  }
+  if (status.is_ok() && sends_overlays_ &&
+      !report.preview.empty()) {  // Second, so that its failure withholds no scores.
     status = deliver_overlay(association, report, timeout);
   }
   if (!status.is_ok() && stop_source_.stop_requested()) {
@@ -195,7 +200,6 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   }
   attempts_.count_outcome(status.is_ok() ? "delivered" : "failed");
   if (status.is_ok()) {
-    access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
     report_seconds_.Add({{"priority", get_name(report.record.priority)}}, get_bucket_boundaries_s())
         .Observe(to_seconds(get_wall_time() - report.record.acceptance_time));
     return queue_.mark_delivered(report);
@@ -214,6 +218,10 @@ Status ReportSender::deliver_overlay(PacsAssociation& association, const LeasedR
     return {};
   }
   const auto dataset = build_secondary_capture(report.record, report.delivery_context, report.preview);
+  TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
+  if (!is_current) {
+    return Error{ErrorCode::kUnavailable, "the report was withdrawn, held or taken over before its overlay"};
+  }
   const Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
   overlays_.count_outcome(status.is_ok() ? "delivered" : "failed");
   return status.is_ok() ? status : add_context(status.get_error(), "the overlay");

@@ -52,6 +52,7 @@ class ReportSender {
   void sleep_until_stopped(Duration timeout);
 
   const size_t max_association_count_;
+  const bool sends_overlays_;
   ReportQueue& queue_;
   const AccessLog& access_log_;
   const Caller pacs_;

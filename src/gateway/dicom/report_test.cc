@@ -3,7 +3,9 @@
 #include <dcmtk/dcmsr/dsrdoc.h>
 #include <gmock/gmock.h>
 
-#include "imaging/dicom/dataset.h"
+#include "gateway/dicom/secondary_capture.h"
+#include "imaging/dicom/attribute_fields.h"
+#include "imaging/overlay/preview.h"
 #include "model/testing/test_models.h"
 
 namespace twinfer::gateway {
@@ -23,7 +25,10 @@ class ReportTest : public ::testing::Test {
     record_.logits_fixed_point.resize(version_->manifest.labels.size());
   }
 
-  std::unique_ptr<DcmDataset> create_report() { return *build_report(record_, encode_delivery_context(source_), {}); }
+  std::unique_ptr<DcmDataset> create_report() {
+    return *build_report(record_, encode_delivery_context(source_).replace(0, context_prefix_.size(), context_prefix_),
+                         {});
+  }
   std::string get_report_value(const DcmTagKey& tag) { return get_string(*create_report(), tag); }
 
   std::string print_report() {
@@ -34,6 +39,7 @@ class ReportTest : public ::testing::Test {
     return text.str();
   }
 
+  std::string context_prefix_;  // Empty: the current one.
   std::shared_ptr<model::ModelVersion> version_ = std::make_shared<model::ModelVersion>();
   RequestRecord record_ = {.version = version_, .state = RequestState::kSucceeded};
   imaging::DicomAttributes source_ = {.sop_class_uid = "1.2.840.10008.5.1.4.1.1.1",
@@ -44,7 +50,16 @@ class ReportTest : public ::testing::Test {
                                       .patient_name = "Zo\xeb"};
 };
 
-TEST_F(ReportTest, UidChangesWithTheResultButNotWithTheRequest) {
+TEST_F(ReportTest, UidChangesWithTheRequestButNotWithTheResult) {
+  const std::string uid = get_report_value(DCM_SOPInstanceUID);
+  ++record_.logits_fixed_point[0];
+  EXPECT_EQ(get_report_value(DCM_SOPInstanceUID), uid);
+  ++record_.id.bytes[0];
+  EXPECT_NE(get_report_value(DCM_SOPInstanceUID), uid);
+}
+
+TEST_F(ReportTest, UidOfAContextFromTheSecondReleaseChangesWithTheResultButNotWithTheRequest) {
+  context_prefix_ = "2:";
   std::set<std::string> uids = {get_report_value(DCM_SOPInstanceUID)};
   const auto is_uid_new = [&] { return uids.insert(get_report_value(DCM_SOPInstanceUID)).second; };
   ++record_.id.bytes[0];
@@ -98,12 +113,66 @@ TEST_F(ReportTest, ConvertsNamesWithCodeExtensions) {
            {"\\ISO 2022 IR 87", "\x1b$BK\\ED\x1b(B", "本田"},
            {"ISO 2022 IR 100\\ISO 2022 IR 87", "Zo\xeb=\x1b$B;3\x1b(B", "Zoë=山"},
            {"\\ISO 2022 IR 149", "Hong=\x1b$)C\xfb\xf3", "Hong=洪"},
+           {"ISO 2022 IR 149", "Hong=\x1b$)C\xfb\xf3", "Hong=洪"},
+           {"ISO_IR 149", "Hong=\xfb\xf3", "Hong=洪"},
+           {"ISO_IR 203", "\xa6imon", "Šimon"},
+           {"ISO 2022 IR 100", "Zo\xeb", "Zoë"},
+           {"ISO 2022 IR 144", "\xcf\xdd", "Ян"},
            {"GB18030", "Wang=\xcd\xf5", "Wang=王"}}) {
     source_.character_set = character_set;
     source_.patient_name = name;
     EXPECT_EQ(get_report_value(DCM_PatientName), expected);
     EXPECT_EQ(get_report_value(DCM_SpecificCharacterSet), "ISO_IR 192") << expected;
   }
+}
+
+TEST_F(ReportTest, KeepsTheLeadingSpacesOfThePatientId) {
+  for (const char* label : {"ascii", "bactérienne"}) {
+    for (const char* character_set : {"ISO_IR 100", "ISO_IR 203", "ISO_IR 192", ""}) {
+      version_->manifest.labels[0] = label;
+      source_.character_set = character_set;
+      source_.patient_name = "Zoe";
+      source_.patient_id = "  4711";
+      EXPECT_EQ(imaging::read_attribute_fields(*create_report()).patient_id, "  4711") << label << character_set;
+    }
+  }
+}
+
+// A spool may hold such a request from a release that accepted it.
+TEST_F(ReportTest, FailsForAUidThatStartsWithAnEqualsSign) {
+  for (std::string* uid :
+       {&source_.sop_class_uid, &source_.sop_instance_uid, &source_.series_instance_uid, &source_.study_instance_uid}) {
+    for (const char* value : {"=1.2.3", "=CTImageStorage"}) {
+      *uid = value;
+      const auto report = build_report(record_, "2:" + imaging::serialize_dicom_attributes(source_), {});
+      ASSERT_FALSE(report.is_ok());
+      EXPECT_THAT(report.get_error().message, HasSubstr("is invalid"));
+    }
+    *uid = "1.2.3";
+  }
+}
+
+TEST_F(ReportTest, ReportAndOverlayAreBuiltForEveryValueThatIsAccepted) {
+  using namespace std::string_literals;
+  const std::string preview =
+      imaging::encode_preview({imaging::allocate_image(8, 8, 1), 8, 8}, imaging::PreviewCoding::kJpegLs);
+  version_->manifest.labels[0] = "=bactérienne\\<b>";
+  for (const std::string& value :
+       {"=1"s, "\\\\"s, "a\0b"s, "\xff\xfe\x1b"s, "\x1b$B\r\n%s<"s, "+9999"s, std::string(1024, '9')}) {
+    for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
+      imaging::DicomAttributes source = source_;
+      source.*field.member = value;
+      const std::string context = encode_delivery_context(source);
+      const bool is_accepted = check_uids(source).is_ok();
+      EXPECT_EQ(build_report(record_, context, {}).is_ok(), is_accepted) << field.tag << value;
+      EXPECT_EQ(build_secondary_capture(record_, context, preview).is_ok(), is_accepted) << field.tag << value;
+    }
+  }
+}
+
+// A release that aborted on such a report had already stored its reference.
+TEST_F(ReportTest, OmitsAPredecessorWhoseStudyUidCannotBeWritten) {
+  EXPECT_TRUE(build_report(record_, encode_delivery_context(source_), {R"(=1.2\1.3\1.4)"}).is_ok());
 }
 
 // Such a report could otherwise never be delivered.

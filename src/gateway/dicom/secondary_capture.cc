@@ -24,7 +24,7 @@ std::string format_comments(const RequestRecord& record) {
   return comments;
 }
 
-void write_pixels(const imaging::Image& picture, DcmItem& dataset) {
+Status write_pixels(const imaging::Image& picture, DcmItem& dataset) {
   for (const auto& [tag, value] : {std::pair<DcmTagKey, uint32_t>(DCM_Rows, picture.height),
                                    {DCM_Columns, picture.width},
                                    {DCM_SamplesPerPixel, 3},
@@ -35,10 +35,11 @@ void write_pixels(const imaging::Image& picture, DcmItem& dataset) {
                                    {DCM_PixelRepresentation, 0}}) {
     TWINFER_CHECK(dataset.putAndInsertUint16(tag, Uint16(value)).good());
   }
-  put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"},
-                        {DCM_LossyImageCompression, "01"},
-                        {DCM_LossyImageCompressionMethod, "ISO_14495_1"}});
+  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_PhotometricInterpretation, "RGB"},
+                                                {DCM_LossyImageCompression, "01"},
+                                                {DCM_LossyImageCompressionMethod, "ISO_14495_1"}}));
   TWINFER_CHECK(dataset.putAndInsertUint8Array(DCM_PixelData, picture.samples.data(), picture.samples.size()).good());
+  return {};
 }
 
 }  // namespace
@@ -52,28 +53,29 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
                            imaging::decode_preview(encoded_preview, imaging::PreviewCoding::kJpegLs));
   TWINFER_ASSIGN_OR_RETURN(const imaging::Image picture, render_result(record, preview, source));
   auto dataset = std::make_unique<DcmDataset>();
-  write_instance_header(record, source, *dataset);
+  TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const char* title = record.state == RequestState::kSucceeded ? "Model overlay" : "Model failure";
   const bool has_orientation = imaging::parse_patient_orientation(source.patient_orientation).has_value();
-  put_strings(*dataset, {{DCM_SOPClassUID, UID_SecondaryCaptureImageStorage},
-                         {DCM_SOPInstanceUID, derive_uid("overlay instance", subject.identity)},
-                         {DCM_SeriesInstanceUID, derive_uid("overlay series", subject.identity)},
-                         {DCM_Modality, "OT"},
-                         {DCM_SeriesNumber, "9000"},
-                         {DCM_SeriesDescription, fmt::format("{}: {:.48}", title, record.version->manifest.name)},
-                         {DCM_Laterality, ""},
-                         {DCM_ImageType, kImageType},
-                         {DCM_ConversionType, "WSD"},
-                         {DCM_BurnedInAnnotation, "YES"},
-                         {DCM_PatientOrientation, has_orientation ? source.patient_orientation : ""}});
+  TWINFER_RETURN_IF_ERROR(
+      put_strings(*dataset, {{DCM_SOPClassUID, UID_SecondaryCaptureImageStorage},
+                             {DCM_SOPInstanceUID, derive_uid("overlay instance", subject.identity)},
+                             {DCM_SeriesInstanceUID, derive_uid("overlay series", subject.identity)},
+                             {DCM_Modality, "OT"},
+                             {DCM_SeriesNumber, "9000"},
+                             {DCM_SeriesDescription, fmt::format("{}: {:.48}", title, record.version->manifest.name)},
+                             {DCM_Laterality, ""},
+                             {DCM_ImageType, kImageType},
+                             {DCM_ConversionType, "WSD"},
+                             {DCM_BurnedInAnnotation, "YES"},
+                             {DCM_PatientOrientation, has_orientation ? source.patient_orientation : ""}}));
   DcmItem* reference = nullptr;
   TWINFER_CHECK(dataset->findOrCreateSequenceItem(DCM_SourceImageSequence, reference).good());
-  put_strings(*reference, {{DCM_ReferencedSOPClassUID, source.sop_class_uid},
-                           {DCM_ReferencedSOPInstanceUID, source.sop_instance_uid}});
+  TWINFER_RETURN_IF_ERROR(put_strings(*reference, {{DCM_ReferencedSOPClassUID, source.sop_class_uid},
+                                                   {DCM_ReferencedSOPInstanceUID, source.sop_instance_uid}}));
   if (const std::string comments = format_comments(record); is_ascii(comments) || convert_to_utf8(*dataset)) {
-    put_strings(*dataset, {{DCM_ImageComments, comments}});
+    TWINFER_RETURN_IF_ERROR(put_strings(*dataset, {{DCM_ImageComments, comments}}));
   }
-  write_pixels(picture, *dataset);
+  TWINFER_RETURN_IF_ERROR(write_pixels(picture, *dataset));
   return dataset;
 }
 

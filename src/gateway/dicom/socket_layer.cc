@@ -6,7 +6,10 @@
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
 
+#include <condition_variable>
+
 #include "gateway/dicom/command_size_limiter.h"
+#include "transport/http_listener.h"
 #include "transport/peer_closure.h"
 
 namespace twinfer::gateway {
@@ -72,6 +75,7 @@ Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFil
   layer->setCertificateVerification(authority.empty() ? DCV_ignoreCertificate : DCV_requireCertificate);
   if (!authority.empty()) {
     identity::trust_intermediate_authorities(layer->getNativeHandle());
+    transport::disable_session_resumption(layer->getNativeHandle());
     TWINFER_RETURN_IF_ERROR(
         check_file(layer->addTrustedCertificateFile(authority.c_str(), DCF_Filetype_PEM), authority));
   }
@@ -100,6 +104,7 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
 }
 
 OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {
+  const std::jthread timer = start_timer(std::chrono::seconds(kAssociationTimeoutS));
   // DCMTK takes the socket from a global variable. createConnection() ends the lock, before anything blocks.
   static std::mutex handover_mutex;
   handover_lock_ = std::unique_lock(handover_mutex);
@@ -132,13 +137,30 @@ bool SocketLayer::has_peer_closed() {
 
 void SocketLayer::cancel_reads() {
   is_cancelled_ = true;
-  shut_down_socket();
+  shut_down_socket(SHUT_RD);
 }
 
-void SocketLayer::shut_down_socket() {
+std::jthread SocketLayer::start_timer(std::chrono::seconds timeout) {
+  return std::jthread([this, timeout](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    if (!std::condition_variable_any().wait_for(lock, stop_token, timeout,
+                                                [&] { return stop_token.stop_requested(); })) {
+      shut_down_socket(SHUT_RDWR);
+    }
+  });
+}
+
+void SocketLayer::set_send_timeout(std::chrono::milliseconds timeout) {
+  const std::scoped_lock lock(mutex_);
+  const auto timeout_ms = unsigned(timeout.count());
+  setsockopt(duplicate_socket_, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
+}
+
+void SocketLayer::shut_down_socket(int direction) {
   const std::scoped_lock lock(mutex_);
   if (duplicate_socket_ >= 0) {
-    shutdown(duplicate_socket_, SHUT_RD);
+    shutdown(duplicate_socket_, direction);
   }
 }
 

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <thread>
 
 #include "gateway/dicom/config.h"
 
@@ -31,9 +32,14 @@ class SocketLayer final : public DcmTransportLayer {
   void release_socket();
   // Whether the peer of the current association has closed its side of the connection. Thread-safe.
   bool has_peer_closed();
-  // Makes the reads of the current association fail. Thread-safe.
-  void shut_down_socket();
-  // The same for later associations too.
+  // Calls shutdown(2) with `direction` for the current association. Thread-safe.
+  void shut_down_socket(int direction);
+  // Ends the connection after `timeout`, unless the result is destroyed before. DCMTK's own timeouts cover only the
+  // wait for a PDU's header.
+  [[nodiscard]] std::jthread start_timer(std::chrono::seconds timeout);
+  // Ends the current connection once the peer has not taken pending data for `timeout`.
+  void set_send_timeout(std::chrono::milliseconds timeout);
+  // Makes the reads of the current association and of all later ones fail. Thread-safe.
   void cancel_reads();
 
  private:

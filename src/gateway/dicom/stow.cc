@@ -58,11 +58,10 @@ HttpResponse handle_stow_request(DicomIntake& intake, const HttpRequest& request
   if (!files.is_ok()) {
     return make_error_response(files.get_error());
   }
-  const auto is_abandoned = [&] { return request.responder->has_client_closed(); };
   std::vector<StoreOutcome> outcomes;
   for (const std::string_view file : *files) {
     outcomes.push_back(
-        intake.store_instance(file, request.claimant, request.caller, is_abandoned, request.path_groups[0]));
+        intake.store_instance(file, request.claimant, request.caller, request.receipt, request.path_groups[0]));
   }
   return encode_stow_response(outcomes, response_type, request.get_external_path("/v1/requests/"));
 }

@@ -14,7 +14,7 @@ Result<HttpResponse> describe_verdicts(const RouteContext& context, HttpRequest&
 }
 
 Result<HttpResponse> handle_readmission(const RouteContext& context, HttpRequest& request) {
-  TWINFER_RETURN_IF_ERROR(check_administrator(context, request, "readmit"));
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "readmit"));
   client::PairId pair_id = 0;
   if (!absl::SimpleAtoi(request.path_groups[0], &pair_id)) {
     return make_error(ErrorCode::kInvalidArgument, "the pair id is '{:.32}', expected an integer from 0",

@@ -70,12 +70,19 @@ HttpResponse make_inference_response(const InferenceRequest& inference, const Re
 Result<HttpResponse> infer_tensor(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(Submission submission, parse_submission(request, Interface::kInferenceProtocol));
   TWINFER_ASSIGN_OR_RETURN(submission.version_id, parse_version_path(request));
-  TWINFER_ASSIGN_OR_RETURN(submission.resolved_version, resolve_path(context, request));
+  const auto record_if_refused = [&](auto result) {
+    if (!result.is_ok()) {
+      context.service.record_refusal(submission, result.get_error());
+    }
+    return result;
+  };
+  TWINFER_ASSIGN_OR_RETURN(submission.resolved_version, record_if_refused(resolve_path(context, request)));
   // The protocol has no polling, so the request is not retried after its client has given up.
   submission.timeout = context.synchronous_timeout;
-  TWINFER_ASSIGN_OR_RETURN(InferenceRequest inference,
-                           parse_inference_request(submission.resolved_version->manifest, request.body.get_contents(),
-                                                   request.get_header(kJsonLengthHeader)));
+  TWINFER_ASSIGN_OR_RETURN(
+      InferenceRequest inference,
+      record_if_refused(parse_inference_request(submission.resolved_version->manifest, request.body.get_contents(),
+                                                request.get_header(kJsonLengthHeader))));
   request.body.release_contents();
   if (inference.priority) {
     if (request.parameters.contains("priority") && *inference.priority != submission.priority) {

@@ -12,8 +12,7 @@ constexpr std::array<std::string_view, 4> kSelectorKeys = {"patient_id", "study_
                                                            "request_id"};
 constexpr const char* kIssuerKey = "issuer_of_patient_id";
 
-Result<SearchResult> find_matches(const RouteContext& context, const HttpRequest& request, std::string_view action) {
-  TWINFER_RETURN_IF_ERROR(check_administrator(context, request, action));
+Result<SearchResult> find_matches(const RouteContext& context, const HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
   return find_requests(context.spool.get_database(), selector);
@@ -21,7 +20,9 @@ Result<SearchResult> find_matches(const RouteContext& context, const HttpRequest
 
 Result<SearchResult> find_matches_to_change(const RouteContext& context, const HttpRequest& request,
                                             std::string_view action) {
-  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request, action));
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, action));
+  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request));
+  TWINFER_RETURN_IF_ERROR(matches.check_command_order(request.receipt));
   TWINFER_RETURN_IF_ERROR(matches.check_single_patient());
   return matches;
 }
@@ -32,18 +33,21 @@ HttpResponse make_matches_response(const RouteContext& context, const SearchResu
 
 // The log entry precedes the change, so that a crash leaves no change without one.
 Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest& request, std::string_view action,
-                                  const SearchResult& matches, const std::function<Status()>& change_spool) {
+                                  const SearchResult& matches,
+                                  const std::function<Result<SearchResult>()>& change_spool) {
   const AccessLog& access_log = context.service.get_access_log();
   access_log.record_event(request.caller, {action, matches.list_request_ids(), "ok", /*is_synced=*/true});
-  if (const Status status = change_spool(); !status.is_ok()) {
+  const Result<SearchResult> changed_matches = change_spool();
+  if (!changed_matches.is_ok()) {
     access_log.record_event(request.caller, {action, matches.list_request_ids(), "incomplete"});
-    return add_context(status.get_error(), "the change may be incomplete, so repeat it");
+    return add_context(changed_matches.get_error(), "the change may be incomplete, so repeat it");
   }
-  return make_matches_response(context, matches);
+  return make_matches_response(context, *changed_matches);
 }
 
 Result<HttpResponse> handle_search(const RouteContext& context, HttpRequest& request) {
-  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches(context, request, "find"));
+  TWINFER_RETURN_IF_ERROR(check_administrator(context, request, "find"));
+  TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches(context, request));
   context.service.get_access_log().record_event(request.caller, {"find", matches.list_request_ids()});
   return make_matches_response(context, matches);
 }
@@ -53,18 +57,15 @@ Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpReques
   matches.exclusions.clear();
   std::erase_if(matches.requests, [](const FoundRequest& match) { return !match.is_pending() && !match.report; });
   return apply_change(context, request, "cancel", matches, [&] {
-    return cancel_requests(context.spool.get_database(), matches.list_request_ids(),
+    return cancel_requests(context.spool.get_database(), matches,
                            make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", request.caller.name));
   });
 }
 
 Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
-  return apply_change(context, request, "erase", matches, [&]() -> Status {
-    TWINFER_RETURN_IF_ERROR(erase_requests(context.spool.get_database(), matches));
-    context.service.notify_erasure(matches.list_request_ids());
-    return {};
-  });
+  return apply_change(context, request, "erase", matches,
+                      [&] { return erase_requests(context.spool.get_database(), matches); });
 }
 
 }  // namespace

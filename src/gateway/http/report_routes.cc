@@ -81,6 +81,7 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
 }
 
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "release_reports"));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_holds(id));
   record_action(context, request, "release_reports", id);
@@ -95,6 +96,7 @@ Result<HttpResponse> retry_reports(const RouteContext& context, HttpRequest& req
 }
 
 Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "drop_report"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
   TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().drop_report(id));

@@ -42,6 +42,7 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
                            .interface = interface,
                            .sender = request.claimant.sender,
                            .identity = {request.get_header("Idempotency-Key")},
+                           .receipt = request.receipt,
                            .caller = request.caller};
   submission.identifiers.set_patient_id(normalize_identifier(request.get_header("Patient-ID")));
   submission.identifiers.set_issuer_of_patient_id(normalize_identifier(request.get_header("Issuer-Of-Patient-ID")));
@@ -56,6 +57,14 @@ Status check_administrator(const RouteContext& context, const HttpRequest& reque
   if (!request.is_administrator) {
     context.service.get_access_log().record_event(request.caller, {.action = action, .outcome = "denied"});
     return make_error(ErrorCode::kPermissionDenied, "the client {} is not in http.administrators", request.caller.name);
+  }
+  return {};
+}
+
+Status authorize_change(const RouteContext& context, const HttpRequest& request, std::string_view action) {
+  TWINFER_RETURN_IF_ERROR(check_administrator(context, request, action));
+  if (request.receipt.is_abandoned()) {
+    return Error{ErrorCode::kUnavailable, "the client has closed its side of the connection, so nothing has changed"};
   }
   return {};
 }

@@ -46,6 +46,9 @@ Result<Submission> parse_submission(const HttpRequest& request, Interface interf
 Result<RequestSelector> parse_selector(std::string_view text);
 // Records a refusal as `action` in the access log.
 Status check_administrator(const RouteContext& context, const HttpRequest& request, std::string_view action);
+// The same, and kUnavailable if the client has closed the connection: it may have repeated the command at another
+// gateway, and this copy must not act on what came later.
+Status authorize_change(const RouteContext& context, const HttpRequest& request, std::string_view action);
 // Precedes every response that holds the outcome of `record`. respond_when_ended() calls it.
 void record_read(const AccessLog& access_log, const Caller& caller, const RequestRecord& record);
 // Returns the response for `record`. If that is pending, the server instead sends the response for the ended request

@@ -77,6 +77,8 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
 
   std::optional<HttpResponse> check_head(const transport::HttpRequestHead& head) override {
     static_cast<transport::HttpRequestHead&>(request_) = head;
+    request_.receipt = server_.create_receipt_();
+    request_.receipt.is_abandoned = [this] { return request_.responder->has_client_closed(); };
     request_.caller = server_.access_policy_.identify_caller(request_);
     request_.is_administrator = std::ranges::count(server_.options_.administrators, request_.caller.name) > 0;
     std::optional<HttpResponse> refusal = check_headers();
@@ -237,11 +239,13 @@ class HttpServer::Exchange final : public transport::HttpExchange, public std::e
   std::unique_ptr<ContentDecoder> decoder_;
 };
 
-HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log)
+HttpServer::HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log,
+                       std::function<Receipt()> create_receipt)
     : options_(std::move(options)),
       access_policy_(options_.tls_credentials.has_value(), options_.tokens),
       on_response_(std::move(on_response)),
       access_log_(access_log),
+      create_receipt_(std::move(create_receipt)),
       memory_quota_(options_.max_buffered_bytes),
       request_quota_(options_.max_connection_count * 3 / 4),
       thread_quota_(options_.thread_count),

@@ -18,7 +18,7 @@ struct HttpOptions {
   std::optional<identity::CredentialFiles> tls_credentials;
   std::filesystem::path client_ca_certificate;  // If set, clients must present a certificate from this CA.
   std::vector<ClientToken> tokens;              // If not empty, clients must present one.
-  std::vector<std::string> administrators;      // The clients that may find, cancel, erase and readmit.
+  std::vector<std::string> administrators;      // The clients that may find, cancel, erase, drop, release and readmit.
   size_t max_body_bytes = size_t{128} << 20;
   size_t max_buffered_bytes = size_t{1} << 30;  // Of all request bodies together.
   size_t max_connection_count = 1024;           // Three quarters of them may upload or wait.
@@ -30,6 +30,7 @@ struct HttpRequest : transport::HttpRequestHead {
   Claimant claimant;                     // From the query parameter `priority`, the client's address and its token.
   Caller caller;
   bool is_administrator = false;
+  Receipt receipt;
   RequestBody body;  // Decompressed. Of multipart/form-data, the one file.
   std::optional<ResourceQuota::Reservation> reservation;
 
@@ -58,7 +59,8 @@ class HttpServer {
   enum class Method { kGet, kPost };
   using ResponseObserver = std::function<void(int status)>;
 
-  HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log);
+  HttpServer(HttpOptions options, ResponseObserver on_response, const AccessLog& access_log,
+             std::function<Receipt()> create_receipt);
   // Waits for the running handlers.
   ~HttpServer();
 
@@ -81,6 +83,7 @@ class HttpServer {
   const AccessPolicy access_policy_;
   const ResponseObserver on_response_;
   const AccessLog& access_log_;
+  const std::function<Receipt()> create_receipt_;
   std::vector<Route> routes_;
   ResourceQuota memory_quota_;
   ResourceQuota request_quota_;

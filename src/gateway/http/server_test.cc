@@ -9,7 +9,7 @@ TEST(HttpServerTest, KeepsListeningAfterAnAcceptError) {
   const AccessLog access_log("");
   transport::testing::expect_service_after_accept_errors([&](const config::Address& address) {
     auto server = std::make_unique<HttpServer>(
-        HttpOptions{.address = address, .thread_count = 8}, [](int) {}, access_log);
+        HttpOptions{.address = address, .thread_count = 8}, [](int) {}, access_log, [] { return Receipt(); });
     EXPECT_TRUE(server->start_listening().is_ok());
     return server;
   });

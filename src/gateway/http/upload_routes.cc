@@ -35,6 +35,7 @@ HttpResponse make_acceptance_response(const RequestRecord& record, int status, c
 
 Result<HttpResponse> submit_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
+  record_read(context.service.get_access_log(), request.caller, acceptance.record);
   return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate);
 }
 

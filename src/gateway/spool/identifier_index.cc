@@ -16,7 +16,7 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
                                   image.accession_number(), exclusion.model_name(), exclusion.cause()}) {
     text += fmt::format(":{}:{}", part.size(), part);
   }
-  return transaction.get_key().compute_keyed_digest(text);
+  return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
 }
 
 }  // namespace

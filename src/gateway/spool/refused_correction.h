@@ -3,9 +3,9 @@
 //
 // | The image has                                                             | The request's report                  |
 // |---------------------------------------------------------------------------|---------------------------------------|
-// | the same key and attributes, is eligible, and the same or no input        | stays: the image is a copy            |
+// | the same key, attributes and rendering, is eligible, and no other input   | stays: the image is a copy            |
 // | the same input                                                            | is withdrawn                          |
-// | another key, another input, and the same rendering                        | stays: the image is another scan      |
+// | another key and a distinct picture                                        | stays: the image is another scan      |
 // | any other case                                                            | is held: the image may be either      |
 #pragma once
 

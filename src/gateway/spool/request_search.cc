@@ -11,10 +11,10 @@ constexpr size_t kBatchSize = 32;
 
 constexpr const char* kMatchQuery =
     "SELECT requests.record, exclusions.record, pending.due_us, context IS NOT NULL, hold_cause, refusal_count, "
-    "last_error FROM (SELECT 1) AS one LEFT JOIN requests ON requests.id = ?1 "
+    "last_error, requests.number FROM (SELECT 1) AS one LEFT JOIN requests ON requests.id = ?1 "
     "LEFT JOIN exclusions ON exclusions.id = ?1 LEFT JOIN pending ON pending.request_id = ?1 "
     "LEFT JOIN reports ON reports.request_id = ?1";
-enum MatchColumn { kRecord, kExclusion, kDueTime, kHasReport, kHoldCause, kRefusalCount, kLastError };
+enum MatchColumn { kMatchRecord, kExclusion, kMatchDueTime, kMatchHasReport, kHoldCause, kRefusalCount, kLastError, kEventNumber };
 
 template <typename Id, typename Operation>
 Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const Operation& process_batch) {
@@ -28,9 +28,11 @@ Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const 
 }
 
 FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow& row) {
-  Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kRecord].bytes);
-  FoundRequest request = {
-      .id = id, .is_damaged = !stored.is_ok(), .is_leased = row[kDueTime].integer > transaction.get_clock_us()};
+  Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kMatchRecord].bytes);
+  FoundRequest request = {.id = id,
+                          .is_damaged = !stored.is_ok(),
+                          .is_leased = row[kMatchDueTime].integer > transaction.get_clock_us(),
+                          .event_number = row[kEventNumber].integer};
   if (stored.is_ok()) {
     stored->clear_logits_fixed_point();
     stored->clear_varint_logits();
@@ -38,7 +40,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
     const auto version = transaction.read_version(stored->version_id());
     request.model_name = version != nullptr ? version->manifest.name : "";
   }
-  if (row[kHasReport].integer != 0) {
+  if (row[kMatchHasReport].integer != 0) {
     request.report = {row[kHoldCause].integer != 0 ? std::optional(HoldCause(row[kHoldCause].integer)) : std::nullopt,
                       row[kRefusalCount].integer, row[kLastError].bytes};
   }
@@ -58,7 +60,7 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
   };
   for (size_t index = 0; index < ids.size() && !rows[index].empty(); ++index) {
     const SqlRow& row = rows[index][0];
-    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]); id.is_ok() && !row[kRecord].bytes.empty()) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]); id.is_ok() && !row[kMatchRecord].bytes.empty()) {
       FoundRequest request = convert_match(transaction, *id, row);
       if (request.is_damaged || has_issuer(request.stored.origin().identifiers())) {
         result.requests.push_back(std::move(request));
@@ -87,6 +89,12 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
+std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
+  std::vector<std::string> row_ids;
+  std::ranges::transform(ids, std::back_inserter(row_ids), &RequestId::to_bytes);
+  return row_ids;
+}
+
 void cancel_batch(Transaction& transaction, std::span<const RequestId> ids, const Error& cause) {
   std::vector<Outcome> outcomes;
   for (const RequestId& id : ids) {
@@ -96,13 +104,23 @@ void cancel_batch(Transaction& transaction, std::span<const RequestId> ids, cons
     }
   }
   end_requests(transaction, outcomes);
+  transaction.get_state().set_erasure_number(transaction.allocate_event_number());
+}
+
+// Reads each batch again before `change_batch`, since a report may have left after the search.
+template <typename Operation>
+Status change_matches(SpoolDatabase& database, SearchResult& matches, const Operation& change_batch) {
+  const std::vector<RequestId> ids = matches.list_request_ids();
+  matches.requests.clear();
+  return write_in_batches<RequestId>(database, ids, [&](Transaction& transaction, std::span<const RequestId> batch) {
+    add_matches(transaction, convert_to_row_ids(batch), {}, matches);
+    change_batch(transaction, batch);
+  });
 }
 
 void erase_batch(Transaction& transaction, std::span<const RequestId> ids) {
   cancel_batch(transaction, ids, {ErrorCode::kNotFound, "erased"});
-  std::vector<std::string> row_ids;
-  std::ranges::transform(ids, std::back_inserter(row_ids), &RequestId::to_bytes);
-  delete_requests(transaction, row_ids);
+  delete_requests(transaction, convert_to_row_ids(ids));
 }
 
 void erase_exclusions(Transaction& transaction, std::span<const std::string> ids) {
@@ -124,9 +142,12 @@ Status SearchResult::check_single_patient() const {
   for (const FoundRequest& request : requests) {
     superseded_ids.insert(request.stored.superseded_ids().begin(), request.stored.superseded_ids().end());
   }
-  std::set<std::pair<std::string, std::string>> patients;
+  std::set<std::array<std::string, 3>> patients;
   const auto add_patient = [&](const wire::ImageIdentifiers& image) {
-    patients.emplace(image.patient_id(), image.issuer_of_patient_id());
+    // Format 3 has no digest, so only a common study shows that two images without an ID have one patient.
+    const bool is_unidentified = image.patient_id().empty() && image.patient_digest().empty();
+    patients.insert({image.patient_id(), image.issuer_of_patient_id(),
+                     is_unidentified ? image.study_instance_uid() : image.patient_digest()});
   };
   for (const FoundRequest& request : requests) {
     if (!request.is_damaged && !superseded_ids.contains(request.id.to_bytes())) {
@@ -139,8 +160,19 @@ Status SearchResult::check_single_patient() const {
   if (patients.size() > 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the selection matches {} patients, expected one, so nothing has changed; find them, and select "
-                      "one by its patient ID and issuer",
+                      "one by its patient ID and issuer, its study or its requests",
                       patients.size());
+  }
+  return {};
+}
+
+Status SearchResult::check_command_order(const Receipt& receipt) const {
+  if (receipt.is_delayed(clock_us) && std::ranges::any_of(requests, [&](const FoundRequest& request) {
+        return request.event_number > receipt.position.event_count;
+      })) {
+    return Error{
+        ErrorCode::kUnavailable,
+        "a matching scan may have been accepted after this command was sent, so nothing has changed; repeat it"};
   }
   return {};
 }
@@ -157,6 +189,7 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
       add_matches(transaction, ids, selector.issuer, result);
       result.has_unindexed_requests = has_unindexed_requests(transaction);
       result.report_outage = transaction.get_state().report_outage();
+      result.clock_us = transaction.get_clock_us();
       return Status();
     }));
   } while (ids.size() == kBatchSize);
@@ -168,19 +201,33 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
   return result;
 }
 
-Status cancel_requests(SpoolDatabase& database, std::span<const RequestId> ids, const Error& cause) {
-  return write_in_batches(database, ids,
-                          [&](Transaction& transaction, auto batch) { cancel_batch(transaction, batch, cause); });
+Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause) {
+  TWINFER_RETURN_IF_ERROR(change_matches(
+      database, matches, [&](Transaction& transaction, auto batch) { cancel_batch(transaction, batch, cause); }));
+  return matches;
 }
 
-Status erase_requests(SpoolDatabase& database, const SearchResult& matches) {
+Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
   // Oldest first, since a repeated search reaches a superseded request only through its successor.
-  TWINFER_RETURN_IF_ERROR(write_in_batches<RequestId>(database, matches.list_request_ids(), erase_batch));
+  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, erase_batch));
   std::vector<std::string> exclusion_ids;
   std::ranges::transform(matches.exclusions, std::back_inserter(exclusion_ids),
                          [](const auto& entry) { return entry.first; });
   TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(database, exclusion_ids, erase_exclusions));
-  return database.erase_stale_copies();
+  TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
+  return matches;
+}
+
+Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids) {
+  SearchResult matches;
+  TWINFER_RETURN_IF_ERROR(write_in_batches(database, ids, [&](Transaction& transaction, auto batch) {
+    add_matches(transaction, convert_to_row_ids(batch), {}, matches);
+  }));
+  std::vector<RequestId> missing_ids(ids.begin(), ids.end());
+  for (const FoundRequest& request : matches.requests) {
+    std::erase(missing_ids, request.id);
+  }
+  return missing_ids;
 }
 
 }  // namespace twinfer::gateway

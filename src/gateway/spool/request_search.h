@@ -27,6 +27,7 @@ struct FoundRequest {
   std::string model_name;
   bool is_leased = false;
   std::optional<UndeliveredReport> report;
+  uint64_t event_number = 0;  // Of its acceptance.
 
   bool is_pending() const { return !is_damaged && RequestState(stored.state()) == RequestState::kPending; }
 };
@@ -37,16 +38,22 @@ struct SearchResult {
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::string report_outage;
+  uint64_t clock_us = 0;  // Of the search.
 
   std::vector<RequestId> list_request_ids() const;
   // kFailedPrecondition if the matches belong to several patients.
   Status check_single_patient() const;
+  // kUnavailable if the command is delayed, and a match was accepted after its receipt.
+  Status check_command_order(const Receipt& receipt) const;
 };
 
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector);
+// The next two return `matches` as they were in the transactions that changed them.
 // Fails those that are pending with `cause`, and deletes the undelivered reports. No failure is reported to the PACS.
-Status cancel_requests(SpoolDatabase& database, std::span<const RequestId> ids, const Error& cause);
+Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause);
 // Deletes every row of the requests and exclusions. The outcome of a running request is then discarded.
-Status erase_requests(SpoolDatabase& database, const SearchResult& matches);
+Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches);
+// Those of `ids` that are erased or have expired.
+Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids);
 
 }  // namespace twinfer::gateway

@@ -1,5 +1,7 @@
 #include "gateway/spool/resend_rule.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/spool/report_queue.h"
 
 namespace twinfer::gateway {
@@ -8,8 +10,11 @@ namespace {
 using model::view_as_bytes;
 
 constexpr size_t kShortDigestBytes = 16;
-// Above the time for which a running gateway does not see another's commits, and below any sender's timeout.
-constexpr Duration kMaxReceiptAge = std::chrono::seconds(2);
+// Distinct radiographs stay below the first similarity, and strongly compressed copies above the second.
+constexpr double kMaxDistinctSimilarity = 0.55;
+constexpr double kMinNearlyEqualSimilarity = 0.7;
+// Of an instance's requests without an undelivered report. A device may give all its images one UID.
+constexpr uint64_t kMaxComparedEndedCount = 16;
 
 void add_matching_requests(Transaction& transaction, std::string_view column, const std::string& digest,
                            ResendMatch& match) {
@@ -21,14 +26,63 @@ void add_matching_requests(Transaction& transaction, std::string_view column, co
 
 bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& key, const InputDigests& input_digests) {
   const auto input = input_digests.find(stored.version_id());
+  const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
-         (key.instance_digest.empty() || (input != input_digests.end() && input->second == stored.input_digest()));
+         stored.rendering() == key.rendering &&
+         (!key.patient || (patient.patient_id() == key.patient->patient_id() &&
+                           patient.issuer_of_patient_id() == key.patient->issuer_of_patient_id())) &&
+         (key.instance_digest.empty() ||
+          (input != input_digests.end() && input->second.digest == stored.input_digest()));
 }
 
-// A report whose stored copy is damaged can be replaced only by a new request.
-bool has_damaged_report(Transaction& transaction, const std::string& id) {
+// A report that is dropped or damaged, or that was never requested, can be replaced only by a new request.
+bool has_valid_report(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const SqlRows rows = transaction.query_rows("SELECT context FROM reports WHERE request_id = ?1", {id});
-  return !rows.empty() && !transaction.get_key().open_value("reports", id, rows[0][0].bytes);
+  return rows.empty() ? stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED
+                      : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
+}
+
+void add_similar_requests(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
+                          ResendMatch& match) {
+  for (const SqlRow& row : transaction.query_rows(
+           "SELECT id, record, request_id IS NOT NULL, hold_cause FROM requests LEFT JOIN reports ON request_id = id "
+           "WHERE instance_digest = ?1 AND (request_id IS NOT NULL OR number IN "
+           "(SELECT number FROM requests WHERE instance_digest = ?1 ORDER BY number + 0 DESC LIMIT ?2))",
+           {transaction.get_key().compute_keyed_digest(key.instance_digest), kMaxComparedEndedCount})) {
+    Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    if (!stored.is_ok() || match.predecessors.contains(row[0].bytes)) {  // A damaged request's report is never sent.
+      continue;
+    }
+    const bool has_report = row[2].integer != 0;
+    const PictureRelation relation = compare_pictures(*stored, key, input_digests);
+    if (has_report ? !is_distinct_from_all_versions(transaction, *stored, key, input_digests)
+                   : relation >= PictureRelation::kNearlyEqual) {
+      const bool is_withdrawn = relation >= PictureRelation::kNearlyEqual && (!has_report || row[3].integer != 0);
+      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn});
+    }
+  }
+}
+
+// `stored`, and the requests that it has superseded, directly or not.
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
+  std::vector<wire::SpooledRequest> lineage = {stored};
+  for (size_t index = 0; index < lineage.size(); ++index) {
+    const auto ids = lineage[index].superseded_ids();
+    for (const std::string& id : ids) {
+      if (Result<wire::SpooledRequest> ancestor = load_request(transaction, id); ancestor.is_ok()) {
+        lineage.push_back(*std::move(ancestor));
+      }
+    }
+  }
+  return lineage;
+}
+
+// Stores `changed`, and dates it for check_submission_order().
+void record_submission(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
+                       wire::SpooledRequest changed, const std::optional<Receipt>& receipt) {
+  changed.set_refused_correction_number(transaction.allocate_event_number());
+  changed.set_message_id(receipt ? receipt->message_id : 0);
+  update_request(transaction, id, changed, stored.ByteSizeLong());
 }
 
 }  // namespace
@@ -64,6 +118,50 @@ std::string compute_input_digest(const std::string& instance_digest, std::span<c
       {view_as_bytes(instance_digest), {reinterpret_cast<const uint8_t*>(input.data()), input.size_bytes()}});
 }
 
+InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input) {
+  if (key.instance_digest.empty()) {
+    return {};
+  }
+  const ring::Shape& shape = model::get_input_shape(manifest);
+  return {compute_input_digest(key.instance_digest, input), PictureSketch(shape, input), shape.height == shape.width};
+}
+
+bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
+  const auto input = input_digests.find(stored.version_id());
+  return input != input_digests.end() && !input->second.digest.empty() &&
+         stored.input_digest() != compute_input_digest(stored.instance_digest(), {});
+}
+
+PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
+                                 const InputDigests& input_digests) {
+  if (!are_inputs_known(stored, input_digests)) {
+    return PictureRelation::kUnknown;
+  }
+  const InputSummary& input = input_digests.at(stored.version_id());
+  if (input.digest == stored.input_digest()) {
+    return PictureRelation::kEqual;
+  }
+  const bool has_same_rendering = stored.rendering() == key.rendering;
+  if (input.sketch.is_empty()) {
+    return has_same_rendering ? PictureRelation::kDistinct : PictureRelation::kUnknown;
+  }
+  const std::optional<double> similarity = input.sketch.compute_similarity(stored.picture_sketch());
+  if (similarity >= kMinNearlyEqualSimilarity) {
+    return PictureRelation::kNearlyEqual;
+  }
+  // An oblong input may show another part of a rotated picture.
+  return similarity && *similarity <= kMaxDistinctSimilarity && (has_same_rendering || input.is_square)
+             ? PictureRelation::kDistinct
+             : PictureRelation::kUnknown;
+}
+
+bool is_distinct_from_all_versions(Transaction& transaction, const wire::SpooledRequest& stored, const ResendKey& key,
+                                   const InputDigests& input_digests) {
+  return std::ranges::all_of(load_lineage(transaction, stored), [&](const wire::SpooledRequest& request) {
+    return compare_pictures(request, key, input_digests) == PictureRelation::kDistinct;
+  });
+}
+
 bool may_be_resend(Transaction& transaction, const ResendKey& key) {
   return !key.key_digest.empty() && !transaction
                                          .query_rows(
@@ -96,17 +194,21 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
 }
 
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority) {
+                                 Priority priority, bool needs_report) {
   ResendMatch match;
   if (!key.key_digest.empty()) {
     add_matching_requests(transaction, "key_digest", key.key_digest, match);
   }
   if (!key.instance_digest.empty()) {
-    add_matching_requests(transaction, "input_digest", compute_input_digest(key.instance_digest, {}), match);
-    for (const auto& [version_id, digest] : input_digests) {
-      add_matching_requests(transaction, "input_digest", digest, match);
+    for (const auto& [version_id, input] : input_digests) {
+      add_matching_requests(transaction, "input_digest", input.digest, match);
+    }
+    add_similar_requests(transaction, key, input_digests, match);
+    if (match.predecessors.size() > 1) {  // Only a new request can supersede the others.
+      return match;
     }
   }
+  Status refusal;  // Spools that were merged may have used one key for several scans.
   for (auto& [id, stored] : match.predecessors) {
     Result<RequestRecord> record = convert_request(transaction, id, stored);
     if (!record.is_ok()) {
@@ -114,12 +216,13 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
     }
     const bool is_equal = is_equal_submission(*stored, key, input_digests);
     if (!is_equal && key.instance_digest.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the idempotency key belongs to request {}, which has other contents or another version",
-                        record->id.to_hex());
+      refusal = make_error(
+          ErrorCode::kFailedPrecondition,
+          "the idempotency key belongs to request {}, which has other contents or another version or Patient-ID",
+          record->id.to_hex());
     }
     if (!is_equal || record->state == RequestState::kFailed || stored->is_withdrawn() ||
-        has_damaged_report(transaction, id)) {
+        (needs_report && !has_valid_report(transaction, id, *stored))) {
       continue;
     }
     if (priority < record->priority) {
@@ -131,24 +234,49 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
       update_request(transaction, id, *stored, previous_size);
       record->priority = priority;
     }
-    return ResendMatch{*std::move(record), {{id, std::move(stored)}}};
+    return ResendMatch{*std::move(record), {{id, std::move(stored)}}, std::move(match.similar_requests)};
   }
+  TWINFER_RETURN_IF_ERROR(refusal);
   return match;
 }
 
-Status check_submission_order(Transaction& transaction, const ResendMatch& match, const Receipt& receipt) {
-  const bool is_delayed = transaction.get_clock_us() > receipt.position.clock_us + to_microseconds(kMaxReceiptAge);
-  const auto is_newer = [&](const std::string& id) {
-    return !transaction
-                .query_rows("SELECT 1 FROM requests WHERE id = ?1 AND number > ?2", {id, receipt.position.event_count})
-                .empty();
+Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
+                              const ResendMatch& match, const std::optional<Receipt>& receipt) {
+  if (!receipt) {
+    return {};
+  }
+  const bool is_abandoned = receipt->is_abandoned();
+  if (is_abandoned && transaction.get_state().erasure_number() > receipt->position.event_count) {
+    return Error{ErrorCode::kUnavailable, "the sender has closed the connection, and the scan may have been erased"};
+  }
+  if (key.instance_digest.empty() || (!is_abandoned && !receipt->is_delayed(transaction.get_clock_us()))) {
+    return {};
+  }
+  const auto is_from_other_message = [&](const wire::SpooledRequest& stored) {
+    return receipt->message_id == 0 || stored.message_id() != receipt->message_id;
   };
-  for (const auto& [id, stored] : match.predecessors) {
-    if (receipt.is_abandoned() ||
-        (is_delayed &&
-         (is_newer(id) || (stored.is_ok() && stored->refused_correction_number() > receipt.position.event_count)))) {
-      return Error{ErrorCode::kUnavailable, "the stored version of this instance may be newer; send it again"};
-    }
+  const auto is_confirmed_later = [&](const wire::SpooledRequest& stored) {
+    return stored.refused_correction_number() > receipt->position.event_count && is_from_other_message(stored);
+  };
+  const auto is_related = [&](const wire::SpooledRequest& stored) {
+    return stored.key_digest() == key.key_digest ||
+           compare_pictures(stored, key, input_digests) != PictureRelation::kDistinct;
+  };
+  const auto is_later_version = [&](const SqlRow& row) {
+    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    return !stored.is_ok() ||
+           (is_from_other_message(*stored) && std::ranges::any_of(load_lineage(transaction, *stored), is_related));
+  };
+  const SqlRows later_rows =
+      transaction.query_rows("SELECT id, record FROM requests WHERE instance_digest = ?1 AND number > ?2",
+                             {transaction.get_key().compute_keyed_digest(key.instance_digest),
+                              is_abandoned ? 0 : receipt->position.event_count});
+  if (std::ranges::any_of(later_rows, is_later_version) ||
+      std::ranges::any_of(match.similar_requests, is_confirmed_later, &ResendMatch::SimilarRequest::stored) ||
+      std::ranges::any_of(match.predecessors, [&](const auto& entry) {
+        return entry.second.is_ok() && is_confirmed_later(*entry.second);
+      })) {
+    return Error{ErrorCode::kUnavailable, "the stored version of this instance may be newer; send it again"};
   }
   return {};
 }
@@ -163,9 +291,11 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
     if (!stored.is_ok()) {
       continue;
     }
-    if (stored->report_reference().empty()) {
+    // Only a delivered report is known to name its own predecessors in the PACS.
+    if (stored->report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
       successor.stored.mutable_predecessor_references()->MergeFrom(stored->predecessor_references());
-    } else {
+    }
+    if (!stored->report_reference().empty()) {
       successor.stored.add_predecessor_references(stored->report_reference());
     }
     const size_t previous_size = stored->ByteSizeLong();
@@ -177,17 +307,31 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
   }
 }
 
-void hold_incomparable_reports(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests) {
-  const std::string instance = transaction.get_key().compute_keyed_digest(key.instance_digest);
-  // Two index ranges, which are empty also if a device gives all its images one UID.
-  const std::string query = fmt::format("{0} < ?3 UNION ALL {0} > ?3",
-                                        "SELECT id FROM requests JOIN reports ON request_id = id WHERE instance_digest "
-                                        "= ?1 AND version_id = ?2 AND rendering");
-  for (const auto& [version_id, digest] : input_digests) {
-    for (const SqlRow& row : transaction.query_rows(query, {instance, version_id, key.rendering})) {
-      ReportQueue::hold_report(transaction, row[0].bytes, HoldCause::kPossibleCorrection);
-    }
+void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
+                           const std::optional<Receipt>& receipt) {
+  const auto& [id, stored] = *match.predecessors.begin();
+  if (!stored->instance_digest().empty()) {
+    wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
+    changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
+    record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
+  ReportQueue::release_hold(transaction, id);
+}
+
+void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,
+                       const std::optional<Receipt>& receipt) {
+  const auto& [id, stored, is_withdrawn] = request;
+  wire::SpooledRequest changed = stored;
+  changed.set_is_withdrawn(stored.is_withdrawn() || is_withdrawn);
+  record_submission(transaction, id, stored, std::move(changed), receipt);
+  if (is_withdrawn) {
+    ReportQueue::erase_report(transaction, id, wire::REPORT_OUTCOME_WITHDRAWN);
+  } else {
+    ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+  }
+  spdlog::warn("an image of the same instance {} the report of request {:02x}{}", is_withdrawn ? "withdraws" : "holds",
+               fmt::join(view_as_bytes(id), ""),
+               stored.report_reference().empty() ? "" : ", which may already have reached the PACS");
 }
 
 }  // namespace twinfer::gateway

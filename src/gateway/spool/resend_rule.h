@@ -6,11 +6,15 @@
 // | yes      | no instance             | no            | is refused                                   |
 // | yes      | any other case          |               | corrects it                                  |
 // | no       | yes                     | any           | corrects it: the image has another patient   |
-// | no       | no                      | any           | is another scan                              |
+// | no       | no                      | any           | is another scan, if its picture is distinct  |
 //
 // A retry or a correction is a new request. The old one keeps its outcome, and loses its undelivered report.
+//
+// Every submission, also an equal one, thus supersedes, holds or is distinct from each other report of its instance. A
+// held report is withdrawn once its picture arrives again under another key.
 #pragma once
 
+#include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
@@ -21,17 +25,37 @@ struct ResendKey {
   std::string instance_digest;
   std::string contents_digest;  // Of the attributes if there is an instance, and otherwise of the submitted bytes.
   uint32_t rendering = 0;
+  // Without an instance: the patient that the submission names, if any. A request of another patient is not equal.
+  std::optional<wire::ImageIdentifiers> patient;
+};
+
+// A submission's input under one version.
+struct InputSummary {
+  std::string digest;  // Empty if the image cannot be decoded for that version.
+  PictureSketch sketch;
+  bool is_square = true;
 };
 
 // The input digests of one submission, by version id. Inputs are comparable only under one version's preprocessing.
-using InputDigests = std::map<std::string, std::string>;
+using InputDigests = std::map<std::string, InputSummary>;
+
+enum class PictureRelation : uint8_t { kDistinct, kUnknown, kNearlyEqual, kEqual };
 
 // The first 16 bytes of SHA-256.
 std::string compute_short_digest(std::initializer_list<Bytes> parts);
 ResendKey compute_resend_key(Interface interface, std::string_view model_name, const ResendIdentity& identity,
                              const std::optional<ModelVersionId>& requested_version_id = {}, Bytes contents = {});
-// An empty `input` stands for an unknown one, which any input under the same instance corrects.
+// An empty `input` stands for an unknown one.
 std::string compute_input_digest(const std::string& instance_digest, std::span<const uint32_t> input);
+InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input);
+// Whether both the stored request and the submission have an input under the former's version.
+bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
+PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
+                                 const InputDigests& input_digests);
+// Whether the picture is also distinct from those of the requests that `stored` has superseded. A revert of both the
+// patient and the pixels is not.
+bool is_distinct_from_all_versions(Transaction& transaction, const wire::SpooledRequest& stored, const ResendKey& key,
+                                   const InputDigests& input_digests);
 
 // Whether any request has the key or the instance. If not, as usual, the other queries can be skipped.
 bool may_be_resend(Transaction& transaction, const ResendKey& key);
@@ -44,18 +68,32 @@ struct ResendMatch {
   std::optional<RequestRecord> equal_request;
   std::map<std::string, Result<wire::SpooledRequest>>
       predecessors;  // By request id. Only the equal request, if there is one.
+  // The instance's other requests whose pictures are not distinct. They may be this image under the wrong patient.
+  struct SimilarRequest {
+    std::string id;
+    wire::SpooledRequest stored;
+    bool is_withdrawn = false;  // Otherwise its report is held.
+  };
+  std::vector<SimilarRequest> similar_requests;
 };
 
-// Raises an equal request to `priority`. kFailedPrecondition for a refusal.
+// Raises an equal request to `priority`. With `needs_report`, a request is equal only if its report is undelivered or
+// delivered. kFailedPrecondition for a refusal.
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority);
-// A sender that gets no response sends the image elsewhere, and may then correct it. The first copy must not undo that
-// when a paused or busy gateway reaches it. So a submission supersedes nothing if it is abandoned, or if it is seconds
-// old and a predecessor was accepted after its receipt. kUnavailable then, and a sender that still waits repeats it.
-Status check_submission_order(Transaction& transaction, const ResendMatch& match, const Receipt& receipt);
+                                 Priority priority, bool needs_report = false);
+// A sender that gets no response sends the image elsewhere, and may then correct or erase it. The first copy must not
+// undo that when a paused or busy gateway reaches it. So the result is kUnavailable, and a sender that still waits
+// repeats the submission, if it is:
+// - abandoned, and the spool has another version of its image, or has had an erasure since its receipt; or
+// - delayed, and another message has brought a version of its image since its receipt.
+Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
+                              const ResendMatch& match, const std::optional<Receipt>& receipt);
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor);
-// For a new request, after supersede_requests(). Holds the instance's other reports whose inputs have another
-// rendering, since those may be the same pixels under the wrong patient.
-void hold_incomparable_reports(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests);
+// For the equal request of `match`: the sender has confirmed its attributes, which also releases its report.
+void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
+                           const std::optional<Receipt>& receipt);
+// Withdraws or holds the report of a request that gets no successor.
+void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,
+                       const std::optional<Receipt>& receipt);
 
 }  // namespace twinfer::gateway

@@ -66,7 +66,8 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   return spool;
 }
 
-RequestContents create_contents(const NewRequest& request, std::span<const uint32_t> input) {
+RequestContents create_contents(const NewRequest& request, std::span<const uint32_t> input,
+                                const InputSummary& summary) {
   const RequestRecord& record = request.record;
   RequestContents contents = {.id = record.id.to_bytes(),
                               .version = record.version,
@@ -81,7 +82,9 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   stored.set_contents_digest(request.resend_key.contents_digest);
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
-  stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, input));
+  stored.set_input_digest(summary.digest);
+  stored.set_picture_sketch(summary.sketch.serialize_signs());
+  stored.set_message_id(request.receipt ? request.receipt->message_id : 0);
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
@@ -109,40 +112,43 @@ Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> conne
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
-  RequestContents contents = create_contents(request, input);
+  const InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
+  RequestContents contents = create_contents(request, input, summary);
   contents.preview = std::move(preview);
-  InputDigests input_digests = {{contents.stored.version_id(), contents.stored.input_digest()}};
+  InputDigests input_digests = {{contents.stored.version_id(), summary}};
   std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
     ResendMatch match;
-    const bool has_related_request = may_be_resend(transaction, request.resend_key);
-    if (has_related_request) {
+    if (may_be_resend(transaction, request.resend_key)) {
       missing_versions = list_missing_versions(transaction, request.resend_key, input_digests);
       if (!missing_versions.empty()) {
         return std::optional<Acceptance>();
       }
-      TWINFER_ASSIGN_OR_RETURN(match,
-                               match_resend(transaction, request.resend_key, input_digests, request.record.priority));
+      TWINFER_ASSIGN_OR_RETURN(match, match_resend(transaction, request.resend_key, input_digests,
+                                                   request.record.priority, !request.delivery_context.empty()));
     }
+    const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt);
+    const auto invalidate_similar_reports = [&] {
+      for (const ResendMatch::SimilarRequest& similar : match.similar_requests) {
+        invalidate_report(transaction, similar, request.receipt);
+      }
+    };
     if (match.equal_request) {
-      // The sender has confirmed the report's attributes, unless this submission is stale.
-      if (transaction.get_state().held_count() > 0 &&
-          (!request.receipt || check_submission_order(transaction, match, *request.receipt).is_ok())) {
-        ReportQueue::release_hold(transaction, match.equal_request->id.to_bytes());
+      if (order.is_ok()) {
+        confirm_equal_request(transaction, match, input_digests, request.receipt);
+        invalidate_similar_reports();
+      } else if (!match.similar_requests.empty()) {  // A success would confirm a revert that has had no effect.
+        return order.get_error();
       }
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
-    if (request.receipt) {
-      TWINFER_RETURN_IF_ERROR(check_submission_order(transaction, match, *request.receipt));
-    }
+    TWINFER_RETURN_IF_ERROR(order);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
     contents.stored.mutable_origin()->set_intake_us(
         int64_t(to_microseconds(std::chrono::steady_clock::now() - request.submission_time)));
+    invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
-    if (has_related_request) {
-      hold_incomparable_reports(transaction, request.resend_key, input_digests);
-    }
     insert_request(transaction, contents, acceptor_token_);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
@@ -153,13 +159,12 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return *std::move(acceptance);
     }
     for (const auto& version : missing_versions) {
-      // An image that a version refuses is not the one that it has accepted.
       const Result<RingArray> other_input = request.create_input(version->manifest, nullptr);
       if (!other_input.is_ok() && other_input.get_error().code == ErrorCode::kUnavailable) {
         return other_input.get_error();
       }
       input_digests[version->id.to_bytes()] =
-          other_input.is_ok() ? compute_input_digest(request.resend_key.instance_digest, *other_input) : "";
+          other_input.is_ok() ? summarize_input(request.resend_key, version->manifest, *other_input) : InputSummary();
     }
   }
 }
@@ -181,12 +186,29 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
     for (const auto& version : missing_versions) {
       const ImageInspection inspection = image.inspect_image(version->manifest);
       input_digests[version->id.to_bytes()] =
-          inspection.input ? compute_input_digest(image.resend_key.instance_digest, *inspection.input) : "";
+          inspection.input ? summarize_input(image.resend_key, version->manifest, *inspection.input) : InputSummary();
       if (inspection.is_ineligible) {
         ineligible_version_ids.insert(version->id.to_bytes());
       }
     }
   }
+}
+
+Result<std::set<std::string>> Spool::list_models_of_instance(Interface interface, const ResendIdentity& identity,
+                                                             std::span<const std::string> excluded_names) {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::set<std::string>> {
+    std::set<std::string> names;
+    for (const SqlRow& row : transaction.query_rows("SELECT id FROM versions")) {
+      if (const auto version = transaction.read_version(row[0].bytes)) {
+        names.insert(version->manifest.name);
+      }
+    }
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::count(excluded_names, name) > 0 ||
+             !may_be_resend(transaction, compute_resend_key(interface, name, identity));
+    });
+    return names;
+  });
 }
 
 Status Spool::check_capacity(Transaction& transaction, const RequestContents& contents) const {

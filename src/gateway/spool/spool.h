@@ -19,7 +19,8 @@ struct NewRequest {
   ResendKey resend_key;
   std::optional<Receipt> receipt;
   // The input for the record's version. It is called again if the same instance has a request under another version.
-  // In the first call, `preview` is not null, and may receive the pixels for the report's overlay.
+  // In the first call, `preview` is not null, and may receive the pixels for the report's overlay. The later
+  // calls serve only to compare pictures, and so must also decode an ineligible image.
   std::function<Result<RingArray>(const model::Manifest&, std::string* preview)> create_input;
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
@@ -56,6 +57,9 @@ class Spool {
   Result<Acceptance> add_request(const NewRequest& request);
   // Withdraws or holds the reports that `image` corrects: see refused_correction.h.
   Status apply_refused_image(const RefusedImage& image);
+  // The models, except for `excluded_names`, that have a request for the instance of `identity`.
+  Result<std::set<std::string>> list_models_of_instance(Interface interface, const ResendIdentity& identity,
+                                                        std::span<const std::string> excluded_names);
   // The equal request for a key without an instance, for which add_request() would not need the input.
   Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority);
   Result<RequestRecord> read_request(RequestId id);

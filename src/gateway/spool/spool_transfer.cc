@@ -22,7 +22,7 @@ constexpr const char* kFormat1Query =
     "FROM format1_requests AS r LEFT JOIN format1_inputs AS i ON i.request_id = r.id "
     "LEFT JOIN format1_contexts AS c ON c.request_id = r.id ORDER BY number LIMIT ?1";
 enum Format1Column {
-  kNumber,
+  kRowNumber,
   kId,
   kVersionId,
   kPriority,
@@ -104,7 +104,7 @@ bool convert_format1_batch(Transaction& transaction) {
     } else {
       spdlog::error("dropping a damaged row of the spool: {}", contents.get_error().message);
     }
-    transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[kNumber].integer});
+    transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[kRowNumber].integer});
     transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {row[kId].bytes});
   }
   if (rows.empty()) {

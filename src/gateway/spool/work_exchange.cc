@@ -178,6 +178,7 @@ WorkAssignment exchange_work(Transaction& transaction, const WorkReport& report,
   }
   // `ended_requests` and the counts lack the failures that were stored after they were read.
   assignment.has_more |= assignment.stored_records.size() > reported_count;
+  assignment.erasure_number = transaction.get_state().erasure_number();
   assignment.has_undelivered_reports = transaction.get_state().undelivered_count() > 0;
   return assignment;
 }

@@ -42,7 +42,8 @@ struct WorkAssignment {
   std::vector<RequestRecord> stored_records;  // The outcomes that this transaction has stored.
   std::vector<EndedRequest> ended_requests;   // Those of all gateways, after WorkReport::event_count.
   uint64_t event_count = 0;
-  bool has_more = false;  // Another exchange is due at once.
+  uint64_t erasure_number = 0;  // Changes when any gateway erases a request.
+  bool has_more = false;        // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};
   std::vector<std::shared_ptr<const model::ModelVersion>> pending_versions;

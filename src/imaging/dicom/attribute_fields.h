@@ -16,6 +16,9 @@ struct AttributeField {
 
 const std::vector<AttributeField>& get_attribute_fields();
 
+// Unlike get_string(), removes only the padding at the end. An archive may tell "  4711" from "4711".
+std::string get_verbatim_string(DcmItem& item, const DcmTagKey& tag);
+
 // Values of any length.
 DicomAttributes read_attribute_fields(DcmItem& dataset);
 

@@ -76,10 +76,21 @@ const std::vector<AttributeField>& get_attribute_fields() {
   return fields;
 }
 
+std::string get_verbatim_string(DcmItem& item, const DcmTagKey& tag) {
+  OFString value;
+  if (DcmElement* element = nullptr; item.findAndGetElement(tag, element).good()) {
+    element->getOFStringArray(value, /*normalize=*/OFFalse);
+  }
+  return value.erase(value.find_last_not_of(std::string_view(" \0", 2)) + 1);
+}
+
 DicomAttributes read_attribute_fields(DcmItem& dataset) {
   DicomAttributes attributes;
   for (const AttributeField& field : get_attribute_fields()) {
-    attributes.*field.member = read_field(dataset, field.tag);
+    const bool is_copied_text =
+        field.is_shared_by_study && DcmTag(field.tag).getVR().isAffectedBySpecificCharacterSet();
+    attributes.*field.member =
+        is_copied_text ? get_verbatim_string(dataset, field.tag) : read_field(dataset, field.tag);
   }
   return attributes;
 }

@@ -1,0 +1,346 @@
+// Versions of the images of one SOP instance UID, for models whose inputs have a sketch. On either database.
+#include "gateway/spool/request_search.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+constexpr uint32_t kPictureSideLength = 32;
+
+struct ImageVersion {
+  std::string patient;
+  uint64_t picture_seed = 1;
+  uint64_t noise_seed = 0;  // Not 0: as after a lossy compression.
+  bool is_mirrored = false;
+
+  std::string format_context() const {
+    return fmt::format("{} {} {} {}", patient, picture_seed, noise_seed, is_mirrored);
+  }
+
+  RingArray generate_input(const model::Manifest& manifest) const {
+    RingArray input = model::testing::generate_input(manifest.program, picture_seed);
+    twinfer::testing::SeededRandom noise(noise_seed);
+    for (uint32_t& value : input) {
+      value ^= noise_seed == 0 ? 0 : uint32_t(noise.generate_uint64() % 4);
+    }
+    for (size_t start = 0; is_mirrored && start < input.size(); start += kPictureSideLength) {
+      std::ranges::reverse(std::span(input).subspan(start, kPictureSideLength));
+    }
+    return input;
+  }
+};
+
+class ResendRuleTest : public testing::SpoolFixture {
+ protected:
+  ResendRuleTest() {
+    for (uint8_t index = 0; index < 2; ++index) {
+      const auto compiled = model::testing::build_residual_model(index, kPictureSideLength, 4, {});
+      models_[index].version = *model::create_version(compiled.manifest, {model::Digest{index}});
+    }
+  }
+
+  NewRequest create_submission(const ImageVersion& image, const std::optional<Receipt>& receipt = {}) {
+    NewRequest request =
+        create_request({.delivery_context = image.format_context(),
+                        .identity = {instance_ + image.patient, instance_, "", uint32_t(image.is_mirrored)},
+                        .model_index = active_model_index_});
+    request.receipt = receipt;
+    request.origin.mutable_identifiers()->set_patient_id(image.patient);
+    request.create_input = [image](const model::Manifest& manifest, std::string*) -> Result<RingArray> {
+      return image.generate_input(manifest);
+    };
+    return request;
+  }
+  Acceptance send_version(const ImageVersion& image) { return *spool_->add_request(create_submission(image)); }
+  bool is_accepted(const ImageVersion& image, const Receipt& receipt) {
+    return spool_->add_request(create_submission(image, receipt)).is_ok();
+  }
+  void refuse_version(const ImageVersion& image, bool is_decodable) {
+    const auto inspect_image = [&](const model::Manifest& manifest) {
+      return is_decodable ? ImageInspection{image.generate_input(manifest), true} : ImageInspection();
+    };
+    ASSERT_TRUE(spool_->apply_refused_image({create_submission(image).resend_key, {}, inspect_image}).is_ok());
+  }
+  Receipt create_receipt(bool is_abandoned = false) {
+    return {spool_->get_database().get_position(), [=] { return is_abandoned; }, random_.generate_uint64()};
+  }
+  SearchResult find_patient(const std::string& patient) {
+    return *find_requests(spool_->get_database(), {IdentifierKind::kPatientId, patient});
+  }
+
+  void store_results() {
+    for (const LeasedRequest& request : claim_requests()) {
+      ASSERT_TRUE(store_outcome(request, Logits(request.record.version->manifest.labels.size())));
+    }
+  }
+  static std::string get_patient(const std::string& context) { return context.substr(0, context.find(' ')); }
+  std::vector<std::string> deliver_to_patients() {
+    store_results();
+    std::vector<std::string> patients = deliver_reports();
+    std::ranges::transform(patients, patients.begin(), get_patient);
+    return patients;
+  }
+  std::vector<HeldReport> list_held_reports() { return *spool_->get_reports().list_held_reports(std::nullopt, 1000); }
+
+  std::string instance_ = "1.2.3";
+  size_t active_model_index_ = 0;
+};
+
+TEST_F(ResendRuleTest, NearlyEqualPictureOfAnotherPatientHoldsTheReportAndItsResendWithdrawsIt) {
+  for (const ImageVersion& correction : {ImageVersion{"B", 1, 1}, {"B", 1, 0, true}, {"B", 1, 1, true}}) {
+    instance_ += "1";
+    send_version({"A"});
+    send_version(correction);
+    EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+    EXPECT_EQ(list_held_reports().size(), 1);
+    EXPECT_TRUE(send_version(correction).is_duplicate);
+    EXPECT_THAT(list_held_reports(), IsEmpty());
+    EXPECT_THAT(deliver_to_patients(), IsEmpty());
+  }
+}
+
+TEST_F(ResendRuleTest, DistinctPicturesUnderOneUidNeedNoPerson) {
+  for (const ImageVersion& image : {ImageVersion{"A", 1}, {"B", 2}, {"C", 3, 0, true}, {"A", 1}}) {
+    send_version(image);
+  }
+  refuse_version({"D", 4, 0, true}, /*is_decodable=*/true);
+  EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "B", "C"));
+}
+
+TEST_F(ResendRuleTest, RevertHoldsTheReportOfTheRevertedVersion) {
+  for (const std::vector<ImageVersion>& versions :
+       {std::vector<ImageVersion>{{"A"}, {"B", 1, 0, true}, {"A"}}, {{"A"}, {"B"}, {"B", 2}, {"A"}}}) {
+    instance_ += "1";
+    for (const ImageVersion& image : versions) {
+      send_version(image);
+    }
+    EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+  }
+  EXPECT_EQ(list_held_reports().size(), 2);
+}
+
+TEST_F(ResendRuleTest, EqualInputWithAnotherRenderingIsACorrection) {
+  send_version({"A"});
+  NewRequest flipped = create_submission({"A"});
+  flipped.resend_key.rendering = 2;
+  EXPECT_EQ(spool_->add_request(flipped)->record.superseded_ids.size(), 1);
+}
+
+TEST_F(ResendRuleTest, ImageWithoutAnInputUnderTheFormerVersionHoldsItsReport) {
+  send_version({"A"});
+  active_model_index_ = 1;
+  NewRequest request = create_submission({"B", 2});
+  request.create_input = [decode = request.create_input](const model::Manifest& manifest, std::string* preview) {
+    return preview != nullptr ? decode(manifest, preview) : Error{ErrorCode::kInvalidArgument, "undecodable"};
+  };
+  ASSERT_TRUE(spool_->add_request(request).is_ok());
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+}
+
+TEST_F(ResendRuleTest, ResendGetsAReportUnlessOneIsUndeliveredOrDelivered) {
+  NewRequest without_report = create_submission({"A"});
+  without_report.delivery_context.clear();
+  ASSERT_TRUE(spool_->add_request(without_report).is_ok());
+  EXPECT_TRUE(spool_->add_request(without_report)->is_duplicate);
+  ASSERT_TRUE(spool_->get_reports().drop_report(send_version({"A"}).record.id).is_ok());
+  EXPECT_FALSE(send_version({"A"}).is_duplicate);
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+  EXPECT_TRUE(send_version({"A"}).is_duplicate);
+}
+
+TEST_F(ResendRuleTest, ReportNamesTheDeliveredPredecessorOfARefusedOne) {
+  send_version({"A"});
+  deliver_to_patients();
+  send_version({"B"});
+  store_results();
+  ASSERT_TRUE(*spool_->get_reports().start_delivery(claim_report().value(), "refused"));
+  send_version({"C"});
+  store_results();
+  EXPECT_THAT(claim_report().value().predecessor_references,
+              ElementsAre(ImageVersion{"A"}.format_context(), "refused"));
+}
+
+TEST_F(ResendRuleTest, OldCopyIsRefusedAfterTwoCorrections) {
+  const Receipt delayed = create_receipt();
+  for (const ImageVersion& image : {ImageVersion{"A"}, {"B"}, {"B", 2}}) {
+    send_version(image);
+  }
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+  advance_clock(3s);
+  EXPECT_FALSE(is_accepted({"A"}, delayed));
+  EXPECT_FALSE(is_accepted({"A"}, create_receipt(/*is_abandoned=*/true)));
+  EXPECT_TRUE(is_accepted({"other scan", 3}, delayed));
+}
+
+TEST_F(ResendRuleTest, OldCopyIsRefusedAfterAnEqualResend) {
+  send_version({"B"});
+  const Receipt delayed = create_receipt();
+  advance_clock(3s);
+  ASSERT_TRUE(send_version({"B"}).is_duplicate);
+  EXPECT_FALSE(is_accepted({"A"}, delayed));
+}
+
+TEST_F(ResendRuleTest, PartsOfADelayedMessageApplyInTheirOrder) {
+  const Receipt receipt = create_receipt();
+  advance_clock(3s);
+  for (const ImageVersion& image : {ImageVersion{"A"}, {"A"}, {"B", 1, 1}, {"A"}, {"C"}}) {
+    EXPECT_TRUE(is_accepted(image, receipt));
+  }
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("C"));
+}
+
+TEST_F(ResendRuleTest, AbandonedCopyDoesNotUndoAnErasure) {
+  const Receipt abandoned = create_receipt(/*is_abandoned=*/true);
+  send_version({"A"});
+  ASSERT_TRUE(erase_requests(spool_->get_database(), find_patient("A")).is_ok());
+  EXPECT_FALSE(is_accepted({"A"}, abandoned));
+  NewRequest upload = create_request({});
+  upload.receipt = abandoned;
+  EXPECT_FALSE(spool_->add_request(upload).is_ok());
+  upload.receipt = create_receipt(/*is_abandoned=*/true);  // As of a client that only closes its sending side.
+  EXPECT_TRUE(spool_->add_request(upload).is_ok());
+}
+
+TEST_F(ResendRuleTest, DelayedCommandIsRefusedAfterALaterScan) {
+  send_version({"A"});
+  const Receipt receipt = create_receipt();
+  advance_clock(3s);
+  EXPECT_TRUE(find_patient("A").check_command_order(receipt).is_ok());
+  send_version({"A", 2});
+  EXPECT_FALSE(find_patient("A").check_command_order(receipt).is_ok());
+}
+
+TEST_F(ResendRuleTest, ErasureListsAReportThatLeftAfterTheSearch) {
+  send_version({"A"});
+  const SearchResult matches = find_patient("A");
+  deliver_to_patients();
+  EXPECT_NE(erase_requests(spool_->get_database(), matches)->requests.at(0).stored.report_reference(), "");
+}
+
+// Two images share each UID. A patient's name starts with the index of its image.
+class RandomResendTest : public ResendRuleTest {
+ protected:
+  struct ImageHistory {
+    std::vector<ImageVersion> versions;  // Since the last erasure. The last one is current.
+    bool needs_report = false;
+    RequestId request_id;
+    std::string last_delivered_context;
+  };
+
+  size_t draw_index(size_t count) { return choices_->generate_uint64() % count; }
+
+  // Another patient together with a new picture would be another scan.
+  ImageVersion draw_version(size_t image_index, bool may_change_picture) {
+    const std::vector<ImageVersion>& versions = histories_[image_index].versions;
+    const std::string patient = fmt::format("{}-{}-{}", image_index, instance_, draw_index(3));
+    if (versions.empty()) {
+      return {patient, choices_->generate_uint64()};
+    }
+    ImageVersion image = versions.back();
+    switch (draw_index(may_change_picture ? 5 : 3)) {
+      case 0:
+        return image;
+      case 1:
+        image.patient = patient;
+        return image;
+      case 2:
+        return patient == image.patient ? image
+                                        : ImageVersion{patient, image.picture_seed, draw_index(3), draw_index(2) == 0};
+      case 3:
+        return {image.patient, choices_->generate_uint64()};
+      default:
+        return versions[draw_index(versions.size())];
+    }
+  }
+
+  void transmit_report(const LeasedReport& report) {
+    if (*spool_->get_reports().start_delivery(report, report.delivery_context)) {
+      ImageHistory& history = histories_.at(report.delivery_context[0] - '0');
+      ASSERT_FALSE(history.versions.empty());
+      ASSERT_EQ(report.delivery_context, history.versions.back().format_context());
+      history.last_delivered_context = report.delivery_context;
+      ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
+    }
+  }
+
+  // The reports that it claims leave in the next call, after other steps.
+  void advance_deliveries() {
+    for (const LeasedReport& report : std::exchange(leased_reports_, {})) {
+      transmit_report(report);
+    }
+    store_results();
+    while (std::optional<LeasedReport> report = claim_report()) {
+      leased_reports_.push_back(*std::move(report));
+    }
+  }
+
+  void remove_requests(ImageHistory& history, bool is_erasure) {
+    for (const ImageVersion& image : history.versions) {
+      const SearchResult matches = find_patient(image.patient);
+      SpoolDatabase& database = spool_->get_database();
+      ASSERT_TRUE((is_erasure ? erase_requests(database, matches)
+                              : cancel_requests(database, matches, {ErrorCode::kFailedPrecondition, "cancelled"}))
+                      .is_ok());
+    }
+    history.needs_report = false;
+    history.versions.resize(is_erasure ? 0 : history.versions.size());
+  }
+
+  void run_step() {
+    const size_t image_index = draw_index(histories_.size());
+    ImageHistory& history = histories_[image_index];
+    if (const size_t choice = draw_index(20); choice < 11) {
+      history.versions.push_back(draw_version(image_index, /*may_change_picture=*/true));
+      history.request_id = send_version(history.versions.back()).record.id;
+      history.needs_report = true;
+    } else if (choice < 13 && !history.versions.empty()) {
+      history.versions.push_back(draw_version(image_index, /*may_change_picture=*/false));
+      refuse_version(history.versions.back(), draw_index(2) == 0);
+      history.needs_report = false;
+    } else if (choice == 13) {
+      active_model_index_ = 1 - active_model_index_;
+    } else if (choice == 14) {
+      history.needs_report &= !spool_->get_reports().drop_report(history.request_id).is_ok();
+    } else if (choice == 15 || choice == 16) {
+      remove_requests(history, choice == 16);
+    } else {
+      advance_deliveries();
+    }
+  }
+
+  std::optional<twinfer::testing::SeededRandom> choices_;
+  std::array<ImageHistory, 2> histories_;
+  std::vector<LeasedReport> leased_reports_;
+};
+
+TEST_F(RandomResendTest, PacsGetsTheLastVersionAndNothingOutdated) {
+  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    choices_.emplace(seed);
+    instance_ = std::to_string(seed);
+    histories_ = {};
+    for (int step = 0; step < 24; ++step) {
+      run_step();
+    }
+    leased_reports_.clear();
+    advance_clock(kLeaseDuration);
+    store_results();
+    while (const std::optional<LeasedReport> report = claim_report()) {
+      transmit_report(*report);
+    }
+    const std::vector<HeldReport> held_reports = list_held_reports();
+    for (const ImageHistory& history : histories_) {
+      if (history.needs_report && std::ranges::count(held_reports, history.request_id, &HeldReport::request_id) == 0) {
+        EXPECT_EQ(history.last_delivered_context, history.versions.back().format_context());
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::gateway

@@ -1,0 +1,105 @@
+"""A message that has waited in a busy or paused gateway undoes nothing that was confirmed meanwhile."""
+
+import contextlib
+import http.client
+import json
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import wait_until
+from gateway_client import Gateway
+from harness.dicom_files import encode_dataset
+from mock_pacs import create_scan
+from small_models import compile_linear_model
+from test_gateway_corrections import run_command
+from test_gateway_resends import change_scan
+
+DICOM_TYPE = {"Content-Type": "application/dicom"}
+MAX_RECEIPT_AGE_S = 2
+
+
+@pytest.fixture(scope="module")
+def gateways(run_twinfer, start_cluster, replicated_postgres, tmp_path_factory):
+    model = compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "chest")
+    settings = f"database_url={replicated_postgres.create_database()}"
+    with start_cluster(gateways=2, dealers=2, round_trip_ms=0, gateway_set=settings) as cluster:
+        cluster.publish_model(model)
+        running_gateways = [Gateway(cluster, f"gateway{index}") for index in range(2)]
+        for gateway in running_gateways:
+            store_scan(gateway, create_scan())
+        yield running_gateways
+
+
+def store_scan(gateway, scan):
+    """Repeats the scan while a paused gateway holds the database's lock."""
+    wait_until(lambda: gateway.send_request("/dicomweb/studies", encode_dataset(scan), DICOM_TYPE).status == 200, 60)
+
+
+def open_connection(gateway):
+    return contextlib.closing(http.client.HTTPConnection(gateway.address, timeout=120))
+
+
+@contextlib.contextmanager
+def pause_first_gateway(cluster):
+    cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    try:
+        time.sleep(MAX_RECEIPT_AGE_S + 1)
+        yield
+    finally:
+        cluster.send_signal(["gateway0"], signal.SIGCONT)
+
+
+def test_copy_with_a_slow_body_does_not_undo_a_correction(gateways):
+    scan = create_scan(PatientID="SLOW")
+    contents = encode_dataset(scan)
+    with open_connection(gateways[0]) as connection:
+        headers = DICOM_TYPE | {"Content-Length": len(contents)}
+        connection.request("POST", "/dicomweb/studies", contents[:-1], headers)
+        time.sleep(MAX_RECEIPT_AGE_S + 1)
+        store_scan(gateways[0], change_scan(scan, PatientID="RIGHT"))
+        connection.send(contents[-1:])
+        assert connection.getresponse().status == 503
+    assert run_command(gateways[0], "find", patient_id="SLOW") == []
+
+
+def test_resumed_gateway_undoes_no_correction_erasure_or_later_scan(gateways):
+    paused, other = gateways
+    misfiled, erased = create_scan(PatientID="WRONG"), create_scan(PatientID="ERASED")
+
+    def count_responses():
+        return paused.cluster.get_metric("gateway0", "twinfer_gateway_http_responses_total")
+
+    expected_count = count_responses() + 3
+    with open_connection(paused) as open_copy:
+        with pause_first_gateway(paused.cluster):
+            for path, body in [
+                ("/dicomweb/studies", encode_dataset(erased)),
+                ("/v1/requests/erase", json.dumps({"patient_id": "LATER"})),
+            ]:
+                with open_connection(paused) as abandoned:
+                    abandoned.request("POST", path, body, DICOM_TYPE)
+            for scan in [erased, change_scan(misfiled, PatientID="RIGHT"), create_scan(PatientID="LATER")]:
+                store_scan(other, scan)
+            run_command(other, "erase", patient_id="ERASED")
+        time.sleep(0.5)  # As for a message that the gateway reads only after its first commit.
+        open_copy.request("POST", "/dicomweb/studies", encode_dataset(misfiled), DICOM_TYPE)
+        open_copy.getresponse()
+    wait_until(lambda: count_responses() >= expected_count)
+    counts = {name: len(run_command(other, "find", patient_id=name)) for name in ["WRONG", "ERASED", "LATER"]}
+    assert counts == {"WRONG": 0, "ERASED": 0, "LATER": 1}
+    store_scan(paused, misfiled)  # A revert is accepted once the backlog is read.
+
+
+def test_erasure_ends_the_wait_at_another_gateway(gateways):
+    waiting, erasing = gateways
+    waiting.cluster.kill_node("pair0-party1")
+    with ThreadPoolExecutor() as executor:
+        contents = encode_dataset(create_scan(PatientID="WAITING"))
+        upload = executor.submit(waiting.send_request, "/v1/models/chest/infer", contents)
+        wait_until(lambda: run_command(erasing, "find", patient_id="WAITING"))
+        time.sleep(0.5)  # The upload then has read its request for the last time.
+        run_command(erasing, "erase", patient_id="WAITING")
+        assert upload.result().status == 404
+    waiting.cluster.restart_node("pair0-party1")

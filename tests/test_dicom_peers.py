@@ -1,0 +1,112 @@
+"""Senders and archives that stall or stretch the standard."""
+
+import contextlib
+import signal
+import socket
+import threading
+import time
+
+import pynetdicom
+import pytest
+from conftest import edit_file, wait_until
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, request_association, start_reporting_gateway
+from pydicom import uid
+from pynetdicom.dimse_primitives import C_STORE
+from small_models import compile_linear_model
+from test_gateway_corrections import list_reports
+from test_gateway_resends import INELIGIBLE
+from test_report_delivery import block_reports
+
+PENDING = 0xFF00
+# 127.0.0.1, in more characters than DCMTK's field for an address has.
+LONG_HOST_NAME = "0x7f.0.0." + "1".rjust(60, "0")
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, tmp_path_factory):
+    flags = ["--modalities", "*", "--body-parts", "*", "--views", "*"]
+    return compile_linear_model(run_twinfer, tmp_path_factory.mktemp("model"), "chest", flags=flags)
+
+
+@pytest.fixture
+def gateway(run_twinfer, start_cluster, model):
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, model=model) as running_gateway:
+        yield running_gateway
+
+
+def restart_with_report_keys(gateway, keys):
+    gateway.cluster.kill_node("gateway0")
+    edit_file(gateway.config_file, r"(?m)^ *address = .*", keys)
+    gateway.cluster.restart_node("gateway0")
+
+
+@pytest.mark.parametrize(("status", "message_id_offset"), [(PENDING, 0), (SUCCESS, 100)])
+def test_report_is_delivered_only_by_its_own_final_response(gateway, status, message_id_offset):
+    pacs = gateway.pacs
+
+    def handle_store(event):
+        response = C_STORE()
+        response.MessageIDBeingRespondedTo = event.request.MessageID + message_id_offset
+        response.Status = status
+        event.assoc.dimse.send_msg(response, event.context.context_id)
+        return pacs.handle_store(event)
+
+    pacs.server.bind(pynetdicom.evt.EVT_C_STORE, handle_store)
+    pacs.select_status = lambda _: SUCCESS if status == PENDING else OUT_OF_RESOURCES
+    gateway.store_scans([create_scan()])
+    selector = "twinfer_gateway_dicom_report_attempts_total"
+    wait_until(lambda: gateway.cluster.get_metric("gateway0", selector))
+    assert gateway.cluster.get_metric("gateway0", selector, 'outcome="delivered"') == (status == PENDING)
+
+
+def test_report_reaches_a_pacs_with_a_long_host_name(gateway):
+    edit_file(gateway.config_file, r"\[dicom\]", "[dicom]\nallow_cleartext = true")
+    restart_with_report_keys(gateway, f"address = '{LONG_HOST_NAME}:{gateway.pacs.server.server_address[1]}'")
+    gateway.store_scans([scan := create_scan()])
+    assert gateway.pacs.wait_for_report(scan).PatientID == scan.PatientID
+
+
+def test_forwarded_report_is_skipped_also_with_over_50_transfer_syntaxes(gateway):
+    gateway.store_scans([scan := create_scan()])
+    report = gateway.pacs.wait_for_report(scan)
+    for private_count in [0, 60]:
+        entity = pynetdicom.AE("STORESCU")
+        syntaxes = [f"2.25.{index}" for index in range(private_count)]
+        entity.add_requested_context(report.SOPClassUID, [*syntaxes, uid.ExplicitVRLittleEndian])
+        association = request_association(entity, gateway.port)
+        assert association.send_c_store(report).Status == INELIGIBLE
+        association.release()
+
+
+def test_stalled_peers_outlast_no_timeout(gateway):
+    """The PACS stops reading within an overlay, and a sender within its association request."""
+    pacs, stalls = gateway.pacs, threading.Semaphore(0)
+
+    def stall_in_overlay(event):
+        if len(event.data) > 15_000 and not pacs.is_released.is_set():
+            stalls.release()
+            pacs.is_released.wait(300)
+
+    pacs.server.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1460)
+    pacs.server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 8192)
+    pacs.server.bind(pynetdicom.evt.EVT_DATA_RECV, stall_in_overlay)
+    restart_with_report_keys(gateway, r"\g<0>\noverlays = true")
+    gateway.store_scans([create_scan()])
+    assert stalls.acquire(timeout=60)
+    with socket.create_connection(("127.0.0.1", gateway.port), timeout=30) as sender:
+        sender.sendall(b"\x01\0" + (200).to_bytes(4, "big") + b"\0\x01\0\0TWINFER")
+        with contextlib.suppress(ConnectionResetError):
+            assert sender.recv(100) == b""
+    assert stalls.acquire(timeout=30)  # The retry.
+    start_time = time.monotonic()
+    gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+    assert time.monotonic() - start_time < 20
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="each unanswered report occupies an association until its timeout")
+def test_many_unanswered_reports_delay_no_other(gateway):
+    block_reports(gateway.pacs, "UNANSWERED")
+    gateway.store_scans([create_scan(seed, PatientID="UNANSWERED") for seed in range(14)])
+    wait_until(lambda: len(gateway.pacs.offered_reports) >= 14)
+    gateway.store_scans([scan := create_scan()])
+    gateway.pacs.wait_for_report(scan, timeout_s=3)

@@ -1,0 +1,304 @@
+"""No report or overlay leaves for the wrong patient, whatever else a correction changes."""
+
+import contextlib
+import io
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+
+import numpy as np
+import pytest
+from conftest import edit_file, wait_until
+from gateway_client import Gateway
+from harness.dicom_files import create_image_dataset, encode_dataset, write_dataset
+from harness.dicom_peers import Orthanc, parse_report
+from mock_pacs import CANNOT_UNDERSTAND, OUT_OF_RESOURCES, SUCCESS, start_reporting_gateway
+from PIL import Image
+from spot_model import FINDING_FLAGS, compile_spot_model, draw_spots, locate_tints
+from test_gateway_resends import INELIGIBLE, change_scan
+
+WIDTH, HEIGHT, SPOT = 300, 256, (0.25, 0.6)
+WINDOW = {"WindowCenter": 128, "WindowWidth": 256}
+
+
+def create_scan(seed=0, **attributes):
+    return create_image_dataset(draw_spots(WIDTH, HEIGHT, SPOT, seed=seed), 8, **WINDOW | attributes)
+
+
+def compress_lossily(scan, quality):
+    file = io.BytesIO()
+    Image.fromarray(scan.pixel_array).save(file, "JPEG", quality=quality)
+    return Image.open(file).tobytes()
+
+
+def send_scan(gateway, scan):
+    with gateway.open_association() as association:
+        return association.send_c_store(scan).Status
+
+
+def list_reports(gateway, suffix=""):
+    return gateway.send_request(f"/v1/reports{suffix}").json["reports"]
+
+
+def run_command(gateway, action, **selector):
+    response = gateway.send_request(f"/v1/requests/{action}", json.dumps(selector))
+    assert response.status == 200, response.body
+    return response.json["requests"]
+
+
+def list_patients(gateway, scan):
+    """Returns the patient of each report and overlay in the study of `scan`, once no further one is due."""
+
+    def list_states():
+        requests = run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)
+        return {request["report"]["state"] for request in requests}
+
+    wait_until(lambda: not list_states() & {"waiting", "queued", "refused"}, 120)
+    instances = {instance.SOPInstanceUID: instance for instance in gateway.pacs.find_reports(scan)}
+    return sorted(instance.PatientID for instance in instances.values())
+
+
+@contextlib.contextmanager
+def reject_associations(pacs):
+    pacs.server.ae.require_calling_aet = ["NOBODY"]
+    wait_until(lambda: not pacs.server.active_associations)
+    try:
+        yield
+    finally:
+        pacs.server.ae.require_calling_aet = []
+
+
+def activate_model(gateway, model, name="chest"):
+    version = gateway.cluster.publish_model(model)
+    wait_until(lambda: version.encode() in gateway.send_request(f"/v2/models/{name}").body)
+
+
+def restart_with_models(gateway, names):
+    gateway.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+    edit_file(gateway.config_file, r"(?m)^ *models =.*", f"models = {json.dumps(names)}")
+    gateway.cluster.restart_node("gateway0")
+
+
+@pytest.fixture(scope="module")
+def compile_model(run_twinfer, tmp_path_factory):
+    return lambda *flags, **options: compile_spot_model(
+        run_twinfer, tmp_path_factory.mktemp("model"), *FINDING_FLAGS, *flags, **options
+    )
+
+
+@pytest.fixture(scope="module")
+def gateway(run_twinfer, start_cluster, compile_model):
+    model, settings = compile_model(), ['dicom.models=["chest"]']
+    with start_reporting_gateway(run_twinfer, start_cluster, model.parent, settings, model=model) as running_gateway:
+        yield running_gateway
+
+
+@pytest.mark.filterwarnings("ignore:Invalid value for VR UI")
+def test_uid_that_starts_with_an_equals_sign_is_refused(gateway):
+    for keyword in ["StudyInstanceUID", "SeriesInstanceUID"]:
+        assert send_scan(gateway, create_scan(**{keyword: "=1.2.3"})) == CANNOT_UNDERSTAND
+
+
+def test_report_and_overlay_keep_a_right_justified_patient_id(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="  4711")])
+    assert list_patients(gateway, scan) == ["  4711"] * 2
+    assert len(run_command(gateway, "find", patient_id="4711")) == 1
+
+
+def test_correction_with_a_nearly_equal_picture_holds_the_report_until_its_resend(gateway):
+    changes = [
+        {"WindowCenter": 110, "WindowWidth": 90},
+        {"PixelData": compress_lossily(create_scan(), 92)},
+        {"PatientOrientation": ["R", "F"]},
+        {"PatientOrientation": ["F", "R"], "PhotometricInterpretation": "MONOCHROME1"},
+    ]
+    scans = [create_scan(PatientID="WRONG") for _ in changes]
+    corrections = [change_scan(scan, PatientID="RIGHT", **change) for scan, change in zip(scans, changes, strict=True)]
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans + corrections)
+    assert [list_patients(gateway, scan) for scan in scans] == [["RIGHT"] * 2] * len(scans)
+    assert len(list_reports(gateway, "/held")) == len(scans)
+    gateway.store_scans(corrections)
+    assert list_reports(gateway, "/held") == []
+    assert [list_patients(gateway, scan) for scan in scans] == [["RIGHT"] * 2] * len(scans)
+
+
+def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
+    scan = create_scan(PatientOrientation=["L", "F"])
+    mirrored = change_scan(scan, PatientOrientation=["R", "F"], PixelData=scan.pixel_array[:, ::-1].tobytes())
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([mirrored, scan])
+    assert len(list_patients(gateway, scan)) == 2
+    overlay = gateway.pacs.find_reports(scan)[-1]
+    assert locate_tints(overlay.pixel_array, WIDTH, HEIGHT)[0] == pytest.approx(SPOT, abs=0.05)
+
+
+def test_overlay_does_not_start_after_its_correction(gateway, monkeypatch):
+    scan, is_corrected = create_scan(PatientID="WRONG"), threading.Event()
+    monkeypatch.setattr(gateway.pacs, "select_status", lambda _: is_corrected.wait(120) and SUCCESS)
+    gateway.store_scans([scan])
+    wait_until(lambda: any(item.StudyInstanceUID == scan.StudyInstanceUID for item in gateway.pacs.offered_reports))
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    is_corrected.set()
+    list_patients(gateway, scan)
+    wait_until(lambda: not gateway.pacs.server.active_associations)
+    assert list_patients(gateway, scan) == ["RIGHT", "RIGHT", "WRONG"]
+
+
+def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+        contents = encode_dataset(change_scan(scan, PatientID="RIGHT", StudyInstanceUID="2.25.1"))
+        path = f"/dicomweb/studies/{scan.StudyInstanceUID}"
+        assert gateway.send_request(path, contents, {"Content-Type": "application/dicom"}).status == 409
+    assert list_patients(gateway, scan) == []
+
+
+def test_correction_that_the_former_version_refuses_withdraws_its_report(gateway, compile_model):
+    later_model = compile_model("--resize", "center-crop")
+    activate_model(gateway, compile_model("--views", "PA"))
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+        activate_model(gateway, later_model)
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT", ViewPosition="AP")])
+    assert list_patients(gateway, scan) == ["RIGHT"] * 2
+    assert list_reports(gateway, "/held") == []
+
+
+def test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed(gateway, compile_model):
+    activate_model(gateway, compile_model(name="second"), "second")
+    restart_with_models(gateway, ["chest", "second"])
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+        restart_with_models(gateway, ["chest"])
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    assert list_patients(gateway, scan) == ["RIGHT"] * 2
+
+
+def test_correction_that_is_refused_as_unavailable_withdraws_the_report(gateway):
+    servers = ["pair0-party0", "pair0-party1"]
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+        gateway.cluster.stop_nodes(servers, signal.SIGKILL)
+        gateway.cluster.kill_node("gateway0")
+        gateway.cluster.restart_node("gateway0")  # No server names the model's version now.
+        assert send_scan(gateway, change_scan(scan, PatientID="RIGHT")) == OUT_OF_RESOURCES
+        gateway.cluster.restart_nodes(servers)
+    assert list_patients(gateway, scan) == []
+
+
+def test_resend_rule_on_postgres(twinfer_binary, replicated_postgres):
+    environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
+    command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomResendTest.*"]
+    subprocess.run(command, env=environment, check=True)
+
+
+class RandomImage:
+    """The versions of one instance. `expected` is the version whose report is due, if any."""
+
+    def __init__(self, gateway, seed):
+        self.gateway, self.random = gateway, random.Random(seed)
+        self.patient_ids = [f"{seed}-{index}" for index in range(3)]
+        self.versions, self.expected = [create_scan(PatientID=self.patient_ids[0])], None
+
+    def draw_version(self):
+        patient = {"PatientID": self.random.choice(self.patient_ids)}
+        changes = [
+            {},
+            patient,
+            patient | {"WindowWidth": self.random.choice([200, 256])},
+            patient | {"PatientOrientation": [self.random.choice("LR"), "F"]},
+            {"PixelData": create_scan(self.random.randrange(1000)).PixelData},
+        ]
+        corrections = [change_scan(self.versions[-1], **change) for change in changes]
+        return self.random.choice([*corrections, self.random.choice(self.versions)])
+
+    def find_requests(self):
+        return run_command(self.gateway, "find", study_instance_uid=self.versions[0].StudyInstanceUID)
+
+    def run_action(self, action):
+        self.expected = None
+        if action == "send":
+            self.expected = self.draw_version()
+            self.versions = [*(self.versions if self.find_requests() else []), self.expected]
+            self.gateway.store_scans([self.expected])
+        elif action == "refuse":
+            defect = self.random.choice([{"ViewPosition": "LL"}, {"PixelData": bytes(100)}])
+            scan = change_scan(self.versions[-1], PatientID="REFUSED", **defect)
+            assert send_scan(self.gateway, scan) in (INELIGIBLE, CANNOT_UNDERSTAND)
+        else:
+            for request in self.find_requests():
+                if action == "drop":
+                    self.gateway.send_request(f"/v1/reports/{request['request_id']}/drop", b"")
+                else:
+                    run_command(self.gateway, action, request_id=request["request_id"])
+
+
+def test_random_sequences_end_with_the_report_of_the_last_version(
+    run_twinfer, start_cluster_on_each_spool, compile_model, tmp_path
+):
+    settings = ["dicom.reports.overlays=false"]
+    later_model = compile_model("--resize", "center-crop")
+    with start_reporting_gateway(
+        run_twinfer, start_cluster_on_each_spool, tmp_path, settings, model=compile_model()
+    ) as gateway:
+        images = [RandomImage(gateway, seed) for seed in range(20)]
+        with reject_associations(gateway.pacs):
+            for step in range(6):
+                if step == 3:
+                    activate_model(gateway, later_model)
+                for image in images:
+                    image.run_action(image.random.choice(["send"] * 10 + ["refuse"] * 2 + ["drop", "cancel", "erase"]))
+        for image in images:
+            assert list_patients(gateway, image.versions[0]) == ([image.expected.PatientID] if image.expected else [])
+
+
+def read_real_scans(shared_data, **attributes):
+    """Returns the test scans without their exact duplicates, each for its own patient."""
+    images = {image.tobytes(): image for image in map(Image.open, sorted(shared_data.glob("scans/test/*/*.png")))}
+    return [
+        create_image_dataset(np.asarray(image), 8, PatientID=f"REAL{index}", **WINDOW | attributes)
+        for index, image in enumerate(images.values())
+    ]
+
+
+def test_real_scans_under_one_uid_are_held_only_for_a_copy_under_another_patient(
+    run_twinfer, start_cluster, compile_model, shared_data, tmp_path
+):
+    scans = read_real_scans(shared_data, SOPInstanceUID="2.25.4711")[::2]
+    copies = [
+        change_scan(scan, PatientID="RIGHT", PixelData=compress_lossily(scan, 50), WindowWidth=200)
+        for scan in scans[::10]
+    ]
+    with (
+        start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=compile_model()) as gateway,
+        reject_associations(gateway.pacs),
+    ):
+        gateway.store_scans(scans)
+        assert list_reports(gateway, "/held") == []
+        gateway.store_scans(copies)
+        held_uids = {report["study_instance_uid"] for report in list_reports(gateway, "/held")}
+        assert held_uids == {scan.StudyInstanceUID for scan in copies}
+
+
+def test_real_scans_return_to_orthanc_from_a_pair_without_dealers(
+    run_twinfer, start_cluster, compile_model, shared_data, tmp_path
+):
+    pacs, model = Orthanc(tmp_path), compile_model()
+    settings = [f"dicom.reports.address=127.0.0.1:{pacs.dicom_port}", "dicom.reports.ae_title=ORTHANC"]
+    scans = read_real_scans(shared_data)[:3]
+    scans[1].PatientID = f"  {scans[0].PatientID}"
+    with (
+        start_cluster(gateways=1, dealers=0, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
+        pacs.run_process(cluster.get_node("gateway0")["dicom_port"]),
+    ):
+        activate_model(Gateway(cluster), model)
+        for scan in scans:
+            instance = json.loads(pacs.send_request("/instances", encode_dataset(scan)))
+            pacs.send_request("/modalities/twinfer/store", instance["ID"])
+            reference = run_twinfer("reference", model, write_dataset(scan, tmp_path / "scan.dcm"), "--json")
+            assert parse_report(pacs.wait_for_report(scan))[1]["scores"] == json.loads(reference.stdout)["scores"]
+        assert len(json.loads(pacs.send_request("/studies"))) == len(scans)
