@@ -2,8 +2,8 @@
 
 #include <absl/strings/ascii.h>
 
-#include "gateway/dicom/character_set.h"
 #include "imaging/dicom/attribute_fields.h"
+#include "imaging/dicom/character_set.h"
 #include "model/digest.h"
 
 namespace twinfer::gateway {
@@ -17,20 +17,13 @@ imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes att
   for (const imaging::AttributeField& field : imaging::get_attribute_fields()) {
     std::string& value = attributes.*field.member;
     value.erase(0, value.find_first_not_of(' '));
-    if (std::ranges::all_of(value, absl::ascii_isprint)) {
-      continue;
-    }
-    DcmDataset dataset;  // One for each value, so that an invalid name does not affect the patient ID.
-    if (dataset.putAndInsertOFStringArray(DCM_SpecificCharacterSet, attributes.character_set).good() &&
-        dataset.putAndInsertOFStringArray(field.tag, value).good() && convert_to_utf8(dataset)) {
-      value = imaging::get_string(dataset, field.tag);
-    }
+    value = imaging::convert_value_to_utf8(attributes.character_set, field.tag, value);
   }
   return attributes;
 }
 
 std::string normalize_identifier(const std::string& value) {
-  return std::string(absl::StripAsciiWhitespace(decode_utf8_or_latin1(value)).substr(0, kMaxIdentifierBytes));
+  return std::string(absl::StripAsciiWhitespace(imaging::decode_utf8_or_latin1(value)).substr(0, kMaxIdentifierBytes));
 }
 
 wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& attributes) {
