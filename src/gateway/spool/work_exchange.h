@@ -48,6 +48,7 @@ struct WorkAssignment {
   std::vector<RequestId> raised_ids;          // The running requests whose priority a resend has raised.
   uint64_t event_count = 0;
   uint64_t priority_raise_count = 0;
+  uint64_t erasure_number = 0;  // Changes when any gateway erases a request.
   bool has_more = false;  // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};
