@@ -46,7 +46,7 @@ def run_until_sync(gateway, name, sync_number):
 
 def iterate_interruptions(gateway, name):
     """Each step leaves the present files as `twinfer spool NAME` does if it is killed at its next sync."""
-    snapshot = gateway.data_directory.rename(gateway.data_directory.with_name("snapshot"))
+    snapshot = gateway.data_directory.rename(gateway.data_directory.with_name(f"before-{name}"))
     for sync_number in itertools.count(1):
         shutil.copytree(snapshot, gateway.data_directory)
         is_killed = run_until_sync(gateway, name, sync_number)

@@ -162,6 +162,8 @@ void SpoolingService::record_submission(const Submission& submission, const Resu
 Result<Acceptance> SpoolingService::accept_input(const Submission& submission, Bytes contents,
                                                  const InputFactory& create_input) {
   const TimePoint submission_time = std::chrono::steady_clock::now();
+  const Duration timeout = submission.timeout.value_or(
+      submission.priority == Priority::kBackfill ? options_.backfill_timeout : options_.live_timeout);
   ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity,
                                      submission.version_id, contents);
   if (!key.key_digest.empty() && key.instance_digest.empty()) {  // A replay needs no server, and decodes no pixel.
@@ -170,7 +172,7 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
       key.patient = origin.identifiers();
     }
     TWINFER_ASSIGN_OR_RETURN(std::optional<RequestRecord> first_record,
-                             spool_->find_equal_request(key, submission.priority));
+                             spool_->find_equal_request(key, submission.priority, timeout));
     if (first_record) {
       return Acceptance{std::move(*first_record), true};
     }
@@ -180,13 +182,11 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
     TWINFER_ASSIGN_OR_RETURN(version, resolve_model(submission.model_name, submission.version_id));
   }
   TWINFER_ASSIGN_OR_RETURN(wire::RequestOrigin origin, create_origin(submission, contents));
-  const Duration timeout =
-      submission.priority == Priority::kBackfill ? options_.backfill_timeout : options_.live_timeout;
   return spool_->add_request({.record = {.id = RequestId::generate(get_system_random()),
                                          .version = version,
                                          .priority = submission.priority,
                                          .interface = submission.interface,
-                                         .timeout = submission.timeout.value_or(timeout)},
+                                         .timeout = timeout},
                               .sender = submission.sender,
                               .delivery_context = submission.delivery_context,
                               .resend_key = key,

@@ -135,7 +135,7 @@ Json explain_request(const FoundRequest& request, const std::string& report_outa
     return {{"request_id", request.id.to_hex()}, {"status", "damaged"}};
   }
   Json explanation = {{"request_id", request.id.to_hex()},
-                      {"status", stored.is_outcome_lost() ? "unknown" : get_name(RequestState(stored.state()))},
+                      {"status", get_name(RequestState(stored.state()))},
                       {"model", request.model_name},
                       {"priority", get_name(Priority(stored.priority()))},
                       {"interface", get_name(Interface(stored.interface()))},

@@ -242,10 +242,11 @@ HttpResponse encode_inference_response(const InferenceRequest& request, const Re
   std::string binary_data;
   for (const RequestedOutput& output : request.outputs) {
     const std::vector<float> values = get_output_values(prediction, output.name);
-    if (values.empty()) {  // A replayed result has lost its heat maps, or is from a version without this output.
+    Json entry = describe_outputs(manifest)[output.name];
+    // A replayed result is from a version without this output, or release 0.2.0 has removed its heat maps.
+    if (entry.is_null() || values.empty()) {
       continue;
     }
-    Json entry = describe_outputs(manifest)[output.name];
     const bool is_boolean = entry["datatype"] == "BOOL";
     if (output.is_binary) {
       const std::string bytes =

@@ -23,6 +23,17 @@ Result<std::shared_ptr<const model::ModelVersion>> resolve_path(const RouteConte
   return context.service.resolve_model(request.path_groups[0], version_id);
 }
 
+// A resend belongs to the version of its request, which may be inactive or retired by now.
+Result<std::shared_ptr<const model::ModelVersion>> resolve_submission(const RouteContext& context,
+                                                                      const Submission& submission) {
+  std::shared_ptr<const model::ModelVersion> version;
+  if (!submission.identity.key.empty()) {
+    const ResendKey key = compute_resend_key(submission.interface, submission.model_name, submission.identity);
+    TWINFER_ASSIGN_OR_RETURN(version, context.spool.find_request_version(key));
+  }
+  return version != nullptr ? version : context.service.resolve_model(submission.model_name, submission.version_id);
+}
+
 Result<HttpResponse> describe_server(const RouteContext&, HttpRequest&) {
   return make_json_response(
       {{"name", "twinfer"}, {"version", TWINFER_VERSION}, {"extensions", Json::array({"binary_tensor_data"})}});
@@ -76,7 +87,7 @@ Result<HttpResponse> infer_tensor(const RouteContext& context, HttpRequest& requ
     }
     return result;
   };
-  TWINFER_ASSIGN_OR_RETURN(submission.resolved_version, record_if_refused(resolve_path(context, request)));
+  TWINFER_ASSIGN_OR_RETURN(submission.resolved_version, record_if_refused(resolve_submission(context, submission)));
   // The protocol has no polling, so the request is not retried after its client has given up.
   submission.timeout = context.synchronous_timeout;
   TWINFER_ASSIGN_OR_RETURN(

@@ -179,14 +179,15 @@ void update_request(Transaction& transaction, const std::string& id, const wire:
   transaction.add_used_bytes(int64_t(serialized.size()) - int64_t(previous_size));
 }
 
-void raise_priority(Transaction& transaction, const std::string& id, Priority priority) {
+void raise_priority(Transaction& transaction, const std::string& id, Priority priority, Duration timeout) {
   for (const SqlRow& row : transaction.query_rows(
            "SELECT priority, version_id, sender, byte_count FROM pending WHERE request_id = ?1", {id})) {
     QueueKey queue = read_queue_key(row);
     adjust_queue(transaction, queue, -uint64_t{1}, -row[3].integer);
     queue.priority = uint64_t(priority);
     adjust_queue(transaction, queue, 1, row[3].integer);
-    transaction.execute_statement("UPDATE pending SET priority = ?2 WHERE request_id = ?1", {id, queue.priority});
+    transaction.execute_statement("UPDATE pending SET priority = ?2, deadline_us = ?3 WHERE request_id = ?1",
+                                  {id, queue.priority, transaction.get_clock_us() + to_microseconds(timeout)});
     transaction.get_state().set_priority_raise_count(transaction.get_state().priority_raise_count() + 1);
   }
   ReportQueue::raise_priority(transaction, id, priority);

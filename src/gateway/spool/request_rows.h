@@ -54,8 +54,8 @@ bool is_lost_record(const SpoolKey& key, const std::string& id, std::string_view
 // `previous_size` is the ByteSizeLong() of `stored` before its changes.
 void update_request(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
                     size_t previous_size);
-// Moves a pending request, or its undelivered report, to the higher `priority`.
-void raise_priority(Transaction& transaction, const std::string& id, Priority priority);
+// Moves a pending request, or its undelivered report, to the higher `priority`. `timeout` counts from now.
+void raise_priority(Transaction& transaction, const std::string& id, Priority priority, Duration timeout);
 struct Outcome {
   std::string request_id;
   Result<Logits> result;

@@ -194,7 +194,7 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
 }
 
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority, bool needs_report) {
+                                 Priority priority, Duration timeout, bool needs_report) {
   ResendMatch match;
   if (!key.key_digest.empty()) {
     add_matching_requests(transaction, "key_digest", key.key_digest, match);
@@ -226,11 +226,12 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
       continue;
     }
     if (priority < record->priority) {
-      raise_priority(transaction, id, priority);
+      raise_priority(transaction, id, priority, timeout);
     }
     if (priority < record->priority && record->state == RequestState::kPending) {
       const size_t previous_size = stored->ByteSizeLong();
       stored->set_priority(uint32_t(priority));
+      stored->set_timeout_us(int64_t(to_microseconds(timeout)));
       update_request(transaction, id, *stored, previous_size);
       record->priority = priority;
     }

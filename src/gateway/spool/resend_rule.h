@@ -77,10 +77,10 @@ struct ResendMatch {
   std::vector<SimilarRequest> similar_requests;
 };
 
-// Raises an equal request to `priority`. With `needs_report`, a request is equal only if its report is undelivered or
-// delivered. kFailedPrecondition for a refusal.
+// Raises an equal request to `priority`, and then gives it `timeout` from now. With `needs_report`, a request is equal
+// only if its report is undelivered or delivered. kFailedPrecondition for a refusal.
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority, bool needs_report = false);
+                                 Priority priority, Duration timeout, bool needs_report = false);
 // A sender that gets no response sends the image elsewhere, and may then correct or erase it. The first copy must not
 // undo that when a paused or busy gateway reaches it. So the result is kUnavailable, and a sender that still waits
 // repeats the submission, if it is:

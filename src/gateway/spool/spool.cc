@@ -107,8 +107,9 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       if (!missing_versions.empty()) {
         return std::optional<Acceptance>();
       }
-      TWINFER_ASSIGN_OR_RETURN(match, match_resend(transaction, request.resend_key, input_digests,
-                                                   request.record.priority, !request.delivery_context.empty()));
+      TWINFER_ASSIGN_OR_RETURN(match,
+                               match_resend(transaction, request.resend_key, input_digests, request.record.priority,
+                                            request.record.timeout, !request.delivery_context.empty()));
     }
     const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt);
     const auto invalidate_similar_reports = [&] {
@@ -231,10 +232,24 @@ Status Spool::check_capacity(Transaction& transaction, const RequestContents& co
   return {};
 }
 
-Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& key, Priority priority) {
+Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& key, Priority priority,
+                                                               Duration timeout) {
   return database_.run_write([&](Transaction& transaction) -> Result<std::optional<RequestRecord>> {
-    TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority));
+    TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority, timeout));
     return std::move(match.equal_request);
+  });
+}
+
+Result<std::shared_ptr<const model::ModelVersion>> Spool::find_request_version(const ResendKey& key) {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::shared_ptr<const model::ModelVersion>> {
+    for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM requests WHERE key_digest = ?1",
+                                                    {transaction.get_key().compute_keyed_digest(key.key_digest)})) {
+      const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+      if (stored.is_ok() && RequestState(stored->state()) != RequestState::kFailed) {
+        return transaction.read_version(stored->version_id());
+      }
+    }
+    return std::shared_ptr<const model::ModelVersion>();
   });
 }
 

@@ -60,7 +60,9 @@ class Spool {
   Result<std::set<std::string>> list_models_of_instance(Interface interface, const ResendIdentity& identity,
                                                         std::span<const std::string> excluded_names);
   // The equal request for a key without an instance, for which add_request() would not need the input.
-  Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority);
+  Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority, Duration timeout);
+  // Of the request under such a key. Null if there is none, or if it has failed.
+  Result<std::shared_ptr<const model::ModelVersion>> find_request_version(const ResendKey& key);
   Result<RequestRecord> read_request(RequestId id);
   // Newest first, without damaged records.
   Result<std::vector<RequestRecord>> list_recent(size_t max_count);

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "fleet.pb.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/spool_transfer.h"
 #include "gateway/testing/spool_fixture.h"
@@ -405,6 +406,22 @@ TEST_F(SpoolTest, CopyKeepsRequestsReportsResendKeysAndDocumentsUnderAnotherKey)
   EXPECT_EQ(send_image("B", 2).record.id, pending.id);
   EXPECT_THAT(deliver_reports(), UnorderedElementsAre("A", "B"));
   EXPECT_THAT(*spool_->get_documents().list_documents("kind"), ElementsAre(std::pair("", "value")));
+}
+
+TEST_F(SpoolTest, CopyKeepsThePairUpdateWithTheHighestSerialNumber) {
+  const auto create_update = [](uint64_t serial_number) {
+    wire::PairUpdate update;
+    update.set_serial_number(serial_number);
+    wire::SignedPairUpdate signed_update;
+    signed_update.set_record("twinfer pair update 1\n" + update.SerializeAsString());
+    return signed_update.SerializeAsString();
+  };
+  for (const uint64_t serial_number : {1, 3, 2}) {
+    const auto source = *Spool::open_spool({.data_directory = directory_ / std::to_string(serial_number)});
+    ASSERT_TRUE(source->get_documents().put_document("lifecycle", "pairs.update", create_update(serial_number)).is_ok());
+    ASSERT_TRUE(copy_spool(*source, *spool_).is_ok());
+  }
+  EXPECT_EQ(spool_->get_documents().list_documents("lifecycle")->at("pairs.update"), create_update(3));
 }
 
 TEST_F(SpoolTest, DocumentsAreReplacedAndRemovedByKindAndKey) {
