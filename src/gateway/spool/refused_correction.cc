@@ -17,8 +17,10 @@ Action select_action(Transaction& transaction, const wire::SpooledRequest& store
   if (has_same_input) {
     return Action::kWithdraw;
   }
-  return !has_same_key && is_distinct_from_all_versions(transaction, stored, key, input_digests) ? Action::kKeep
-                                                                                                 : Action::kHold;
+  return !has_same_key &&
+                 compare_with_all_versions(transaction, stored, key, input_digests) == PictureRelation::kDistinct
+             ? Action::kKeep
+             : Action::kHold;
 }
 
 // Omits the requests that have another input and no report, since a device may give all its images one UID.

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "gateway/spool/report_queue.h"
 
 namespace twinfer::gateway {
@@ -15,6 +17,7 @@ constexpr double kMaxDistinctSimilarity = 0.55;
 constexpr double kMinNearlyEqualSimilarity = 0.7;
 // Of an instance's requests without an undelivered report. A device may give all its images one UID.
 constexpr uint64_t kMaxComparedEndedCount = 16;
+constexpr size_t kMaxLineageCount = 32;
 
 void add_matching_requests(Transaction& transaction, std::string_view column, const std::string& digest,
                            ResendMatch& match) {
@@ -42,39 +45,59 @@ bool has_valid_report(Transaction& transaction, const std::string& id, const wir
                       : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
 }
 
+// The id and the record, whether the report is undelivered, and its hold's cause.
+SqlRows list_compared_rows(Transaction& transaction, const ResendKey& key) {
+  // With "+ 0", no database reads all requests in the order of their numbers.
+  return transaction.query_rows(
+      "SELECT id, record, request_id IS NOT NULL, hold_cause FROM requests LEFT JOIN reports ON request_id = id "
+      "WHERE instance_digest = ?1 AND (request_id IS NOT NULL OR number IN "
+      "(SELECT number FROM requests WHERE instance_digest = ?1 ORDER BY number + 0 DESC LIMIT ?2))",
+      {transaction.get_key().compute_keyed_digest(key.instance_digest), kMaxComparedEndedCount});
+}
+
 void add_similar_requests(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
                           ResendMatch& match) {
-  for (const SqlRow& row : transaction.query_rows(
-           "SELECT id, record, request_id IS NOT NULL, hold_cause FROM requests LEFT JOIN reports ON request_id = id "
-           "WHERE instance_digest = ?1 AND (request_id IS NOT NULL OR number IN "
-           "(SELECT number FROM requests WHERE instance_digest = ?1 ORDER BY number + 0 DESC LIMIT ?2))",
-           {transaction.get_key().compute_keyed_digest(key.instance_digest), kMaxComparedEndedCount})) {
+  for (const SqlRow& row : list_compared_rows(transaction, key)) {
     Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
     if (!stored.is_ok() || match.predecessors.contains(row[0].bytes)) {  // A damaged request's report is never sent.
       continue;
     }
     const bool has_report = row[2].integer != 0;
     const PictureRelation relation = compare_pictures(*stored, key, input_digests);
-    if (has_report ? !is_distinct_from_all_versions(transaction, *stored, key, input_digests)
-                   : relation >= PictureRelation::kNearlyEqual) {
-      const bool is_withdrawn = relation >= PictureRelation::kNearlyEqual && (!has_report || row[3].integer != 0);
-      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn});
+    const bool has_same_picture =
+        compare_with_all_versions(transaction, *stored, key, input_digests) >= PictureRelation::kNearlyEqual;
+    if (has_same_picture || (has_report && relation == PictureRelation::kUnknown)) {
+      const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual && row[3].integer != 0);
+      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture});
     }
   }
 }
 
-// `stored`, and the requests that it has superseded, directly or not.
+// `stored`, and the nearest other versions of its image.
 std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
   std::vector<wire::SpooledRequest> lineage = {stored};
+  std::set<std::string> known_ids;
   for (size_t index = 0; index < lineage.size(); ++index) {
-    const auto ids = lineage[index].superseded_ids();
+    auto ids = lineage[index].superseded_ids();
+    ids.MergeFrom(lineage[index].similar_ids());
     for (const std::string& id : ids) {
-      if (Result<wire::SpooledRequest> ancestor = load_request(transaction, id); ancestor.is_ok()) {
-        lineage.push_back(*std::move(ancestor));
+      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
+        continue;
+      }
+      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
+        lineage.push_back(*std::move(version));
       }
     }
   }
   return lineage;
+}
+
+void add_similar_ids(const ResendMatch& match, wire::SpooledRequest& stored) {
+  for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (request.has_same_picture && std::ranges::count(stored.similar_ids(), request.id) == 0) {
+      stored.add_similar_ids(request.id);
+    }
+  }
 }
 
 // Stores `changed`, and dates it for check_submission_order().
@@ -155,11 +178,14 @@ PictureRelation compare_pictures(const wire::SpooledRequest& stored, const Resen
              : PictureRelation::kUnknown;
 }
 
-bool is_distinct_from_all_versions(Transaction& transaction, const wire::SpooledRequest& stored, const ResendKey& key,
-                                   const InputDigests& input_digests) {
-  return std::ranges::all_of(load_lineage(transaction, stored), [&](const wire::SpooledRequest& request) {
-    return compare_pictures(request, key, input_digests) == PictureRelation::kDistinct;
-  });
+PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,
+                                          const ResendKey& key, const InputDigests& input_digests) {
+  for (const wire::SpooledRequest& version : load_lineage(transaction, stored)) {
+    if (compare_pictures(version, key, input_digests) >= PictureRelation::kNearlyEqual) {
+      return PictureRelation::kNearlyEqual;
+    }
+  }
+  return compare_pictures(stored, key, input_digests);
 }
 
 bool may_be_resend(Transaction& transaction, const ResendKey& key) {
@@ -177,6 +203,7 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
                                                                               const InputDigests& input_digests) {
   std::vector<std::shared_ptr<const model::ModelVersion>> versions;
   const std::string instance = transaction.get_key().compute_keyed_digest(key.instance_digest);
+  std::set<std::string> version_ids;
   // One index lookup per version, also if a device gives all its images one UID.
   for (std::string id(1, '\0'); !instance.empty();) {
     const SqlRows rows = transaction.query_rows(
@@ -185,7 +212,16 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
     if (rows.empty()) {
       break;
     }
-    id = rows[0][0].bytes;
+    version_ids.insert(id = rows[0][0].bytes);
+  }
+  for (const SqlRow& row : version_ids.empty() ? SqlRows() : list_compared_rows(transaction, key)) {
+    if (const auto stored = open_request(transaction, row[0].bytes, row[1].bytes); stored.is_ok()) {
+      for (const wire::SpooledRequest& request : load_lineage(transaction, *stored)) {
+        version_ids.insert(request.version_id());
+      }
+    }
+  }
+  for (const std::string& id : version_ids) {
     if (auto version = input_digests.contains(id) ? nullptr : transaction.read_version(id)) {
       versions.push_back(std::move(version));
     }
@@ -282,6 +318,7 @@ Status check_submission_order(Transaction& transaction, const ResendKey& key, co
 }
 
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor) {
+  add_similar_ids(match, successor.stored);
   for (auto& [id, stored] : match.predecessors) {
     transaction.execute_statement(
         "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {id});
@@ -313,6 +350,7 @@ void confirm_equal_request(Transaction& transaction, const ResendMatch& match, c
   if (!stored->instance_digest().empty()) {
     wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
     changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
+    add_similar_ids(match, changed);
     record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
   ReportQueue::release_hold(transaction, id);
@@ -320,7 +358,7 @@ void confirm_equal_request(Transaction& transaction, const ResendMatch& match, c
 
 void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,
                        const std::optional<Receipt>& receipt) {
-  const auto& [id, stored, is_withdrawn] = request;
+  const auto& [id, stored, is_withdrawn, has_same_picture] = request;
   wire::SpooledRequest changed = stored;
   changed.set_is_withdrawn(stored.is_withdrawn() || is_withdrawn);
   record_submission(transaction, id, stored, std::move(changed), receipt);

@@ -52,10 +52,10 @@ InputSummary summarize_input(const ResendKey& key, const model::Manifest& manife
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
 PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
                                  const InputDigests& input_digests);
-// Whether the picture is also distinct from those of the requests that `stored` has superseded. A revert of both the
-// patient and the pixels is not.
-bool is_distinct_from_all_versions(Transaction& transaction, const wire::SpooledRequest& stored, const ResendKey& key,
-                                   const InputDigests& input_digests);
+// The same, but kNearlyEqual if at least that holds for any version of the image of `stored`, as it does after a
+// revert of both the patient and the pixels.
+PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,
+                                          const ResendKey& key, const InputDigests& input_digests);
 
 // Whether any request has the key or the instance. If not, as usual, the other queries can be skipped.
 bool may_be_resend(Transaction& transaction, const ResendKey& key);
@@ -72,7 +72,8 @@ struct ResendMatch {
   struct SimilarRequest {
     std::string id;
     wire::SpooledRequest stored;
-    bool is_withdrawn = false;  // Otherwise its report is held.
+    bool is_withdrawn = false;      // Otherwise its report is held.
+    bool has_same_picture = false;  // Otherwise the pictures cannot be compared.
   };
   std::vector<SimilarRequest> similar_requests;
 };

@@ -85,7 +85,7 @@ class ResendRuleTest : public testing::SpoolFixture {
     std::ranges::transform(patients, patients.begin(), get_patient);
     return patients;
   }
-  std::vector<HeldReport> list_held_reports() { return *spool_->get_reports().list_held_reports(std::nullopt, 1000); }
+  std::vector<HeldReport> list_held_reports() { return *spool_->get_reports().list_held_reports(std::nullopt, 100000); }
 
   std::string instance_ = "1.2.3";
   size_t active_model_index_ = 0;
