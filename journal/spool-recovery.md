@@ -19,7 +19,7 @@ A page that is not a valid table leaf is searched at every offset, so a damaged 
 an outdated copy of a row. The copy with the most progress wins, a superseded request gets no report, and all reports are
 [held](held-reports.md).
 
-Not handled: a file of format 1; damage that leaves a valid page with fewer cells; the ids of lost requests that had only a record.
+Format 1, a valid page with fewer cells, and the ids of lost records are in [a later fix](bug-recovery-loses-requests.md).
 
 ## Tests
 

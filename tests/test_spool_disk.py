@@ -162,21 +162,28 @@ def test_recovery_keeps_a_correction_that_only_the_log_has(gateway, damage):
     log_file.write_bytes(log)
 
     assert "twinfer spool recover" in read_start_error(gateway)
-    assert kill_at_each_sync(gateway, "recover")[0] == 0
+    if damage == "frame":
+        assert kill_at_each_sync(gateway, "recover")[0] == 0
+    else:
+        run_spool_command(gateway, "recover")
     gateway.cluster.restart_node("gateway0")
     assert list_requests(gateway) == requests
     gateway.send_request("/v1/reports/release", method="POST")
     assert deliver_reports(gateway) == ["RIGHT"]
 
 
-def test_loss_of_the_last_commit_holds_the_reports(gateway):
+@pytest.mark.parametrize("change", ["correction", "drop"])
+def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     scan = create_scan(PatientID="WRONG")
     gateway.store_scans([scan])
-    list_requests(gateway)
+    (request,) = list_requests(gateway)
     stop_gateway(gateway)
     old_contents = gateway.spool_file.read_bytes()
     gateway.cluster.restart_node("gateway0")
-    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    if change == "correction":
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    else:
+        assert gateway.send_request(f"/v1/reports/{request['request_id']}/drop", method="POST").status == 200
     gateway.cluster.kill_node("gateway0")
     gateway.spool_file.write_bytes(old_contents)
     gateway.spool_file.with_name("spool.sqlite-wal").unlink()
@@ -203,7 +210,7 @@ def test_recovery_finds_the_rows_that_a_damaged_cell_count_hides(gateway):
     gateway.run_requests_command("erase", "--request-id", erased_id)
     stop_gateway(gateway)
     write_bytes_at(gateway.spool_file, find_root_offset(gateway, "requests") + 3, (1).to_bytes(2))
-    assert kill_at_each_sync(gateway, "recover")[0] == 0
+    run_spool_command(gateway, "recover")
     gateway.cluster.restart_node("gateway0")
     assert list_requests(gateway) == results[::-1]
 

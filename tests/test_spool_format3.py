@@ -36,6 +36,7 @@ def prepare_gateway(cluster, database_url):
     shutil.rmtree(gateway.data_directory)
     gateway.data_directory.mkdir()
     with gateway.config_file.open("a") as file:
+        file.write("\n[http]\nadministrators = ['anonymous']\n")
         file.write(f"\n[dicom.reports]\nae_title = 'PACS'\naddress = '127.0.0.1:{pacs.server.server_address[1]}'\n")
     if database_url:
         set_database_url(gateway, database_url)

@@ -98,8 +98,10 @@ def test_partly_moved_spool_serves_only_as_a_restored_copy_that_cannot_join_its_
     moving.cluster.restart_node("gateway0")
     assert list_hold_causes(moving) == ["restored_spool"]
     moving.cluster.kill_node("gateway0")
-    set_database_url(moving, shared.database_url)
+    sqlite_text = set_database_url(moving, shared.database_url)
     assert "abandoned move" in run_spool_command(moving, "move", check=False).stderr
+    moving.config_file.write_text(sqlite_text)
+    moving.cluster.restart_node("gateway0")
 
 
 def test_move_names_the_path_for_the_sqlite_key_and_keeps_equal_idempotency_keys(gateways, tmp_path):

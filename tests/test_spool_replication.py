@@ -51,6 +51,8 @@ def test_wal_archiver_raises_the_alert_if_the_url_names_no_standby(hospital, tmp
     assert hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 0
     with replace_standby_with_archiver(hospital.primary, tmp_path / "archive"):
         wait_until(lambda: hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 1)
+    hospital.primary.standby.start_server()
+    wait_until(lambda: hospital.cluster.get_metric("gateway0", "twinfer_gateway_spool_lacks_standby") == 0)
 
 
 def test_gateway_starts_although_the_former_primary_accepts_connections(hospital):

@@ -87,6 +87,9 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   if (rows.empty()) {
     return false;
   }
+  if (outcome == wire::REPORT_OUTCOME_DROPPED) {  // So that the watermark shows a restore that revives the report.
+    transaction.allocate_event_number();
+  }
   subtract_from_counters(transaction, rows[0]);
   transaction.add_used_bytes(-int64_t(rows[0][3].integer + rows[0][5].integer));
   transaction.execute_statement("DELETE FROM previews WHERE request_id = ?1", {id});

@@ -270,10 +270,11 @@ Status index_undelivered_reports(SpoolDatabase& database) {
 }
 
 Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
-  TWINFER_ASSIGN_OR_RETURN(const wire::SpoolState state, source.get_database().run_write(&begin_move));
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t copied_number, target.get_database().run_read([&](Transaction& transaction) {
-    return read_copied_number(transaction, state);
-  }));
+  const auto read_state = [](Transaction& transaction) -> Result<wire::SpoolState> { return transaction.get_state(); };
+  TWINFER_ASSIGN_OR_RETURN(wire::SpoolState state, source.get_database().run_read(read_state));
+  const auto read_cursor = [&](Transaction& transaction) { return read_copied_number(transaction, state); };
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t copied_number, target.get_database().run_read(read_cursor));
+  TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TransferSummary summary;
   MoveConflictDetector detector;
@@ -296,6 +297,11 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
 }
 
 Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
+  const std::filesystem::path path = options.data_directory / kSpoolFileName;
+  std::error_code error;
+  if (!has_spool_file(options) && std::filesystem::exists(path.string() + ".moved", error)) {
+    return make_error(ErrorCode::kFailedPrecondition, "the move of {} has already ended; start the gateway", path.string());
+  }
   if (options.database_url.empty() || !has_spool_file(options)) {
     return make_error(ErrorCode::kFailedPrecondition, "expected database_url, and a file {} in data_directory",
                       kSpoolFileName);
@@ -314,8 +320,6 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(**source, *target));
   TWINFER_RETURN_IF_ERROR((*source)->get_database().erase_deleted_rows());
   // The file is still locked, and its log is empty.
-  const std::filesystem::path path = options.data_directory / kSpoolFileName;
-  std::error_code error;
   std::filesystem::rename(path, path.string() + ".moved", error);
   if (error) {
     return make_error(ErrorCode::kIoFailure, "cannot rename {}: {}", path.string(), error.message());
