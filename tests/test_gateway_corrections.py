@@ -25,7 +25,8 @@ WINDOW = {"WindowCenter": 128, "WindowWidth": 256}
 
 
 def create_scan(seed=0, **attributes):
-    return create_image_dataset(draw_spots(WIDTH, HEIGHT, SPOT, seed=seed), 8, **WINDOW | attributes)
+    texture = np.random.default_rng(seed).integers(0, 40, (HEIGHT, WIDTH), np.uint8)
+    return create_image_dataset(draw_spots(WIDTH, HEIGHT, SPOT) - texture, 8, **WINDOW | attributes)
 
 
 def compress_lossily(scan, quality):
@@ -54,7 +55,7 @@ def list_patients(gateway, scan):
 
     def list_states():
         requests = run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)
-        return {request["report"]["state"] for request in requests}
+        return {request["report"]["status"] for request in requests}
 
     wait_until(lambda: not list_states() & {"waiting", "queued", "refused"}, 120)
     instances = {instance.SOPInstanceUID: instance for instance in gateway.pacs.find_reports(scan)}
@@ -110,8 +111,8 @@ def test_report_and_overlay_keep_a_right_justified_patient_id(gateway):
 
 def test_correction_with_a_nearly_equal_picture_holds_the_report_until_its_resend(gateway):
     changes = [
-        {"WindowCenter": 110, "WindowWidth": 90},
-        {"PixelData": compress_lossily(create_scan(), 92)},
+        {"WindowCenter": 100, "WindowWidth": 90},
+        {"PixelData": compress_lossily(create_scan(), 75)},
         {"PatientOrientation": ["R", "F"]},
         {"PatientOrientation": ["F", "R"], "PhotometricInterpretation": "MONOCHROME1"},
     ]
@@ -124,6 +125,27 @@ def test_correction_with_a_nearly_equal_picture_holds_the_report_until_its_resen
     gateway.store_scans(corrections)
     assert list_reports(gateway, "/held") == []
     assert [list_patients(gateway, scan) for scan in scans] == [["RIGHT"] * 2] * len(scans)
+
+
+def test_smooth_picture_is_recognised_by_its_edges(gateway):
+    scan = create_scan(PatientID="WRONG", PixelData=draw_spots(WIDTH, HEIGHT, SPOT).tobytes())
+    other_scan = change_scan(scan, PatientID="OTHER", PixelData=draw_spots(WIDTH, HEIGHT, (0.5, 0.3), seed=1).tobytes())
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(
+            [other_scan, scan, change_scan(scan, PatientID="RIGHT", PixelData=compress_lossily(scan, 50))]
+        )
+    assert list_patients(gateway, scan) == ["OTHER", "OTHER", "RIGHT", "RIGHT"]
+    (held_report,) = list_reports(gateway, "/held")
+    assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
+
+
+def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_uids(gateway):
+    scan, correction = create_scan(PatientID="WRONG"), create_scan(PatientID="RIGHT")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        gateway.run_requests_command("cancel", "--study-uid", scan.StudyInstanceUID)
+        gateway.store_scans([correction])
+    assert [list_patients(gateway, image) for image in (correction, scan)] == [["RIGHT"] * 2, []]
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):

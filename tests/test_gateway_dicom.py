@@ -346,7 +346,9 @@ def test_sample_files_with_a_model_for_every_image(run_twinfer, start_cluster, s
             path = shared_data / "dicom" / entry["file"]
             statuses = gateway.store_files("--read-file", "--decompress-never", "--no-uid-checks", path, tool="dcmsend")
             response = gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE)
-            if entry["expected"] == "refuse":
+            if entry["file"] == "structured_report.dcm":
+                assert (statuses, response.status) == ([0xB006], 202)
+            elif entry["expected"] == "refuse":
                 assert statuses == ([] if "truncated" in entry["refusal_reason"] else [0xC000]), entry["file"]
                 assert response.status == 409, entry["file"]
             else:

@@ -6,7 +6,7 @@ import socket
 import ssl
 
 import pytest
-from conftest import edit_file
+from conftest import edit_file, wait_until
 from gateway_client import create_certificate
 from harness.dicom_files import encode_dataset
 from mock_pacs import create_scan, start_reporting_gateway
@@ -88,8 +88,10 @@ def test_replayed_result_is_logged_as_read(gateway, picture):
 
 @pytest.mark.parametrize(("model", "status", "outcome"), [("absent", 404, "unknown_model"), ("chest", 400, "invalid")])
 def test_refused_tensor_is_counted_and_logged(gateway, model, status, outcome):
+    wait_until(lambda: gateway.send_request("/v2/models/chest").status == 200)
     assert gateway.send_request(f"/v2/models/{model}/infer", "{}").status == status
-    assert gateway.cluster.get_metric("gateway0", "twinfer_gateway_submissions_total", f'outcome="{outcome}"') == 1
+    labels = f'interface="inference_protocol",outcome="{outcome}"'
+    assert gateway.cluster.get_metric("gateway0", "twinfer_gateway_submissions_total", labels) == 1
     assert outcome in [entry["outcome"] for entry in gateway.read_access_entries()]
 
 

@@ -45,14 +45,24 @@ std::optional<uint16_t> get_store_message_id(DcmDataset& command) {
   return message_id;
 }
 
-template <typename Element>
-std::vector<Element> copy_list(LST_HEAD* list) {
-  std::vector<Element> elements;
+// Empties DCMTK's list, since its functions fail for a presentation context with more than 50 entries.
+std::vector<std::string> take_transfer_syntaxes(DUL_PRESENTATIONCONTEXT& proposal) {
+  std::vector<std::string> syntaxes;
+  while (proposal.proposedTransferSyntax != nullptr && LST_Count(&proposal.proposedTransferSyntax) > 0) {
+    auto* syntax = static_cast<DUL_TRANSFERSYNTAX*>(LST_Dequeue(&proposal.proposedTransferSyntax));
+    syntaxes.emplace_back(syntax->transferSyntax);
+    std::free(syntax);
+  }
+  return syntaxes;
+}
+
+std::vector<DUL_PRESENTATIONCONTEXT*> list_proposals(LST_HEAD* list) {
+  std::vector<DUL_PRESENTATIONCONTEXT*> proposals;
   for (void* node = list == nullptr ? nullptr : LST_Position(&list, LST_Head(&list)); node != nullptr;
        node = LST_Next(&list)) {
-    elements.push_back(*static_cast<Element*>(node));
+    proposals.push_back(static_cast<DUL_PRESENTATIONCONTEXT*>(node));
   }
-  return elements;
+  return proposals;
 }
 
 // Null without a comment.
@@ -194,18 +204,16 @@ class Association {
   // is chosen, since it is usually that of its file.
   void negotiate_contexts() {
     T_ASC_Parameters* parameters = association_->params;
-    // ASC_getPresentationContext() fails for more than 50 transfer syntaxes.
-    for (const auto& proposal :
-         copy_list<DUL_PRESENTATIONCONTEXT>(parameters->DULparams.requestedPresentationContext)) {
-      const auto syntaxes = copy_list<DUL_TRANSFERSYNTAX>(proposal.proposedTransferSyntax);
-      const auto syntax =
-          std::ranges::find_if(syntaxes, imaging::is_readable_transfer_syntax, &DUL_TRANSFERSYNTAX::transferSyntax);
-      if (!is_served_class(proposal.abstractSyntax)) {
-        ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_ABSTRACTSYNTAXNOTSUPPORTED);
+    for (DUL_PRESENTATIONCONTEXT* proposal : list_proposals(parameters->DULparams.requestedPresentationContext)) {
+      const std::vector<std::string> syntaxes = take_transfer_syntaxes(*proposal);
+      const auto syntax = std::ranges::find_if(
+          syntaxes, [](const std::string& uid) { return imaging::is_readable_transfer_syntax(uid.c_str()); });
+      if (!is_served_class(proposal->abstractSyntax)) {
+        ASC_refusePresentationContext(parameters, proposal->presentationContextID, ASC_P_ABSTRACTSYNTAXNOTSUPPORTED);
       } else if (syntax == syntaxes.end()) {
-        ASC_refusePresentationContext(parameters, proposal.presentationContextID, ASC_P_TRANSFERSYNTAXESNOTSUPPORTED);
+        ASC_refusePresentationContext(parameters, proposal->presentationContextID, ASC_P_TRANSFERSYNTAXESNOTSUPPORTED);
       } else {
-        ASC_acceptPresentationContext(parameters, proposal.presentationContextID, syntax->transferSyntax);
+        ASC_acceptPresentationContext(parameters, proposal->presentationContextID, syntax->c_str());
       }
     }
   }

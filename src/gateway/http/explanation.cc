@@ -96,7 +96,7 @@ ReportStatus explain_absent_report(const wire::SpooledRequest& stored) {
     case wire::REPORT_OUTCOME_SUPERSEDED:
       return {"superseded", "a resend corrected or retried the request"};
     case wire::REPORT_OUTCOME_WITHDRAWN:
-      return {"withdrawn", "a correction of the image was refused"};
+      return {"withdrawn", "a correction of the image was refused, or had nearly the same picture"};
     case wire::REPORT_OUTCOME_CANCELLED:
       return {"cancelled", "a client cancelled it; see the access log"};
     default:

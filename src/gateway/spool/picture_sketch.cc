@@ -9,6 +9,13 @@ namespace {
 
 constexpr size_t kMinSketchSideLength = 16;
 constexpr size_t kMinCommonSignCount = 100;
+// Of the signs' correlation. Distinct radiographs stay below the first, and strongly compressed copies above the
+// second.
+constexpr double kMaxDistinctCorrelation = 0.55;
+constexpr double kMinNearlyEqualCorrelation = 0.7;
+// In a smooth picture, most signs are rounding noise, and only those at its edges survive a compression.
+constexpr size_t kMinCommonStrongCount = 12;
+constexpr double kMaxDistinctStrongCorrelation = 0.9;
 constexpr size_t kOrientationCount = 8;
 
 struct SketchCell {
@@ -52,6 +59,8 @@ PictureSketch::PictureSketch(const ring::Shape& shape, std::span<const uint32_t>
   }
   const std::vector<SketchCell> cells = compute_cells(shape, input, side_length);
   orientations_.resize(kOrientationCount);
+  const auto [darkest, brightest] = std::ranges::minmax(cells, {}, &SketchCell::get_mean);
+  const double min_strong_difference = (brightest.get_mean() - darkest.get_mean()) / 100;
   const size_t last_index = side_length - 2;
   for (size_t row = 0; row <= last_index; ++row) {
     for (size_t column = 0; column <= last_index; ++column) {
@@ -69,6 +78,7 @@ PictureSketch::PictureSketch(const ring::Shape& shape, std::span<const uint32_t>
         const size_t bit_index = (orientation & 4) != 0 ? x * kMaxSideLength + y : y * kMaxSideLength + x;
         orientations_[orientation].is_known[bit_index] = true;
         orientations_[orientation].is_positive[bit_index] = difference > 0;
+        orientations_[orientation].is_strong[bit_index] = std::abs(difference) > min_strong_difference;
       }
     }
   }
@@ -78,22 +88,28 @@ std::string PictureSketch::serialize_signs() const {
   return is_empty() ? "" : std::string(reinterpret_cast<const char*>(orientations_.data()), sizeof(Signs));
 }
 
-std::optional<double> PictureSketch::compute_similarity(std::string_view serialized_signs) const {
+PictureRelation PictureSketch::compare_signs(std::string_view serialized_signs) const {
   Signs other;
-  static_assert(sizeof(other) == 256 && std::is_trivially_copyable_v<Signs>);
+  static_assert(sizeof(other) == 384 && std::is_trivially_copyable_v<Signs>);
   serialized_signs.copy(reinterpret_cast<char*>(&other), sizeof(other));
-  std::optional<double> similarity;
+  const bool is_comparable = (orientations_.at(0).is_known & other.is_known).count() >= kMinCommonSignCount;
+  PictureRelation relation = is_comparable ? PictureRelation::kDistinct : PictureRelation::kUnknown;
   for (const Signs& signs : orientations_) {
-    const auto is_common = signs.is_known & other.is_known;
-    if (const size_t common_count = is_common.count(); common_count >= kMinCommonSignCount) {
-      // A reflection or an inversion negates every sign.
+    // The absolute value, since a reflection or an inversion negates every sign.
+    const auto compute_correlation = [&](const Mask& is_common, size_t min_count) {
       const size_t different_count = ((signs.is_positive ^ other.is_positive) & is_common).count();
-      similarity = std::max(similarity.value_or(0), std::abs(1 - 2 * double(different_count) / double(common_count)));
-    } else if (&signs == orientations_.data()) {
-      return std::nullopt;
+      return is_common.count() < min_count ? 0 : std::abs(1 - 2 * double(different_count) / double(is_common.count()));
+    };
+    const double correlation = compute_correlation(signs.is_known & other.is_known, kMinCommonSignCount);
+    if (correlation >= kMinNearlyEqualCorrelation) {
+      return PictureRelation::kNearlyEqual;
+    }
+    if (correlation > kMaxDistinctCorrelation ||
+        compute_correlation(signs.is_strong & other.is_strong, kMinCommonStrongCount) > kMaxDistinctStrongCorrelation) {
+      relation = PictureRelation::kUnknown;
     }
   }
-  return similarity;
+  return relation;
 }
 
 }  // namespace twinfer::gateway

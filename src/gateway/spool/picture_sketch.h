@@ -5,7 +5,6 @@
 #pragma once
 
 #include <bitset>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -14,6 +13,8 @@
 
 namespace twinfer::gateway {
 
+enum class PictureRelation : uint8_t { kDistinct, kUnknown, kNearlyEqual, kEqual };
+
 class PictureSketch {
  public:
   PictureSketch() = default;
@@ -21,18 +22,20 @@ class PictureSketch {
   PictureSketch(const ring::Shape& shape, std::span<const uint32_t> input);
 
   bool is_empty() const { return orientations_.empty(); }
-  // 256 bytes, or none for an empty sketch.
+  // 384 bytes, or none for an empty sketch.
   std::string serialize_signs() const;
-  // The correlation of the signs in the best orientation: about 0 for unrelated pictures, and 1 for equal ones. Absent
-  // if the two have too few signs in common, as when a window has saturated nearly all of a picture.
-  std::optional<double> compute_similarity(std::string_view serialized_signs) const;
+  // Never kEqual. kUnknown also if the two have too few signs in common, as when a window has saturated nearly all of a
+  // picture.
+  PictureRelation compare_signs(std::string_view serialized_signs) const;
 
  private:
   static constexpr size_t kMaxSideLength = 32;
 
+  using Mask = std::bitset<kMaxSideLength * kMaxSideLength>;
   struct Signs {
-    std::bitset<kMaxSideLength * kMaxSideLength> is_known;
-    std::bitset<kMaxSideLength * kMaxSideLength> is_positive;
+    Mask is_known;
+    Mask is_positive;
+    Mask is_strong;  // The difference exceeds 1% of the picture's range.
   };
 
   std::vector<Signs> orientations_;  // The 8 rotations and reflections, from the identity on.

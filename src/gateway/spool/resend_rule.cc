@@ -12,9 +12,6 @@ namespace {
 using model::view_as_bytes;
 
 constexpr size_t kShortDigestBytes = 16;
-// Distinct radiographs stay below the first similarity, and strongly compressed copies above the second.
-constexpr double kMaxDistinctSimilarity = 0.55;
-constexpr double kMinNearlyEqualSimilarity = 0.7;
 // Of an instance's requests without an undelivered report. A device may give all its images one UID.
 constexpr uint64_t kMaxComparedEndedCount = 16;
 constexpr size_t kMaxLineageCount = 32;
@@ -168,14 +165,9 @@ PictureRelation compare_pictures(const wire::SpooledRequest& stored, const Resen
   if (input.sketch.is_empty()) {
     return has_same_rendering ? PictureRelation::kDistinct : PictureRelation::kUnknown;
   }
-  const std::optional<double> similarity = input.sketch.compute_similarity(stored.picture_sketch());
-  if (similarity >= kMinNearlyEqualSimilarity) {
-    return PictureRelation::kNearlyEqual;
-  }
+  const PictureRelation relation = input.sketch.compare_signs(stored.picture_sketch());
   // An oblong input may show another part of a rotated picture.
-  return similarity && *similarity <= kMaxDistinctSimilarity && (has_same_rendering || input.is_square)
-             ? PictureRelation::kDistinct
-             : PictureRelation::kUnknown;
+  return has_same_rendering || input.is_square ? relation : std::max(relation, PictureRelation::kUnknown);
 }
 
 PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,

@@ -39,8 +39,6 @@ struct InputSummary {
 // The input digests of one submission, by version id. Inputs are comparable only under one version's preprocessing.
 using InputDigests = std::map<std::string, InputSummary>;
 
-enum class PictureRelation : uint8_t { kDistinct, kUnknown, kNearlyEqual, kEqual };
-
 // The first 16 bytes of SHA-256.
 std::string compute_short_digest(std::initializer_list<Bytes> parts);
 ResendKey compute_resend_key(Interface interface, std::string_view model_name, const ResendIdentity& identity,

@@ -85,7 +85,7 @@ class ResendRuleTest : public testing::SpoolFixture {
     std::ranges::transform(patients, patients.begin(), get_patient);
     return patients;
   }
-  std::vector<HeldReport> list_held_reports() { return *spool_->get_reports().list_held_reports(std::nullopt, 100000); }
+  std::vector<HeldReport> list_held_reports() { return *spool_->get_reports().list_held_reports(std::nullopt, 10000); }
 
   std::string instance_ = "1.2.3";
   size_t active_model_index_ = 0;
@@ -229,12 +229,13 @@ class RandomResendTest : public ResendRuleTest {
     std::vector<ImageVersion> versions;  // Since the last erasure. The last one is current.
     bool needs_report = false;
     RequestId request_id;
+    std::string accepted_patient;
     std::string last_delivered_context;
   };
 
   size_t draw_index(size_t count) { return choices_->generate_uint64() % count; }
 
-  // Another patient together with a new picture would be another scan.
+  // A new picture for another patient than that of the last accepted version would be another scan.
   ImageVersion draw_version(size_t image_index, bool may_change_picture) {
     const std::vector<ImageVersion>& versions = histories_[image_index].versions;
     const std::string patient = fmt::format("{}-{}-{}", image_index, instance_, draw_index(3));
@@ -252,7 +253,7 @@ class RandomResendTest : public ResendRuleTest {
         return patient == image.patient ? image
                                         : ImageVersion{patient, image.picture_seed, draw_index(3), draw_index(2) == 0};
       case 3:
-        return {image.patient, choices_->generate_uint64()};
+        return {histories_[image_index].accepted_patient, choices_->generate_uint64()};
       default:
         return versions[draw_index(versions.size())];
     }
@@ -297,6 +298,7 @@ class RandomResendTest : public ResendRuleTest {
     if (const size_t choice = draw_index(20); choice < 11) {
       history.versions.push_back(draw_version(image_index, /*may_change_picture=*/true));
       history.request_id = send_version(history.versions.back()).record.id;
+      history.accepted_patient = history.versions.back().patient;
       history.needs_report = true;
     } else if (choice < 13 && !history.versions.empty()) {
       history.versions.push_back(draw_version(image_index, /*may_change_picture=*/false));
