@@ -44,8 +44,7 @@ class Spool {
 
   // Creates the spool, or opens it and converts an earlier format.
   static Result<std::shared_ptr<Spool>> open_spool(const SpoolOptions& options);
-  Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, Watermark watermark);
-  ~Spool() { update_watermark_file(); }
+  Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key);
 
   size_t get_limit_bytes() const { return options_.limit_bytes; }
   bool is_shared() const { return !options_.database_url.empty(); }
@@ -61,7 +60,9 @@ class Spool {
   Result<std::set<std::string>> list_models_of_instance(Interface interface, const ResendIdentity& identity,
                                                         std::span<const std::string> excluded_names);
   // The equal request for a key without an instance, for which add_request() would not need the input.
-  Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority);
+  Result<std::optional<RequestRecord>> find_equal_request(const ResendKey& key, Priority priority, Duration timeout);
+  // Of the request under such a key. Null if there is none, or if it has failed.
+  Result<std::shared_ptr<const model::ModelVersion>> find_request_version(const ResendKey& key);
   Result<RequestRecord> read_request(RequestId id);
   // Newest first, without damaged records.
   Result<std::vector<RequestRecord>> list_recent(size_t max_count);
@@ -74,14 +75,12 @@ class Spool {
  private:
   Status check_capacity(Transaction& transaction, const RequestContents& contents) const;
   SpoolUsage delete_expired_requests(Transaction& transaction) const;
-  void update_watermark_file();
 
   const SpoolOptions options_;
   const uint64_t acceptor_token_ = get_system_random().generate_uint64() | 1;
   SpoolDatabase database_;
   ReportQueue reports_{database_};
   DocumentStore documents_{database_};
-  Watermark saved_watermark_;
 };
 
 }  // namespace twinfer::gateway
