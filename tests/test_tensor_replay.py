@@ -9,7 +9,9 @@ from small_models import IMAGE_SIZE, LOGIT_COUNT, compile_linear_model
 
 def test_resend_gets_the_first_response_after_an_activation_and_a_retirement(run_twinfer, start_cluster, tmp_path):
     first_model = compile_linear_model(run_twinfer, tmp_path, "chest")
-    second_model = compile_linear_model(run_twinfer, tmp_path, "chest", seed=1, flags=["--thresholds", ",".join(["0.5"] * LOGIT_COUNT)])
+    second_model = compile_linear_model(
+        run_twinfer, tmp_path, "chest", seed=1, flags=["--thresholds", ",".join(["0.5"] * LOGIT_COUNT)]
+    )
     tensor = {"name": "image", "datatype": "FP32", "shape": [1, 1, IMAGE_SIZE, IMAGE_SIZE]}
     body = json.dumps({"inputs": [tensor | {"data": [0.5] * IMAGE_SIZE**2}]})
 

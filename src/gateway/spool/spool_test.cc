@@ -418,7 +418,8 @@ TEST_F(SpoolTest, CopyKeepsThePairUpdateWithTheHighestSerialNumber) {
   };
   for (const uint64_t serial_number : {1, 3, 2}) {
     const auto source = *Spool::open_spool({.data_directory = directory_ / std::to_string(serial_number)});
-    ASSERT_TRUE(source->get_documents().put_document("lifecycle", "pairs.update", create_update(serial_number)).is_ok());
+    ASSERT_TRUE(
+        source->get_documents().put_document("lifecycle", "pairs.update", create_update(serial_number)).is_ok());
     ASSERT_TRUE(copy_spool(*source, *spool_).is_ok());
   }
   EXPECT_EQ(spool_->get_documents().list_documents("lifecycle")->at("pairs.update"), create_update(3));

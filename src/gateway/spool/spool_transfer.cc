@@ -300,7 +300,8 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   std::error_code error;
   if (!has_spool_file(options) && std::filesystem::exists(path.string() + ".moved", error)) {
-    return make_error(ErrorCode::kFailedPrecondition, "the move of {} has already ended; start the gateway", path.string());
+    return make_error(ErrorCode::kFailedPrecondition, "the move of {} has already ended; start the gateway",
+                      path.string());
   }
   if (options.database_url.empty() || !has_spool_file(options)) {
     return make_error(ErrorCode::kFailedPrecondition, "expected database_url, and a file {} in data_directory",
