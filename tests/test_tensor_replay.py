@@ -13,11 +13,11 @@ def test_resend_gets_the_first_response_after_an_activation_and_a_retirement(run
         run_twinfer, tmp_path, "chest", seed=1, flags=["--thresholds", ",".join(["0.5"] * LOGIT_COUNT)]
     )
     tensor = {"name": "image", "datatype": "FP32", "shape": [1, 1, IMAGE_SIZE, IMAGE_SIZE]}
-    body = json.dumps({"inputs": [tensor | {"data": [0.5] * IMAGE_SIZE**2}]})
+    body = json.dumps({"inputs": [tensor | {"data": [index / IMAGE_SIZE**2 for index in range(IMAGE_SIZE**2)]}]})
 
     def send_requests():
         responses = [gateway.send_request(f"{path}/infer", body, {"Idempotency-Key": path}) for path in paths]
-        assert [response.status for response in responses] == [200, 200]
+        assert [response.status for response in responses] == [200, 200], [response.body for response in responses]
         return [response.json for response in responses]
 
     with start_cluster(gateways=1, dealers=2, round_trip_ms=0) as cluster:
