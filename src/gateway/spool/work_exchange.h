@@ -49,7 +49,7 @@ struct WorkAssignment {
   uint64_t event_count = 0;
   uint64_t priority_raise_count = 0;
   uint64_t erasure_number = 0;  // Changes when any gateway erases a request.
-  bool has_more = false;  // Another exchange is due at once.
+  bool has_more = false;        // Another exchange is due at once.
   // Of all gateways.
   ByPriority<size_t> pending_counts{};
   std::vector<std::shared_ptr<const model::ModelVersion>> pending_versions;
