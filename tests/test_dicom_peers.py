@@ -11,9 +11,9 @@ import pytest
 from conftest import edit_file, wait_until
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, request_association, start_reporting_gateway
 from pydicom import uid
+from pynetdicom.dimse_messages import C_STORE_RSP
 from pynetdicom.dimse_primitives import C_STORE
 from small_models import compile_linear_model
-from test_gateway_corrections import list_reports
 from test_gateway_resends import INELIGIBLE
 from test_report_delivery import block_reports
 
@@ -57,6 +57,19 @@ def test_report_is_delivered_only_by_its_own_final_response(gateway, status, mes
     selector = "twinfer_gateway_dicom_report_attempts_total"
     wait_until(lambda: gateway.cluster.get_metric("gateway0", selector))
     assert gateway.cluster.get_metric("gateway0", selector, 'outcome="delivered"') == (status == PENDING)
+
+
+def test_response_with_empty_uids_delivers_the_report(gateway, monkeypatch):
+    convert_primitive = C_STORE_RSP.primitive_to_message
+
+    def convert_without_uids(message, primitive):
+        convert_primitive(message, primitive)
+        message.command_set.AffectedSOPClassUID = message.command_set.AffectedSOPInstanceUID = ""
+        message._set_command_group_length()
+
+    monkeypatch.setattr(C_STORE_RSP, "primitive_to_message", convert_without_uids)
+    gateway.store_scans([create_scan()])
+    wait_until(lambda: gateway.get_metric('dicom_report_attempts_total{outcome="delivered"}'))
 
 
 def test_report_reaches_a_pacs_with_a_long_host_name(gateway):

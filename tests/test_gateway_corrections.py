@@ -17,6 +17,7 @@ from harness.dicom_files import create_image_dataset, encode_dataset, write_data
 from harness.dicom_peers import Orthanc, parse_report
 from mock_pacs import CANNOT_UNDERSTAND, OUT_OF_RESOURCES, SUCCESS, start_reporting_gateway
 from PIL import Image
+from pydicom import Dataset, uid
 from spot_model import FINDING_FLAGS, compile_spot_model, draw_spots, locate_tints
 from test_gateway_resends import INELIGIBLE, change_scan
 
@@ -149,7 +150,7 @@ def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
-    scan = create_scan(PatientOrientation=["L", "F"])
+    scan = create_scan(PatientOrientation=["L", "F"], PixelData=draw_spots(WIDTH, HEIGHT, SPOT).tobytes())
     mirrored = change_scan(scan, PatientOrientation=["R", "F"], PixelData=scan.pixel_array[:, ::-1].tobytes())
     with reject_associations(gateway.pacs):
         gateway.store_scans([mirrored, scan])
@@ -170,6 +171,38 @@ def test_overlay_does_not_start_after_its_correction(gateway, monkeypatch):
     assert list_patients(gateway, scan) == ["RIGHT", "RIGHT", "WRONG"]
 
 
+def test_retry_sends_only_the_overlay_of_a_stored_report(gateway, monkeypatch):
+    statuses = iter([SUCCESS, OUT_OF_RESOURCES])
+    monkeypatch.setattr(gateway.pacs, "select_status", lambda _: next(statuses, SUCCESS))
+    gateway.store_scans([scan := create_scan()])
+    list_patients(gateway, scan)
+    assert [instance.Modality for instance in gateway.pacs.find_reports(scan)] == ["SR", "OT"]
+
+
+def test_any_stat_order_makes_a_scan_urgent(gateway):
+    orders = [change_scan(Dataset(), RequestedProcedurePriority=priority) for priority in ("ROUTINE", "STAT")]
+    gateway.store_scans([scan := create_scan(RequestAttributesSequence=orders)])
+    assert run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)[0]["priority"] == "urgent"
+
+
+@pytest.mark.parametrize(("title", "instance_count"), [("113037", 0), ("113038", 0), ("113000", 2)])
+def test_note_that_rejects_an_image_of_the_wrong_patient_holds_its_report(gateway, title, instance_count):
+    scan = create_scan()
+    note = change_scan(
+        scan,
+        SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
+        SOPInstanceUID=uid.generate_uid(),
+        Modality="KO",
+        ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
+    )
+    with reject_associations(gateway.pacs), gateway.open_association(sop_class=note.SOPClassUID) as association:
+        gateway.store_scans([scan])
+        assert association.send_c_store(note).Status == INELIGIBLE
+    assert len(list_patients(gateway, scan)) == instance_count
+    gateway.store_scans([scan])
+    assert len(list_patients(gateway, scan)) == 2
+
+
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="WRONG")])
@@ -188,6 +221,15 @@ def test_correction_that_the_former_version_refuses_withdraws_its_report(gateway
         gateway.store_scans([change_scan(scan, PatientID="RIGHT", ViewPosition="AP")])
     assert list_patients(gateway, scan) == ["RIGHT"] * 2
     assert list_reports(gateway, "/held") == []
+
+
+def test_other_pixels_outside_the_input_are_a_correction_of_the_overlay(gateway, compile_model):
+    activate_model(gateway, compile_model("--resize", "center-crop"))
+    scan = create_scan()
+    pixels = scan.pixel_array.copy()
+    pixels[:, :8] = 255
+    gateway.store_scans([change_scan(scan, PixelData=pixels.tobytes()), scan, scan])
+    assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 
 
 def test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed(gateway, compile_model):

@@ -9,6 +9,7 @@ import pytest
 from conftest import edit_file, wait_until
 from gateway_client import create_certificate
 from harness.dicom_files import encode_dataset
+from harness.dicom_peers import is_listening
 from mock_pacs import create_scan, start_reporting_gateway
 from small_models import write_scans
 from test_gateway_corrections import run_command
@@ -95,6 +96,25 @@ def test_refused_tensor_is_counted_and_logged(gateway, model, status, outcome):
     assert outcome in [entry["outcome"] for entry in gateway.read_access_entries()]
 
 
+def test_overlay_is_denied_for_equal_pixels_of_another_patient(gateway):
+    request_id = upload_file(gateway, encode_dataset(create_scan(PatientID="ONE"))).json["request_id"]
+    other_file = encode_dataset(create_scan(PatientID="TWO"))
+    assert gateway.send_request(f"/v1/requests/{request_id}/overlay", other_file).status == 403
+    gateway.send_request("/v1/reports")
+    events = {(entry["action"], entry["outcome"]) for entry in gateway.read_access_entries()}
+    assert events >= {("read", "denied"), ("list_reports", "ok")}
+
+
+def test_access_entry_does_not_continue_a_partial_line(gateway, restart_with_http_keys, tmp_path):
+    path = tmp_path / "access.jsonl"
+    path.write_text('{"time":')
+    gateway.cluster.kill_node("gateway0")
+    edit_file(gateway.config_file, "^", f"access_log_file = '{path}'\n")
+    gateway.cluster.restart_node("gateway0")
+    run_command(gateway, "find", patient_id="NOBODY")
+    assert "find" in [json.loads(line)["action"] for line in path.read_text().splitlines()[1:]]
+
+
 def test_only_an_administrator_drops_or_releases_reports(gateway, restart_with_http_keys):
     restart_with_http_keys("")
     paths = [f"{'0' * 32}/drop", f"{'0' * 32}/release", "release", "retry"]
@@ -128,12 +148,14 @@ def test_every_connection_verifies_the_client_certificate(gateway, restart_with_
         (r"(?s)\[dicom\.reports\].*?(?=\n *\[|$)", "", "reaches no PACS"),
     ],
 )
-def test_gateway_does_not_start_with_cleartext_dicom_or_without_reports(
-    run_twinfer, gateway, pattern, replacement, message
+def test_dicom_listener_stays_closed_with_cleartext_or_without_reports(
+    gateway, restart_with_http_keys, pattern, replacement, message
 ):
-    """A gateway that passed this check would fail at the running one's spool, before it opens a port."""
-    path = gateway.config_file.with_name("unsafe.toml")
-    path.write_text(gateway.config_file.read_text().replace("allow_no_reports = true", ""))
-    edit_file(path, pattern, replacement)
-    result = run_twinfer("gateway", "--config", path, check=False, timeout_s=60)
-    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+    wait_until(lambda: not gateway.send_request("/v1/reports").json["reports"])
+    gateway.cluster.kill_node("gateway0")
+    gateway.config_file.write_text(gateway.config_file.read_text().replace("allow_no_reports = true", ""))
+    edit_file(gateway.config_file, pattern, replacement)
+    gateway.cluster.restart_node("gateway0")
+    assert gateway.send_request("/v2/health/live").status == 200
+    assert not is_listening(gateway.port)
+    assert message in gateway.config_file.with_name("log").read_text()

@@ -193,7 +193,9 @@ def test_submission_that_waited_in_a_paused_gateway_does_not_undo_a_correction(h
     requests = hospital.gateways[1].send_request("/v1/status").json["recent_requests"]
     assert ["superseded_by" in request for request in requests] == [False, True]
     wait_until(lambda: "RIGHT" in [report.PatientID for report in hospital.pacs.stored_reports], 60)
-    # A sender that waits for the response may move the image back.
+    # A sender that waits for the response may move the image back, 5 s after the pause at the latest.
+    if hospital.store_scan(hospital.gateways[0], original).status == 503:
+        time.sleep(5)
     assert hospital.store_scan(hospital.gateways[0], original).status == 200
 
 

@@ -6,6 +6,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "gateway/http/response.h"
 
 namespace twinfer::gateway {
@@ -28,6 +30,22 @@ Status append_text(const std::filesystem::path& path, std::string_view text, boo
   return is_written ? Status()
                     : make_error(ErrorCode::kIoFailure, "cannot write access_log_file {}: {}", path.string(),
                                  std::generic_category().message(error_number));
+}
+
+// As after a short write.
+bool ends_within_line(const std::filesystem::path& path) {
+  std::error_code error;
+  char last_byte = '\n';
+  if (std::filesystem::is_regular_file(path, error)) {
+    std::ifstream(path).seekg(-1, std::ios::end).get(last_byte);
+  }
+  return last_byte != '\n';
+}
+
+Status append_line(const std::filesystem::path& path, const std::string& line, bool is_synced) {
+  static std::mutex mutex;  // The size of a file grows in steps during one write.
+  const std::lock_guard lock(mutex);
+  return append_text(path, (ends_within_line(path) ? "\n" : "") + line + '\n', is_synced);
 }
 
 // Bypasses the logger, so that `log_level` drops no entry.
@@ -62,7 +80,7 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
     const std::string line = format_json(entry);
     if (path_.empty()) {
       write_to_process_log(line);
-    } else if (const Status status = append_text(path_, line + '\n', event.is_synced); !status.is_ok()) {
+    } else if (const Status status = append_line(path_, line, event.is_synced); !status.is_ok()) {
       spdlog::error("{}", status.get_error().message);
       write_to_process_log(line);
     }

@@ -20,9 +20,10 @@ class InterfaceCertificates {
   std::map<std::string, std::chrono::sys_seconds> expiry_times_;  // By configuration key.
 };
 
-// Fails for a configuration that exposes scans or loses results, unless it allows that. No gateway starts with it.
+// Fails for a configuration that exposes scans or loses results, unless it allows that. A gateway then
+// neither accepts nor opens an association.
 Status check_dicom_keys(const DicomConfig& dicom);
-// Also fails for an expired certificate. A starting gateway only logs that, so that its other interfaces still work.
+// Also fails for an expired certificate. A starting gateway logs the error and continues, so that its other interfaces still work.
 Status check_deployment(const GatewayConfig& config);
 
 }  // namespace twinfer::gateway

@@ -19,7 +19,6 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                         const identity::SignatureVerifier& verifier,
                                                         config::ClusterOwner& cluster_owner,
                                                         prometheus::Registry& metrics) {
-  TWINFER_RETURN_IF_ERROR(check_dicom_keys(config.dicom));
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
   TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));

@@ -104,6 +104,17 @@ Result<RingArray> SpoolingService::decode_image(std::string_view file_contents, 
 Result<std::string> SpoolingService::render_overlay(const RequestRecord& record, std::string_view file_contents,
                                                     const Claimant& claimant) {
   const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
+  if (imaging::is_dicom(file_contents)) {  // The picture shows the file's patient.
+    TWINFER_ASSIGN_OR_RETURN(const auto attributes, decoders_.read_dicom_attributes(file_contents));
+    const auto load_record = [&](Transaction& transaction) { return load_request(transaction, record.id.to_bytes()); };
+    TWINFER_ASSIGN_OR_RETURN(const wire::SpooledRequest stored, spool_->get_database().run_read(load_record));
+    const wire::ImageIdentifiers& expected = stored.origin().identifiers();
+    const wire::ImageIdentifiers actual = get_image_identifiers(attributes);
+    if (!expected.sop_instance_uid().empty() && (actual.sop_instance_uid() != expected.sop_instance_uid() ||
+        (!actual.patient_id().empty() && actual.patient_id() != expected.patient_id()))) {
+      return make_error(ErrorCode::kPermissionDenied, "the file has another instance or patient than request {}", record.id.to_hex());
+    }
+  }
   return render_result_on_file(record, decoders_, file_contents);
 }
 

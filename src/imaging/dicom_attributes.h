@@ -45,6 +45,7 @@ struct DicomAttributes {
   std::string accession_number;
   std::string referring_physician_name;
   std::string timezone_offset;
+  std::string document_title;  // The code sequence that tells a rejection note from other key object selections.
 
   bool operator==(const DicomAttributes&) const = default;
 };

@@ -1,5 +1,8 @@
 #include "gateway/dicom/dicom_service.h"
 
+#include <spdlog/spdlog.h>
+
+#include "gateway/deployment_checks.h"
 #include "gateway/dicom/listener.h"
 #include "gateway/dicom/report_sender.h"
 #include "gateway/dicom/stow.h"
@@ -21,6 +24,10 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
     }
     return handle_stow_request(intake_, request);
   });
+  if (const Status status = check_dicom_keys(config_); !status.is_ok()) {
+    spdlog::error("the DICOM listener stays closed, and reports stay in the spool: {}", status.get_error().message);
+    return {};
+  }
   if (const auto& destination = config_.report_destination) {
     TWINFER_ASSIGN_OR_RETURN(auto tls_layer,
                              create_tls_layer(destination->tls, NET_REQUESTOR, destination->address.host));

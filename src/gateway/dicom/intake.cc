@@ -21,6 +21,13 @@ ptrdiff_t get_rank(const StoreOutcome& outcome) {
   return std::ranges::find(kOrder, outcome.status) - kOrder.begin();
 }
 
+// IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in the
+// study of the images that it rejects.
+bool is_wrong_patient_note(const DicomAttributes& attributes) {
+  const std::string code = attributes.document_title.substr(0, attributes.document_title.find('\\'));
+  return code == "113037" || code == "113038";
+}
+
 // A PACS may forward the gateway's own results, also for a model that accepts every image.
 Status check_is_not_result(const DicomAttributes& attributes) {
   using enum imaging::IneligibilityCause;
@@ -61,6 +68,10 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     correction_status = correct_other_models(submission, file_contents, {});
   } else if (const Status status = check_is_not_result(*attributes); !status.is_ok()) {
     outcome = refuse_instance(record_refusal(status.get_error(), caller));
+    if (is_wrong_patient_note(*attributes)) {
+      spdlog::warn("a rejection note holds the undelivered reports of its study");
+      correction_status = service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid());
+    }
   } else {
     std::vector<StoreOutcome> outcomes(config_.model_names.size());
     std::ranges::transform(config_.model_names, outcomes.begin(), [&](const std::string& model_name) {

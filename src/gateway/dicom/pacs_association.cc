@@ -112,15 +112,21 @@ Status PacsAssociation::store_instance(DcmDataset& instance, std::chrono::second
 OFCondition PacsAssociation::receive_status(Uint16 message_id, Uint16& status) {
   T_DIMSE_Message response{};
   T_ASC_PresentationContextID context_id = 0;
-  const OFCondition condition = DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &response, nullptr);
-  if (condition.bad()) {
-    return condition;
+  DcmDataset* command = nullptr;
+  const OFCondition condition = DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &response, nullptr, &command);
+  const std::unique_ptr<DcmDataset> command_owner(command);
+  // DCMTK also fails for a response whose optional UIDs are empty, so this reads the command itself.
+  if (command == nullptr || command->findAndGetUint16(DCM_Status, status).bad()) {
+    return condition.bad() ? condition : DIMSE_BADMESSAGE;
   }
-  if (response.CommandField != DIMSE_C_STORE_RSP || response.msg.CStoreRSP.MessageIDBeingRespondedTo != message_id) {
+  const auto has_value = [&](const DcmTagKey& tag, Uint16 expected) {
+    Uint16 value = 0;
+    return command->findAndGetUint16(tag, value).good() && value == expected;
+  };
+  if (!has_value(DCM_CommandField, DIMSE_C_STORE_RSP) || !has_value(DCM_MessageIDBeingRespondedTo, message_id)) {
     return makeDcmnetCondition(DIMSEC_UNEXPECTEDRESPONSE, OF_error, "the response belongs to another message");
   }
-  status = response.msg.CStoreRSP.DimseStatus;
-  return condition;
+  return EC_Normal;
 }
 
 void PacsAssociation::release_association() {

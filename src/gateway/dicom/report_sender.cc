@@ -185,10 +185,13 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
 }
 
 Status ReportSender::deliver_report(PacsAssociation& association, const LeasedReport& report) {
-  const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
-  Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
-  if (status.is_ok()) {
+  Status status;
+  if (!report.is_report_stored) {
+    const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
+    status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
+  }
+  if (status.is_ok() && !report.is_report_stored) {
     access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
   }
   if (status.is_ok() && sends_overlays_ &&
@@ -209,7 +212,7 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   return queue_.mark_refused(report, status.get_error().message);
 }
 
-Status ReportSender::deliver_overlay(PacsAssociation& association, const LeasedReport& report,
+Status ReportSender::deliver_overlay(PacsAssociation& association, LeasedReport report,
                                      std::chrono::seconds timeout) {
   if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
     overlays_.count_outcome("unsupported");
@@ -218,6 +221,7 @@ Status ReportSender::deliver_overlay(PacsAssociation& association, const LeasedR
     return {};
   }
   const auto dataset = build_secondary_capture(report.record, report.delivery_context, report.preview);
+  report.is_report_stored = true;
   TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
   if (!is_current) {
     return Error{ErrorCode::kUnavailable, "the report was withdrawn, held or taken over before its overlay"};

@@ -48,7 +48,7 @@ class ReportSender {
   std::optional<LeasedReport> claim_next_report(Worker& worker);
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
   Status deliver_report(PacsAssociation& association, const LeasedReport& report);
-  Status deliver_overlay(PacsAssociation& association, const LeasedReport& report, std::chrono::seconds timeout);
+  Status deliver_overlay(PacsAssociation& association, LeasedReport report, std::chrono::seconds timeout);
   void sleep_until_stopped(Duration timeout);
 
   const size_t max_association_count_;

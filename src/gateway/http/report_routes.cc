@@ -50,13 +50,16 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
       const std::vector<ReportSummary> reports,
       context.service.get_report_queue().list_reports(min_refusal_count, after_id, kMaxListedReportCount));
   Json descriptions = Json::array();
+  AccessEvent event = {"list_reports"};
   for (const ReportSummary& report : reports) {
+    event.request_ids.push_back(report.request_id);
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
                             {"priority", get_name(report.priority)},
                             {"refusal_count", report.refusal_count},
                             {"last_error", report.last_error.empty() ? Json() : Json(report.last_error)},
                             {"retry_delay_s", report.retry_delay ? Json(to_seconds(*report.retry_delay)) : Json()}});
   }
+  context.service.get_access_log().record_event(request.caller, event);
   return make_page_response(std::move(descriptions));
 }
 

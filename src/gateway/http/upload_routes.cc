@@ -78,10 +78,13 @@ Result<HttpResponse> render_overlay(const RouteContext& context, HttpRequest& re
     return make_error(ErrorCode::kFailedPrecondition, "the status of request {} is {}, so it has no overlay",
                       id.to_hex(), get_name(record.state));
   }
-  TWINFER_ASSIGN_OR_RETURN(std::string picture,
-                           context.service.render_overlay(record, request.body.get_contents(), request.claimant));
+  Result<std::string> picture = context.service.render_overlay(record, request.body.get_contents(), request.claimant);
+  if (!picture.is_ok()) {
+    context.service.get_access_log().record_event(request.caller, {"read", {id}, "denied"});
+    return picture.get_error();
+  }
   record_read(context.service.get_access_log(), request.caller, record);
-  return HttpResponse{200, "image/png", std::move(picture)};
+  return HttpResponse{200, "image/png", *std::move(picture)};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
@@ -124,10 +125,11 @@ void record_refusals(Transaction& transaction, const std::string& id, uint64_t p
 }
 
 void store_reference(Transaction& transaction, const std::string& id, wire::SpooledRequest stored,
-                     std::string_view reference) {
-  if (stored.report_reference() != reference) {
+                     std::string_view reference, bool is_report_stored) {
+  if (stored.report_reference() != reference || stored.is_report_stored() != is_report_stored) {
     const size_t previous_size = stored.ByteSizeLong();
     stored.set_report_reference(std::string(reference));
+    stored.set_is_report_stored(is_report_stored);
     update_request(transaction, id, stored, previous_size);
   }
 }
@@ -154,8 +156,10 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
   if (row[5].integer != 0) {
     report.preview = ReportQueue::load_preview(transaction, id);
   }
+  // After a hold, which resets the count, a person may have deleted the report in the PACS.
+  report.is_report_stored = stored->is_report_stored() && report.refusal_count > 0;
   if (create_reference) {
-    store_reference(transaction, id, *stored, create_reference(report));
+    store_reference(transaction, id, *stored, create_reference(report), report.is_report_stored);
   }
   return report;
 }
@@ -202,7 +206,7 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
       return false;
     }
     TWINFER_ASSIGN_OR_RETURN(wire::SpooledRequest stored, open_request(transaction, report.lease->id, *record));
-    store_reference(transaction, report.lease->id, std::move(stored), reference);
+    store_reference(transaction, report.lease->id, std::move(stored), reference, report.is_report_stored);
     return true;
   });
 }
@@ -318,6 +322,22 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
     notify_waiters();
   }
   return total_count;
+}
+
+Status ReportQueue::hold_study(std::string_view study_instance_uid) {
+  return database_.run_write([&](Transaction& transaction) {
+    for (const std::string& id : list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
+      hold_report(transaction, id, HoldCause::kPossibleCorrection);
+    }
+    return Status();
+  });
+}
+
+void ReportQueue::repair_schedules(Transaction& transaction) {
+  transaction.execute_statement(
+      "UPDATE reports SET lane = ?1, lease_token = 0, due_us = 0 WHERE lane < 0 OR lane > 5 OR "
+      "(lane IN (0, 1, 2, 3, 4, 5) AND due_us > ?2 AND refusal_count < ?3)",
+      {get_lane(Priority::kLive, true), transaction.get_clock_us() + to_microseconds(kMaxRetryDelay), kMaxRefusalCount});
 }
 
 void ReportQueue::notify_waiters() {

@@ -23,12 +23,13 @@ struct LeasedReport {
   // What start_delivery() stored for the latest superseded reports that may have reached the PACS.
   std::vector<std::string> predecessor_references;
   std::string preview;  // The scan's pixels for the overlay. Empty if the report has none.
+  bool is_report_stored = false;  // Only the overlay remains. start_delivery() stores this for a retry.
 };
 
 // The values are stored in the spool.
 enum class HoldCause : uint8_t {
   kRestoredSpool = 1,       // The spool may lack a later correction.
-  kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or another scan.
+  kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or a note rejects an image.
 };
 
 inline const char* get_name(HoldCause cause) {
@@ -95,6 +96,8 @@ class ReportQueue {
   // Ends the hold of the report `id`, or else of every report with kRestoredSpool. Returns their number. kNotFound if
   // `id` is not held.
   Result<size_t> release_holds(std::optional<RequestId> id);
+  // Holds every undelivered report in that study, with kPossibleCorrection.
+  Status hold_study(std::string_view study_instance_uid);
 
   // Wakes the waiting calls of claim_report(). Does not block.
   void notify_waiters();
@@ -106,6 +109,8 @@ class ReportQueue {
   static std::string load_preview(Transaction& transaction, const std::string& id);
   static void schedule_report(Transaction& transaction, const std::string& id, Priority priority);
   static void raise_priority(Transaction& transaction, const std::string& id, Priority priority);
+  // Makes each report due whose lane or due time is out of range, since no key authenticates those columns.
+  static void repair_schedules(Transaction& transaction);
   // Also ends the report's lease. kPossibleCorrection replaces kRestoredSpool, and not the reverse.
   static void hold_report(Transaction& transaction, const std::string& id, HoldCause cause);
   // With kRestoredSpool.

@@ -26,6 +26,10 @@ void add_matching_requests(Transaction& transaction, std::string_view column, co
 
 bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& key, const InputDigests& input_digests) {
   const auto input = input_digests.find(stored.version_id());
+  if (input != input_digests.end() && !input->second.preview_digest.empty() && !stored.preview_digest().empty() &&
+      input->second.preview_digest != stored.preview_digest()) {
+    return false;
+  }
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
          stored.rendering() == key.rendering &&

@@ -34,6 +34,7 @@ struct InputSummary {
   std::string digest;  // Empty if the image cannot be decoded for that version.
   PictureSketch sketch;
   bool is_square = true;
+  std::string preview_digest;  // Empty without an overlay. That also shows the pixels outside the input.
 };
 
 // The input digests of one submission, by version id. Inputs are comparable only under one version's preprocessing.

@@ -165,6 +165,17 @@ TEST_F(ResendRuleTest, ReportNamesTheDeliveredPredecessorOfARefusedOne) {
               ElementsAre(ImageVersion{"A"}.format_context(), "refused"));
 }
 
+TEST_F(ResendRuleTest, ReportWithADamagedScheduleIsDelivered) {
+  for (const char* assignment : {"lane = 10", "due_us = 35184372088832"}) {
+    instance_ += "1";
+    send_version({"A"});
+    store_results();
+    run_in_transaction([&](Transaction& transaction) { transaction.execute_statement(fmt::format("UPDATE reports SET {}", assignment)); });
+    ASSERT_TRUE(spool_->run_maintenance().is_ok());
+    EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+  }
+}
+
 TEST_F(ResendRuleTest, OldCopyIsRefusedAfterTwoCorrections) {
   const Receipt delayed = create_receipt();
   for (const ImageVersion& image : {ImageVersion{"A"}, {"B"}, {"B", 2}}) {

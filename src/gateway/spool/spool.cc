@@ -69,6 +69,7 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
   stored.set_input_digest(summary.digest);
+  stored.set_preview_digest(summary.preview_digest);
   stored.set_picture_sketch(summary.sketch.serialize_signs());
   stored.set_message_id(request.receipt ? request.receipt->message_id : 0);
   *stored.mutable_origin() = request.origin;
@@ -95,7 +96,8 @@ Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> conne
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
-  const InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
+  InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
+  summary.preview_digest = preview.empty() ? "" : compute_short_digest({model::view_as_bytes(preview)});
   RequestContents contents = create_contents(request, input, summary);
   contents.preview = std::move(preview);
   InputDigests input_digests = {{contents.stored.version_id(), summary}};
@@ -289,6 +291,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
   database_.check_recovery();
   Result<SpoolUsage> usage = database_.run_write([&](Transaction& transaction) -> Result<SpoolUsage> {
     transaction.renew_leases();
+    ReportQueue::repair_schedules(transaction);
     return delete_expired_requests(transaction);
   });
   database_.update_watermark_file();

@@ -25,13 +25,16 @@ std::string read_codes(DcmItem& dataset, const DcmTagKey& sequence) {
 }
 
 std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
-  if (tag == DCM_AnatomicRegionSequence || tag == DCM_ViewCodeSequence) {
+  if (tag == DCM_AnatomicRegionSequence || tag == DCM_ViewCodeSequence || tag == DCM_ConceptNameCodeSequence) {
     return read_codes(dataset, tag);
   }
   std::string value = get_string(dataset, tag);
-  if (DcmItem* request = nullptr; tag == DCM_RequestedProcedurePriority && value.empty() &&
-                                  dataset.findAndGetSequenceItem(DCM_RequestAttributesSequence, request).good()) {
-    return get_string(*request, tag);
+  DcmSequenceOfItems* requests = nullptr;
+  if (tag == DCM_RequestedProcedurePriority && dataset.findAndGetSequence(DCM_RequestAttributesSequence, requests).good()) {
+    for (DcmObject* request = nullptr; (request = requests->nextInContainer(request)) != nullptr;) {
+      const std::string priority = get_string(*static_cast<DcmItem*>(request), tag);
+      value = value.empty() || priority == "STAT" ? priority : value;
+    }
   }
   return value;
 }
@@ -59,6 +62,7 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_SeriesDescription, &DicomAttributes::series_description},
       {DCM_ProtocolName, &DicomAttributes::protocol_name},
       {DCM_AcquisitionDeviceProcessingDescription, &DicomAttributes::processing_description},
+      {DCM_ConceptNameCodeSequence, &DicomAttributes::document_title},
       {DCM_SpecificCharacterSet, &DicomAttributes::character_set, true},
       {DCM_StudyInstanceUID, &DicomAttributes::study_instance_uid, true},
       {DCM_PatientName, &DicomAttributes::patient_name, true},

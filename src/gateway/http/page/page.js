@@ -50,7 +50,7 @@ const fetchPath = (path, options) => fetch(new URL(path, location.origin + locat
 async function fetchJson(path, options) {
   const response = await fetchPath(path, options);
   const body = await response.json();
-  if (!response.ok && !body.request_id) throw new Error(body.error);
+  if (!response.ok && !body.request_id) throw Object.assign(new Error(body.error), { status: response.status });
   return body;
 }
 
@@ -268,7 +268,8 @@ async function pollRequest(request) {
   try {
     return await fetchJson(`v1/requests/${request.request_id}?wait_s=20`);
   } catch (error) {
-    if (!(error instanceof TypeError)) throw error;
+    // A network error and a proxy's page have no status.
+    if (error.status <= 500) throw error;
     await sleepFor(REFRESH_INTERVAL_MS);
     return request;
   }
