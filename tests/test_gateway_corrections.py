@@ -254,6 +254,33 @@ def test_correction_that_is_refused_as_unavailable_withdraws_the_report(gateway)
     assert list_patients(gateway, scan) == []
 
 
+def test_disabled_overlays_apply_to_undelivered_reports(run_twinfer, start_cluster, compile_model, tmp_path):
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=compile_model()) as gateway:
+        with reject_associations(gateway.pacs):
+            gateway.store_scans([scan := create_scan()])
+            gateway.cluster.kill_node("gateway0")
+        edit_file(gateway.config_file, r"\[dicom.reports\]", "[dicom.reports]\noverlays = false")
+        gateway.cluster.restart_node("gateway0")
+        assert len(list_patients(gateway, scan)) == 1
+
+
+def test_image_of_a_version_without_labels_gets_a_report_later(run_twinfer, start_cluster, compile_model, tmp_path):
+    model = compile_model(labels=["class_0", "class_1", "class_2"])
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=model) as gateway:
+        original_text = gateway.config_file.read_text()
+        gateway.cluster.kill_node("gateway0")
+        edit_file(gateway.config_file, r"\[dicom.reports\][^[]*", "")
+        gateway.cluster.restart_node("gateway0")
+        scan, headers = create_scan(PatientID="WRONG"), {"Content-Type": "application/dicom"}
+        assert gateway.send_request("/dicomweb/studies", encode_dataset(scan), headers).status == 200
+        gateway.cluster.kill_node("gateway0")
+        gateway.config_file.write_text(original_text)
+        gateway.cluster.restart_node("gateway0")
+        activate_model(gateway, compile_model())
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+        assert list_patients(gateway, scan) == ["RIGHT"] * 2
+
+
 def test_resend_rule_on_postgres(twinfer_binary, replicated_postgres):
     environment = os.environ | {"TWINFER_TEST_DATABASE_URL": replicated_postgres.create_database()}
     command = [twinfer_binary.parent / "gateway_test", "--gtest_filter=ResendRuleTest.*:RandomResendTest.*"]

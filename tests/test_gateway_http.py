@@ -67,6 +67,7 @@ def version(run_twinfer, cluster, compiled):
 
 @pytest.fixture(scope="module")
 def gateway(cluster, version):
+    wait_until(lambda: Gateway(cluster).send_request("/v2/models/chest/ready").status == 200)
     return Gateway(cluster)
 
 

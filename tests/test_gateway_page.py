@@ -80,6 +80,16 @@ def test_no_upload_waits_for_an_overlay(browser, cluster, compiled):
     wait_until(lambda: len(read_texts(browser, ".upload .badge.succeeded")) == len(compiled[1]), 60)
 
 
+def test_accepted_upload_outlasts_an_unavailable_spool(browser, cluster, compiled):
+    open_page(browser, cluster)
+    script = """
+        const [status, done] = arguments;
+        fetchPath = async () => new Response('{"error": "cause"}', {status});
+        pollRequest({request_id: "1", status: "pending"}).then((request) => done(request.status), () => done("failed"));
+    """
+    assert [browser.execute_async_script(script, status) for status in (503, 404)] == ["pending", "failed"]
+
+
 def test_page_of_another_origin_cannot_submit(browser, cluster, compiled):
     gateway = Gateway(cluster)
     previous_requests = [

@@ -23,7 +23,8 @@ class InterfaceCertificates {
 // Fails for a configuration that exposes scans or loses results, unless it allows that. A gateway then
 // neither accepts nor opens an association.
 Status check_dicom_keys(const DicomConfig& dicom);
-// Also fails for an expired certificate. A starting gateway logs the error and continues, so that its other interfaces still work.
+// Also fails for an expired certificate. A starting gateway logs the error and continues, so that its other interfaces
+// still work.
 Status check_deployment(const GatewayConfig& config);
 
 }  // namespace twinfer::gateway

@@ -110,9 +110,11 @@ Result<std::string> SpoolingService::render_overlay(const RequestRecord& record,
     TWINFER_ASSIGN_OR_RETURN(const wire::SpooledRequest stored, spool_->get_database().run_read(load_record));
     const wire::ImageIdentifiers& expected = stored.origin().identifiers();
     const wire::ImageIdentifiers actual = get_image_identifiers(attributes);
-    if (!expected.sop_instance_uid().empty() && (actual.sop_instance_uid() != expected.sop_instance_uid() ||
-        (!actual.patient_id().empty() && actual.patient_id() != expected.patient_id()))) {
-      return make_error(ErrorCode::kPermissionDenied, "the file has another instance or patient than request {}", record.id.to_hex());
+    if (!expected.sop_instance_uid().empty() &&
+        (actual.sop_instance_uid() != expected.sop_instance_uid() ||
+         (!actual.patient_id().empty() && actual.patient_id() != expected.patient_id()))) {
+      return make_error(ErrorCode::kPermissionDenied, "the file has another instance or patient than request {}",
+                        record.id.to_hex());
     }
   }
   return render_result_on_file(record, decoders_, file_contents);

@@ -21,8 +21,8 @@ ptrdiff_t get_rank(const StoreOutcome& outcome) {
   return std::ranges::find(kOrder, outcome.status) - kOrder.begin();
 }
 
-// IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in the
-// study of the images that it rejects.
+// IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in
+// the study of the images that it rejects.
 bool is_wrong_patient_note(const DicomAttributes& attributes) {
   const std::string code = attributes.document_title.substr(0, attributes.document_title.find('\\'));
   return code == "113037" || code == "113038";

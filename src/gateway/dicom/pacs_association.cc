@@ -113,7 +113,8 @@ OFCondition PacsAssociation::receive_status(Uint16 message_id, Uint16& status) {
   T_DIMSE_Message response{};
   T_ASC_PresentationContextID context_id = 0;
   DcmDataset* command = nullptr;
-  const OFCondition condition = DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &response, nullptr, &command);
+  const OFCondition condition =
+      DIMSE_receiveCommand(association_, DIMSE_BLOCKING, 0, &context_id, &response, nullptr, &command);
   const std::unique_ptr<DcmDataset> command_owner(command);
   // DCMTK also fails for a response whose optional UIDs are empty, so this reads the command itself.
   if (command == nullptr || command->findAndGetUint16(DCM_Status, status).bad()) {

@@ -212,8 +212,7 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   return queue_.mark_refused(report, status.get_error().message);
 }
 
-Status ReportSender::deliver_overlay(PacsAssociation& association, LeasedReport report,
-                                     std::chrono::seconds timeout) {
+Status ReportSender::deliver_overlay(PacsAssociation& association, LeasedReport report, std::chrono::seconds timeout) {
   if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
     overlays_.count_outcome("unsupported");
     spdlog::warn("request {} gets no overlay: the PACS does not accept Secondary Capture; see dicom.reports.overlays",

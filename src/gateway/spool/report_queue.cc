@@ -326,7 +326,8 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
 
 Status ReportQueue::hold_study(std::string_view study_instance_uid) {
   return database_.run_write([&](Transaction& transaction) {
-    for (const std::string& id : list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
+    for (const std::string& id :
+         list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
       hold_report(transaction, id, HoldCause::kPossibleCorrection);
     }
     return Status();
@@ -337,7 +338,8 @@ void ReportQueue::repair_schedules(Transaction& transaction) {
   transaction.execute_statement(
       "UPDATE reports SET lane = ?1, lease_token = 0, due_us = 0 WHERE lane < 0 OR lane > 5 OR "
       "(lane IN (0, 1, 2, 3, 4, 5) AND due_us > ?2 AND refusal_count < ?3)",
-      {get_lane(Priority::kLive, true), transaction.get_clock_us() + to_microseconds(kMaxRetryDelay), kMaxRefusalCount});
+      {get_lane(Priority::kLive, true), transaction.get_clock_us() + to_microseconds(kMaxRetryDelay),
+       kMaxRefusalCount});
 }
 
 void ReportQueue::notify_waiters() {

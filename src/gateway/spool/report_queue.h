@@ -22,7 +22,7 @@ struct LeasedReport {
   uint32_t refusal_count = 0;
   // What start_delivery() stored for the latest superseded reports that may have reached the PACS.
   std::vector<std::string> predecessor_references;
-  std::string preview;  // The scan's pixels for the overlay. Empty if the report has none.
+  std::string preview;            // The scan's pixels for the overlay. Empty if the report has none.
   bool is_report_stored = false;  // Only the overlay remains. start_delivery() stores this for a retry.
 };
 

@@ -170,7 +170,9 @@ TEST_F(ResendRuleTest, ReportWithADamagedScheduleIsDelivered) {
     instance_ += "1";
     send_version({"A"});
     store_results();
-    run_in_transaction([&](Transaction& transaction) { transaction.execute_statement(fmt::format("UPDATE reports SET {}", assignment)); });
+    run_in_transaction([&](Transaction& transaction) {
+      transaction.execute_statement(fmt::format("UPDATE reports SET {}", assignment));
+    });
     ASSERT_TRUE(spool_->run_maintenance().is_ok());
     EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
   }

@@ -30,7 +30,8 @@ std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
   }
   std::string value = get_string(dataset, tag);
   DcmSequenceOfItems* requests = nullptr;
-  if (tag == DCM_RequestedProcedurePriority && dataset.findAndGetSequence(DCM_RequestAttributesSequence, requests).good()) {
+  if (tag == DCM_RequestedProcedurePriority &&
+      dataset.findAndGetSequence(DCM_RequestAttributesSequence, requests).good()) {
     for (DcmObject* request = nullptr; (request = requests->nextInContainer(request)) != nullptr;) {
       const std::string priority = get_string(*static_cast<DcmItem*>(request), tag);
       value = value.empty() || priority == "STAT" ? priority : value;

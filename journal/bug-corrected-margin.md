@@ -1,0 +1,11 @@
+# A corrected margin kept the old overlay
+
+**Found by.** An independent tester of the clients (a model).
+
+**Symptom.** The overlay showed a burned-in label that the resend had removed.
+
+**Cause.** Only the input was compared, and the model crops the margin.
+
+**Fix.** A request keeps a digest of the overlay's pixels, which is compared while its version is active.
+
+**Test.** `test_gateway_corrections.py`: `test_other_pixels_outside_the_input_are_a_correction_of_the_overlay`.
