@@ -172,7 +172,7 @@ def test_recovery_keeps_a_correction_that_only_the_log_has(gateway, damage):
     assert deliver_reports(gateway) == ["RIGHT"]
 
 
-@pytest.mark.parametrize("change", ["correction", "drop"])
+@pytest.mark.parametrize("change", ["correction", "erasure", "drop"])
 def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     scan = create_scan(PatientID="WRONG")
     gateway.store_scans([scan])
@@ -182,6 +182,8 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     gateway.cluster.restart_node("gateway0")
     if change == "correction":
         gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    elif change == "erasure":
+        gateway.run_requests_command("erase", "--patient-id", "WRONG")
     else:
         assert gateway.send_request(f"/v1/reports/{request['request_id']}/drop", method="POST").status == 200
     gateway.cluster.kill_node("gateway0")
@@ -230,7 +232,7 @@ def test_recovery_reports_lost_results_also_when_it_is_repeated(gateway, has_ind
     assert ("is damaged" in gateway.send_request(f"/v1/requests/{request_id}").json["error"]) == has_index
 
 
-def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
+def stop_with_expiring_request(gateway):
     stop_gateway(gateway)
     gateway.config_file.write_text("backfill_timeout_s = 5\n" + gateway.config_file.read_text())
     gateway.cluster.restart_node("gateway0")
@@ -238,6 +240,11 @@ def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
     gateway.cluster.kill_node("pair0-party0")
     request_id = submit_scan(gateway, "?priority=backfill")
     gateway.cluster.kill_node("gateway0")
+    return request_id
+
+
+def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
+    request_id = stop_with_expiring_request(gateway)
     for path in gateway.data_directory.iterdir():
         os.chown(path, os.getuid(), os.getgid())
     with run_unready_gateway(gateway):

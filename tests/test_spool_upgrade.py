@@ -154,6 +154,21 @@ def test_other_input_under_a_converted_instance_neither_erases_nor_delivers_its_
     assert list_hold_causes(gateway) == ["possible_correction"] * 2
 
 
+def test_conversion_holds_a_report_that_a_later_request_may_correct(stopped_gateway):
+    gateway = stopped_gateway
+    set_pending_acceptance_time_to_now(gateway)
+    with contextlib.closing(sqlite3.connect(gateway.data_directory / "spool.sqlite")) as spool, spool:
+        for request_id, context in spool.execute("SELECT * FROM delivery_contexts").fetchall():
+            parameters = (context.replace(b"2.25.33", b"2.25.32"), request_id)
+            spool.execute("UPDATE delivery_contexts SET context = ? WHERE request_id = ?", parameters)
+        (delivered_id,) = spool.execute("SELECT id FROM requests WHERE interface = 2 ORDER BY number").fetchone()
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
+    assert list_hold_causes(gateway) == ["possible_correction"]
+    erasure = json.loads(gateway.run_requests_command("erase", "--request-id", delivered_id.hex(), "--json").stdout)
+    assert erasure["requests"][0]["report"]["may_be_in_pacs"]
+
+
 @pytest.mark.parametrize("is_conversion_begun", [False, True])
 def test_damaged_spool_of_format_1_is_left_unchanged_and_can_be_recovered(stopped_gateway, is_conversion_begun):
     gateway, path = stopped_gateway, stopped_gateway.data_directory / "spool.sqlite"

@@ -22,6 +22,8 @@ constexpr Duration kIsolationTimeout = 2s;
 constexpr Duration kTakeoverDelay = 2s;
 // Bounds the space that one transaction needs in the write-ahead log, to which it writes the erased inputs.
 constexpr ptrdiff_t kMaxOutcomeCountPerExchange = 128;
+// For this time, only the other gateways claim a request that got no result. They may reach other pairs.
+constexpr Duration kReclaimDelay = 1s;
 // After this many invalid requests in a row, the servers are taken to refuse the version.
 constexpr uint32_t kMaxInvalidCount = 10;
 constexpr ByPriority<admission::Priority> kClientPriorities = {admission::Priority::kUrgent, admission::Priority::kLive,
@@ -114,6 +116,7 @@ void Dispatcher::request_exchange() {
       .released_leases = std::exchange(released_leases_, {}),
       .is_draining = is_draining_,
       .defers_takeover = spool_->is_shared() && loop_.get_time() - kTakeoverDelay < spool_recovery_time_,
+      .skipped_ids = recently_released_ids_,
       .event_count = event_count_,
       .priority_raise_count = priority_raise_count_};
   for (const auto& [id, request] : running_requests_) {
@@ -225,8 +228,16 @@ void Dispatcher::handle_response(const Lease& lease, const QueueKey& queue, cons
   }
   loop_.post_after(from_seconds(to_seconds(kMeanRetryDelay) * (0.5 + random_.generate_fraction())),
                    lifetime_.bind_callback([this, lease, queue, history = std::move(history)] {
+                     skip_request_briefly(lease->id);
                      release_request(queue, {lease, history});
                    }));
+}
+
+void Dispatcher::skip_request_briefly(const std::string& id) {
+  if (spool_->is_shared()) {
+    recently_released_ids_.insert(id);
+    loop_.post_after(kReclaimDelay, lifetime_.bind_callback([this, id] { recently_released_ids_.erase(id); }));
+  }
 }
 
 void Dispatcher::release_request(const QueueKey& queue, ReleasedLease released) {

@@ -47,6 +47,7 @@ class Dispatcher {
   void poll_spool();
   // Returns to the spool the requests that would end sooner under their new priority, or on another gateway.
   void withdraw_requests();
+  void skip_request_briefly(const std::string& id);
   void release_request(const QueueKey& queue, ReleasedLease released);
   void request_exchange();
   void handle_assignment(const WorkAssignment& assignment);
@@ -68,6 +69,7 @@ class Dispatcher {
   std::vector<Outcome> unsaved_outcomes_;
   std::vector<ReleasedLease> released_leases_;
   std::map<RequestId, RunningRequest> running_requests_;
+  std::set<std::string> recently_released_ids_;
   std::optional<uint64_t> event_count_;
   uint64_t priority_raise_count_ = 0;
   TimePoint pair_ready_time_;  // The last one at which a pair was ready.

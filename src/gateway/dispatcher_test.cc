@@ -193,6 +193,17 @@ TEST_F(DispatcherTest, GatewayThatReachesNoPairReturnsItsRunningRequestsToAShare
   EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
 }
 
+TEST_F(DispatcherTest, RequestWithoutAResultIsOfferedToTheOtherGatewaysOfASharedSpool) {
+  refuse_attempts(ErrorCode::kNotFound, 0);
+  submit_requests(1);
+  size_t claim_count = 0;
+  for (int poll_index = 0; poll_index < 10; ++poll_index) {
+    loop_.run_for(500ms);
+    claim_count += claim_requests().size();
+  }
+  EXPECT_EQ(claim_count > 0, spool_->is_shared());
+}
+
 TEST_F(DispatcherTest, NewScansPassTheirSendersBacklogAfterACut) {
   internet_.set_isolated("gateway", true);
   submit_requests(400);

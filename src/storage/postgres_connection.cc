@@ -206,11 +206,12 @@ class PostgresConnection final : public SqlConnection {
     }
   }
 
-  bool has_table(std::string_view name) override { return !read_storage_identity(name).empty(); }
+  bool has_table(std::string_view name) override { return read_table_oid(name) != 0; }
 
+  // Equal steps on a new server repeat the table's OID. Only a standby shares the system identifier.
   std::string read_storage_identity(std::string_view name) override {
-    const SqlRows rows = query_rows("SELECT CAST(to_regclass(convert_from(?1, 'UTF8')) AS OID)", {name});
-    return rows.empty() || rows[0][0].integer == 0 ? "" : std::to_string(rows[0][0].integer);
+    const SqlRows rows = query_rows("SELECT system_identifier FROM pg_control_system()");
+    return fmt::format("{}/{}", read_table_oid(name), rows.empty() ? 0 : rows[0][0].integer);
   }
 
   std::chrono::microseconds read_unix_time() override {
@@ -219,6 +220,11 @@ class PostgresConnection final : public SqlConnection {
   bool is_replicated() override { return is_replicated_; }
 
  private:
+  uint64_t read_table_oid(std::string_view name) {
+    const SqlRows rows = query_rows("SELECT CAST(to_regclass(convert_from(?1, 'UTF8')) AS OID)", {name});
+    return rows.empty() ? 0 : rows[0][0].integer;
+  }
+
   // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits.
   Status verify_replication(const SqlRow& replication) {
     is_replicated_ = replication[kIsSynchronous].integer != 0 && replication[kIsStandbyOnlyCandidate].integer != 0;

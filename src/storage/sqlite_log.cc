@@ -120,6 +120,18 @@ Status check_write_ahead_log(const std::filesystem::path& path, size_t page_byte
   return {};
 }
 
+Status visit_logged_pages(const std::filesystem::path& path, size_t page_bytes,
+                          const std::function<bool(uint32_t, std::string_view)>& visit_page) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_log(path));
+  const ParsedLog log = parse_log(contents, page_bytes);
+  for (const auto& [page_number, page] : log.frames) {
+    if (log.is_damaged || !visit_page(page_number, page)) {
+      break;
+    }
+  }
+  return {};
+}
+
 Status apply_write_ahead_log(const std::filesystem::path& path, size_t page_bytes) {
   const auto make_system_error = [](std::string_view action) {
     return make_error(ErrorCode::kIoFailure, "cannot {}: {}", action, std::generic_category().message(errno));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "base/result.h"
 
@@ -11,6 +12,10 @@ namespace twinfer::storage {
 // kDataLoss if the log of the database at `path` is damaged before its last transaction. Damage in that one equals an
 // interrupted write.
 Status check_write_ahead_log(const std::filesystem::path& path, size_t page_bytes);
+
+// Calls `visit_page(page_number, page)` for the pages of an intact log's commits, oldest first, until it returns false.
+Status visit_logged_pages(const std::filesystem::path& path, size_t page_bytes,
+                          const std::function<bool(uint32_t, std::string_view)>& visit_page);
 
 // Moves the log's commits into the database at `path`, whatever its header says, and removes the log. After a damaged
 // log, only salvage_rows() can read the file. Fails if the database is open. An interrupted call can be repeated.

@@ -118,7 +118,7 @@ Json describe_report(const FoundRequest& request, const std::string& outage) {
   return {{"status", name},
           {"cause", cause},
           {"refusal_count", request.report ? request.report->refusal_count : stored.report_refusal_count()},
-          {"may_be_in_pacs", !stored.report_reference().empty()}};
+          {"may_be_in_pacs", !stored.report_reference().empty() || std::string_view(name) == "unknown"}};
 }
 
 std::string explain_wait(const FoundRequest& request, const Status& readiness) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -388,6 +389,11 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
 }
 
 bool ReportQueue::erase_report(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome) {
+  if (transaction.get_state().uncertain_event_count() > 0) {
+    if (const Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
+      store_reference(transaction, id, *stored, find_report_reference(transaction, id, *stored));
+    }
+  }
   return record_erasure(transaction, id, outcome, transaction.update_rows(fmt::format(kEraseStatement, ""), {id}));
 }
 

@@ -79,11 +79,13 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
     stored->set_end_time_us(std::max(transaction.get_state().database_time_us(), stored->acceptance_time_us()));
     if (outcome.is_ok()) {
       stored->mutable_logits_fixed_point()->Assign(outcome->begin(), outcome->end());
+      stored->clear_is_outcome_lost();
     } else {
       stored->set_error_code(uint32_t(outcome.get_error().code));
       stored->set_error_message(outcome.get_error().message);
       // A success equals any earlier one, but a failure may contradict it.
-      stored->set_is_outcome_lost(row[kNumber].integer <= transaction.get_state().restored_event_count());
+      stored->set_is_outcome_lost(stored->is_outcome_lost() ||
+                                  row[kNumber].integer <= transaction.get_state().restored_event_count());
     }
     stored->set_retention_start_us(row[kHasReport].integer == 0 ? get_retention_start_us(transaction) : 0);
     update_request(transaction, id, *stored, previous_size);
@@ -314,7 +316,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
   if (record.version == nullptr) {
     return make_damage_error(id);
   }
-  if (stored->is_outcome_lost()) {
+  if (stored->is_outcome_lost() && record.state == RequestState::kFailed) {
     record.error.message += "; the spool may be a restored copy, so an earlier result of this request remains valid";
   }
   TWINFER_ASSIGN_OR_RETURN(record.id, RequestId::parse_bytes(id));

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -14,7 +15,16 @@ constexpr const char* kMatchQuery =
     "last_error, requests.number FROM (SELECT 1) AS one LEFT JOIN requests ON requests.id = ?1 "
     "LEFT JOIN exclusions ON exclusions.id = ?1 LEFT JOIN pending ON pending.request_id = ?1 "
     "LEFT JOIN reports ON reports.request_id = ?1";
-enum MatchColumn { kMatchRecord, kExclusion, kMatchDueTime, kMatchHasReport, kHoldCause, kRefusalCount, kLastError, kEventNumber };
+enum MatchColumn {
+  kMatchRecord,
+  kExclusion,
+  kMatchDueTime,
+  kMatchHasReport,
+  kHoldCause,
+  kRefusalCount,
+  kLastError,
+  kEventNumber
+};
 
 template <typename Id, typename Operation>
 Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const Operation& process_batch) {
@@ -34,6 +44,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
                           .is_leased = row[kMatchDueTime].integer > transaction.get_clock_us(),
                           .event_number = row[kEventNumber].integer};
   if (stored.is_ok()) {
+    stored->set_report_reference(find_report_reference(transaction, id.to_bytes(), *stored));
     stored->clear_logits_fixed_point();
     stored->clear_varint_logits();
     request.stored = *stored;
@@ -60,7 +71,8 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
   };
   for (size_t index = 0; index < ids.size() && !rows[index].empty(); ++index) {
     const SqlRow& row = rows[index][0];
-    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]); id.is_ok() && !row[kMatchRecord].bytes.empty()) {
+    if (const Result<RequestId> id = RequestId::parse_bytes(ids[index]);
+        id.is_ok() && !row[kMatchRecord].bytes.empty()) {
       FoundRequest request = convert_match(transaction, *id, row);
       if (request.is_damaged || has_issuer(request.stored.origin().identifiers())) {
         result.requests.push_back(std::move(request));

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/spool/report_queue.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -38,8 +39,9 @@ bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& ke
 // A report that is dropped or damaged, or that was never requested, can be replaced only by a new request.
 bool has_valid_report(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const SqlRows rows = transaction.query_rows("SELECT context FROM reports WHERE request_id = ?1", {id});
-  return rows.empty() ? stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED
-                      : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
+  return rows.empty()
+             ? stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED && !may_be_replaced(transaction, stored)
+             : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
 }
 
 // The id and the record, whether the report is undelivered, and its hold's cause.
@@ -63,7 +65,9 @@ void add_similar_requests(Transaction& transaction, const ResendKey& key, const 
     const PictureRelation relation = compare_pictures(*stored, key, input_digests);
     const bool has_same_picture =
         compare_with_all_versions(transaction, *stored, key, input_digests) >= PictureRelation::kNearlyEqual;
-    if (has_same_picture || (has_report && relation == PictureRelation::kUnknown)) {
+    // A restored spool may lack the correction that links two distinct pictures.
+    const bool is_restored = HoldCause(row[3].integer) == HoldCause::kRestoredSpool;
+    if (has_same_picture || is_restored || (has_report && relation == PictureRelation::kUnknown)) {
       const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual && row[3].integer != 0);
       match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture});
     }
@@ -325,8 +329,8 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
     if (stored->report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
       successor.stored.mutable_predecessor_references()->MergeFrom(stored->predecessor_references());
     }
-    if (!stored->report_reference().empty()) {
-      successor.stored.add_predecessor_references(stored->report_reference());
+    if (const std::string reference = find_report_reference(transaction, id, *stored); !reference.empty()) {
+      successor.stored.add_predecessor_references(reference);
     }
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_superseding_id(successor.id);

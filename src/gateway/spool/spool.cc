@@ -2,6 +2,7 @@
 
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
+#include "gateway/spool/log_origin.h"
 #include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
@@ -43,6 +44,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   if (options.database_url.empty() && !has_spool_file(options)) {
     TWINFER_RETURN_IF_ERROR(creation_permission);
   }
+  TWINFER_RETURN_IF_ERROR(check_log_origin(options));
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
   auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));

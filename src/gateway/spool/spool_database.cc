@@ -32,6 +32,17 @@ bool is_disk_error(const Status& status) {
 
 bool is_damage(const Status& status) { return !status.is_ok() && status.get_error().code == ErrorCode::kDataLoss; }
 
+// No report is claimed while the state counts none.
+void recount_reports(Transaction& transaction) {
+  for (const SqlRow& row : transaction.query_rows(
+           "SELECT count(lane), count(hold_cause), count(CASE WHEN refusal_count >= ?1 THEN 1 END) FROM reports",
+           {ReportQueue::kAlertRefusalCount})) {
+    transaction.get_state().set_undelivered_count(int64_t(row[0].integer));
+    transaction.get_state().set_held_count(int64_t(row[1].integer));
+    transaction.get_state().set_refused_count(int64_t(row[2].integer));
+  }
+}
+
 }  // namespace
 
 SqlRows Transaction::update_rows(const std::string& sql, storage::SqlParameters parameters) {
@@ -131,9 +142,12 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
     state.set_unindexed_event_count(state.event_count());
   }
   state.clear_has_unlisted_loss();
-  if (const std::string identity = connection.read_storage_identity("spool"); identity != state.storage_identity()) {
+  recount_reports(transaction_);
+  const std::string identity = connection.read_storage_identity("spool");
+  const std::string stored_identity = std::exchange(*state.mutable_storage_identity(), identity);
+  // Format 3 stored only the part before the slash.
+  if (stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
     mark_restored("its storage has changed");
-    state.set_storage_identity(identity);
   } else if (!has_tables && watermark_.spool_id != 0) {
     mark_restored("it has format 1, and this gateway has used a later format");
   } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
@@ -429,6 +443,7 @@ bool SpoolDatabase::load_state() {
   state.set_clock_us(state.clock_us() + std::clamp<int64_t>(database_time_us - state.database_time_us(), 0,
                                                             int64_t(to_microseconds(kMaxClockStep))));
   state.set_database_time_us(database_time_us);
+  state.set_commit_count(state.commit_count() + 1);
   if (state.spool_id() == watermark_.spool_id && state.event_count() < watermark_.event_count) {
     mark_restored(fmt::format("it lacks {} events", watermark_.event_count - state.event_count()));
     state.set_event_count(watermark_.event_count);
@@ -454,16 +469,16 @@ void SpoolDatabase::rebuild_state() {
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
                        query_integer("sum(length(preview))", "previews"));
   state.set_exclusion_count(query_integer("max(number)", "exclusions"));
-  state.set_undelivered_count(query_integer("count(lane)", "reports"));
-  state.set_held_count(query_integer("count(hold_cause)", "reports"));
-  state.set_refused_count(
-      query_integer("count(*)", fmt::format("reports WHERE refusal_count >= {}", ReportQueue::kAlertRefusalCount)));
+  recount_reports(transaction_);
   transaction_.has_writes_ = true;
 }
 
 void SpoolDatabase::mark_restored(std::string_view evidence) {
   spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
   transaction_.state_.set_restored_event_count(transaction_.state_.event_count());
+  transaction_.state_.set_clock_us(get_retention_start_us(transaction_) +
+                                   1);  // Orders the restore among the deliveries.
+  transaction_.state_.set_restore_clock_us(transaction_.get_clock_us());
   hold_all_reports();
   transaction_.renewal_deadline_us_ = 0;
   transaction_.versions_.clear();
@@ -473,6 +488,7 @@ void SpoolDatabase::mark_restored(std::string_view evidence) {
 void SpoolDatabase::hold_all_reports() {
   ReportQueue::hold_all_reports(transaction_);
   transaction_.state_.set_holds_format1_reports(true);
+  transaction_.state_.set_uncertain_event_count(transaction_.state_.event_count());
 }
 
 void SpoolDatabase::store_state() {

@@ -106,6 +106,10 @@ Error add_recovery_hint(Error error) {
   return error;
 }
 
+std::filesystem::path get_key_path(const SpoolOptions& options) {
+  return options.key_file.empty() ? options.data_directory / kDefaultKeyFileName : options.key_file;
+}
+
 bool has_spool_file(const SpoolOptions& options) {
   std::error_code error;
   return !options.data_directory.empty() && std::filesystem::exists(options.data_directory / kSpoolFileName, error);

@@ -40,6 +40,7 @@ std::optional<std::string> open_spool_state(const SpoolKey& key, std::string_vie
 // For an error of a SQLite spool. Changes only one with kDataLoss.
 Error add_recovery_hint(Error error);
 
+std::filesystem::path get_key_path(const SpoolOptions& options);
 bool has_spool_file(const SpoolOptions& options);
 
 // With SQLite, restricts the data directory to its owner, and fails if another process has the spool open or if a page

@@ -282,7 +282,7 @@ Status salvage_file(const fs::path& path, const fs::path& key_file, bool may_cre
 
 Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs::path& path) {
   const fs::path work_directory = options.data_directory / "recovery";
-  const fs::path key_file = options.key_file.empty() ? options.data_directory / kDefaultKeyFileName : options.key_file;
+  const fs::path key_file = get_key_path(options);
   TWINFER_RETURN_IF_ERROR(storage::apply_write_ahead_log(path, kSpoolPageBytes));
   std::error_code error;
   const auto write_time = fs::last_write_time(path, error);

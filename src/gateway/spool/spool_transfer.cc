@@ -10,6 +10,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/move_conflicts.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -44,6 +45,16 @@ void add_instance_digests(RequestId id, RequestContents& contents) {
       compute_input_digest(key.instance_digest, input.is_ok() ? std::span(*input) : std::span<const uint32_t>()));
 }
 
+// Format 1 kept a report although a later image of its instance had corrected it.
+void hold_earlier_reports(Transaction& transaction, const wire::SpooledRequest& later) {
+  for (const SqlRow& row : transaction.query_rows("SELECT id FROM requests JOIN reports ON request_id = id WHERE "
+                                                  "instance_digest = ?1 AND coalesce(hold_cause, 0) < ?2",
+                                                  {transaction.get_key().compute_keyed_digest(later.instance_digest()),
+                                                   uint64_t(HoldCause::kPossibleCorrection)})) {
+    ReportQueue::hold_report(transaction, row[0].bytes, HoldCause::kPossibleCorrection);
+  }
+}
+
 // Returns whether rows may remain.
 bool convert_format1_batch(Transaction& transaction) {
   if (transaction.get_connection().is_shared() || !transaction.get_connection().has_table("format1_requests")) {
@@ -58,6 +69,7 @@ bool convert_format1_batch(Transaction& transaction) {
       if (transaction.get_state().holds_format1_reports() && !contents->delivery_context.empty()) {
         contents->hold_cause = HoldCause::kRestoredSpool;
       }
+      hold_earlier_reports(transaction, contents->stored);
       insert_request(transaction, *contents, 0);
     } else {
       spdlog::error("dropping a damaged row of the spool: {}", contents.get_error().message);
@@ -103,6 +115,19 @@ struct ExportedRequest {
   bool is_lost = false;  // Only its id is known.
 };
 
+// The target does not share the source's state, so the record must say what a restore means for it.
+void add_restore_marks(Transaction& transaction, uint64_t number, RequestContents& contents) {
+  wire::SpooledRequest& stored = contents.stored;
+  stored.set_report_reference(find_report_reference(transaction, contents.id, stored));
+  if (RequestState(stored.state()) == RequestState::kPending &&
+      number <= transaction.get_state().restored_event_count()) {
+    stored.set_is_outcome_lost(true);
+  }
+  if (stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED && may_be_replaced(transaction, stored)) {
+    stored.set_is_withdrawn(true);
+  }
+}
+
 // Advances `last_number`.
 std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& last_number, TransferSummary& summary) {
   std::vector<ExportedRequest> batch;
@@ -131,6 +156,7 @@ std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& la
     const bool lacks_report = !row[3].bytes.empty() && !context;
     const bool lacks_input = RequestState(stored->state()) == RequestState::kPending && contents.encoded_input.empty();
     contents.stored.set_is_withdrawn(stored->is_withdrawn() || lacks_report);  // A resend then gets a report.
+    add_restore_marks(transaction, last_number, contents);
     summary.damaged_count += size_t(lacks_report || lacks_input || contents.version == nullptr);
     summary.count_request(contents);
   }

@@ -45,7 +45,7 @@ std::deque<SqlRow> list_claimable_rows(Transaction& transaction, const QueueKey&
   const uint64_t max_delay_us = to_microseconds(admission::kDefaultLatencyTarget - kAcceptorPreference);
   const uint64_t late_due_us = std::max(now_us, max_delay_us) - max_delay_us;
   const uint64_t due_limit_us = report.defers_takeover ? 1 : now_us + 1;
-  const SqlRows rows = transaction.query_rows(
+  SqlRows rows = transaction.query_rows(
       fmt::format("SELECT request_id, deadline_us FROM pending WHERE {0} AND (lease_token = ?4 OR due_us < ?5) AND "
                   "number {1} coalesce((SELECT number FROM pending WHERE {0} AND due_us <= ?7 ORDER BY number DESC "
                   "LIMIT {2}), -1) ORDER BY number LIMIT ?6",
@@ -53,6 +53,7 @@ std::deque<SqlRow> list_claimable_rows(Transaction& transaction, const QueueKey&
                   can_be_late(queue) ? 1 : 0),
       {queue.priority, queue.version_id, queue.sender, acceptor_token, report.is_draining ? 0 : due_limit_us,
        kMaxClaimCount, late_due_us});
+  std::erase_if(rows, [&](const SqlRow& row) { return report.skipped_ids.contains(row[0].bytes); });
   return {rows.begin(), rows.end()};
 }
 

@@ -19,6 +19,7 @@ struct WorkReport {
   bool is_draining = false;
   // Leaves the expired leases of other gateways to them, since they too may have been unable to commit.
   bool defers_takeover = false;
+  std::set<std::string> skipped_ids;  // Of requests that are left to the other gateways.
   // For the message of a timeout. By version id, with the empty id for any other version.
   std::map<std::string, std::string> failure_causes;
   // From the previous WorkAssignment, if any.

@@ -1,0 +1,137 @@
+"""The steps of "Restore a backup" in docs/spool.md, and what a restored spool assumes about the PACS."""
+
+import json
+import shutil
+import signal
+import subprocess
+import time
+
+from conftest import wait_until
+from harness.postgres import start_postgres
+from mock_pacs import create_scan
+from spool_operations import (
+    deliver_reports,
+    list_hold_causes,
+    read_start_error,
+    refuse_all_reports,
+    run_spool_command,
+    set_database_url,
+)
+from test_gateway_resends import change_scan
+from test_spool_disk import (
+    gateway,
+    list_requests,
+    run_unready_gateway,
+    stop_gateway,
+    stop_with_expiring_request,
+    submit_scan,
+)
+
+__all__ = ["gateway"]
+
+
+def back_up_spool(gateway):
+    stop_gateway(gateway)
+    return shutil.copytree(gateway.data_directory, gateway.data_directory.with_name("backup"))
+
+
+def restore_spool(gateway, backup_directory):
+    stop_gateway(gateway)
+    shutil.rmtree(gateway.data_directory)
+    shutil.copytree(backup_directory, gateway.data_directory)
+    run_spool_command(gateway, "mark-restored")
+    gateway.cluster.restart_node("gateway0")
+
+
+def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_backup(gateway):
+    names = ["REVERTED", "WRONG", "ERASED", "TWICE"]
+    reverted, wrong, erased, twice = (create_scan(index, PatientID=name) for index, name in enumerate(names))
+    gateway.store_scans([reverted])
+    deliver_reports(gateway)
+    gateway.cluster.kill_node("pair0-party0")
+    gateway.store_scans([wrong, erased, twice])
+    gateway.cluster.kill_node("gateway0")
+    backup_directory = shutil.copytree(gateway.data_directory, gateway.data_directory.with_name("backup"))
+    gateway.cluster.restart_nodes(["pair0-party0", "gateway0"])
+    gateway.store_scans([change_scan(reverted, PatientID="MISTAKE")])
+    deliver_reports(gateway)
+    restore_spool(gateway, backup_directory)
+
+    erasure = json.loads(gateway.run_requests_command("erase", "--patient-id", "ERASED", "--json").stdout)
+    assert erasure["requests"][0]["report"]["may_be_in_pacs"]
+    last_version = change_scan(twice, PatientID="LAST", PixelData=create_scan(9).PixelData)
+    gateway.store_scans([reverted, change_scan(wrong, PatientID="RIGHT"), last_version])
+    deliver_reports(gateway)
+    assert [report.PatientID for report in gateway.pacs.find_reports(reverted)] == ["REVERTED", "MISTAKE", "REVERTED"]
+    first_report, second_report = gateway.pacs.find_reports(wrong)
+    predecessor = second_report.PredecessorDocumentsSequence[0].ReferencedSeriesSequence[0].ReferencedSOPSequence[0]
+    assert predecessor.ReferencedSOPInstanceUID == first_report.SOPInstanceUID
+    assert list_hold_causes(gateway) == ["possible_correction"]
+
+
+def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
+    def erase_and_cancel():
+        gateway.run_requests_command("erase", "--patient-id", "ERASED")
+        gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
+
+    gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT"))
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    wrong = create_scan(PatientID="WRONG")
+    correction = change_scan(wrong, PatientID="RIGHT")
+    gateway.store_scans([wrong, correction])
+    erase_and_cancel()
+    restore_spool(gateway, backup_directory)
+    assert deliver_reports(gateway) == []
+    erase_and_cancel()
+    gateway.store_scans([correction])
+    gateway.send_request("/v1/reports/release", method="POST")
+    assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
+
+
+def test_backup_beside_a_later_write_ahead_log_is_refused(gateway):
+    def pause_with_log():
+        gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
+        submit_scan(gateway)
+        gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
+        time.sleep(0.1)
+        frames = log_file.read_bytes()[32:]
+        return any(any(frames[offset + 4 : offset + 8]) for offset in range(0, len(frames) - 4119, 4120))  # A commit.
+
+    log_file = gateway.spool_file.with_name("spool.sqlite-wal")
+    gateway.store_scans([create_scan()])
+    requests = list_requests(gateway)
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    wait_until(pause_with_log)
+    gateway.cluster.kill_node("gateway0")
+    shutil.copy(backup_directory / "spool.sqlite", gateway.data_directory)
+    assert "into an empty directory" in read_start_error(gateway)
+    log_file.unlink()
+    gateway.cluster.restart_node("gateway0")
+    assert list_requests(gateway) == requests
+
+
+def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
+    sqlite_text, dump = gateway.config_file.read_text(), b""
+    for server_index in range(3):
+        with start_postgres() as postgres:
+            url = postgres.create_database()
+            subprocess.run(["psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", url], input=dump, check=True)
+            gateway.cluster.kill_node("gateway0")
+            shutil.rmtree(gateway.data_directory, ignore_errors=True)
+            gateway.config_file.write_text(sqlite_text)
+            set_database_url(gateway, url)
+            gateway.cluster.restart_node("gateway0")
+            assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": server_index}
+            gateway.store_scans([create_scan()])
+            dump = subprocess.check_output(["pg_dump", url])
+
+
+def test_move_keeps_the_mark_of_a_restore(gateway, replicated_postgres):
+    request_id = stop_with_expiring_request(gateway)
+    run_spool_command(gateway, "mark-restored")
+    set_database_url(gateway, replicated_postgres.create_database())
+    run_spool_command(gateway, "move")
+    with run_unready_gateway(gateway):
+        assert "restored copy" in gateway.wait_for_result(request_id)["error"]
