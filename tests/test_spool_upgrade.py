@@ -161,12 +161,20 @@ def test_conversion_holds_a_report_that_a_later_request_may_correct(stopped_gate
         for request_id, context in spool.execute("SELECT * FROM delivery_contexts").fetchall():
             parameters = (context.replace(b"2.25.33", b"2.25.32"), request_id)
             spool.execute("UPDATE delivery_contexts SET context = ? WHERE request_id = ?", parameters)
-        (delivered_id,) = spool.execute("SELECT id FROM requests WHERE interface = 2 ORDER BY number").fetchone()
     gateway.cluster.restart_node("gateway0")
     assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
     assert list_hold_causes(gateway) == ["possible_correction"]
-    erasure = json.loads(gateway.run_requests_command("erase", "--request-id", delivered_id.hex(), "--json").stdout)
-    assert erasure["requests"][0]["report"]["may_be_in_pacs"]
+
+
+def test_correction_and_erasure_name_a_report_that_format_1_has_delivered(stopped_gateway):
+    gateway, correction = stopped_gateway, create_old_scan(0)
+    correction.PixelData = create_scan(9).PixelData
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([correction])
+    assert deliver_reports(gateway) == ["DELIVERED"]
+    assert len(gateway.pacs.stored_reports[0].get("PredecessorDocumentsSequence", [])) == 1
+    erasure = json.loads(gateway.run_requests_command("erase", "--patient-id", "DELIVERED", "--json").stdout)
+    assert [request["report"]["may_be_in_pacs"] for request in erasure["requests"]] == [True, True]
 
 
 @pytest.mark.parametrize("is_conversion_begun", [False, True])

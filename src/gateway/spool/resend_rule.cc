@@ -6,6 +6,7 @@
 
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
+#include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -333,8 +334,12 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
     if (stored->report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
       successor.stored.mutable_predecessor_references()->MergeFrom(stored->predecessor_references());
     }
-    if (const std::string reference = find_report_reference(transaction, id, *stored); !reference.empty()) {
-      successor.stored.add_predecessor_references(reference);
+    for (const std::string& reference :
+         {find_report_reference(transaction, id, *stored),
+          derive_format1_reference(transaction, id, *stored, successor.delivery_context)}) {
+      if (!reference.empty()) {
+        successor.stored.add_predecessor_references(reference);
+      }
     }
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_superseding_id(successor.id);

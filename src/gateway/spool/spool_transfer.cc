@@ -277,6 +277,17 @@ Result<RequestContents> convert_format1_row(const SqlRow& row, std::shared_ptr<c
   return contents;
 }
 
+std::string derive_format1_reference(Transaction& transaction, const std::string& id,
+                                     const wire::SpooledRequest& stored, std::string_view successor_context) {
+  if (Interface(stored.interface()) != Interface::kDicom || !stored.instance_digest().empty()) {
+    return "";
+  }
+  const Result<RequestRecord> record = convert_request(transaction, id, stored);
+  const Result<imaging::DicomAttributes> image = decode_delivery_context(successor_context);
+  return record.is_ok() && image.is_ok() ? get_report_reference(*record, imaging::serialize_dicom_attributes(*image))
+                                         : "";
+}
+
 Status convert_format1_rows(SpoolDatabase& database) {
   for (bool has_more = true; has_more;) {
     TWINFER_ASSIGN_OR_RETURN(has_more, database.run_write([](Transaction& transaction) -> Result<bool> {

@@ -32,6 +32,10 @@ enum Column {
 
 // `version` is null if the row's version is lost.
 Result<RequestContents> convert_format1_row(const SqlRow& row, std::shared_ptr<const model::ModelVersion> version);
+// Format 1 kept nothing of a delivered report. Its reference follows from the result and from the UIDs in the context
+// of a request with the same key. Empty for any other request.
+std::string derive_format1_reference(Transaction& transaction, const std::string& id,
+                                     const wire::SpooledRequest& stored, std::string_view successor_context);
 Status convert_format1_rows(SpoolDatabase& database);
 // Formats 1 and 2 hold a request's identifiers only in its undelivered report. Makes such requests findable.
 Status index_undelivered_reports(SpoolDatabase& database);
