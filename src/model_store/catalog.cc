@@ -53,7 +53,19 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
       names.insert(activation.model_name);
     }
   }
+  for (const std::string& name : records_.get_names().restricted_names) {
+    if (records_.is_suspended(name) && find_active_version(name) != nullptr) {
+      names.insert(name);
+    }
+  }
   return names;
+}
+
+Status ModelCatalog::check_caught_up() const {
+  if (is_catching_up_) {
+    return make_error(ErrorCode::kUnavailable, "the server is copying lifecycle records from its operator's servers");
+  }
+  return {};
 }
 
 void ModelCatalog::add_change_listener(Callback<void()> listener) { listeners_.push_back(std::move(listener)); }

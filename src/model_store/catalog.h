@@ -56,7 +56,7 @@ class ModelCatalog {
   // For a version that is not served: kUnavailable while the disk is being read, or if the version is activated and its
   // share has yet to be copied, and otherwise kNotFound. `version_id` is empty for a name without an activation.
   ErrorCode classify_missing_version(std::optional<ModelVersionId> version_id) const;
-  // The names that are not served only because the activation of a stored version is revoked or rejected.
+  // The names that are not served only because the activation or the restriction of a stored version is invalid.
   std::set<std::string> list_unserved_names() const;
   const model::RecordSet& get_records() const { return records_; }
   const std::map<ModelVersionId, std::shared_ptr<const ServedModel>>& get_versions() const { return versions_; }
@@ -65,11 +65,15 @@ class ModelCatalog {
   void add_change_listener(Callback<void()> listener);
 
   void add_version(std::shared_ptr<const ServedModel> model);
+  void replace_version(const std::shared_ptr<const ServedModel>& model) { versions_.at(model->version->id) = model; }
   void remove_version(ModelVersionId version_id);
   // Requires that RecordSet::check_record() returned true.
   void put_record(model::VerifiedRecord record);
   void set_records(model::RecordSet records);
   void mark_loaded() { is_loaded_ = true; }
+  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  // kUnavailable while a starting server copies the records that it has missed.
+  Status check_caught_up() const;
 
  private:
   void notify_listeners();
@@ -77,6 +81,7 @@ class ModelCatalog {
   std::map<ModelVersionId, std::shared_ptr<const ServedModel>> versions_;
   model::RecordSet records_;
   bool is_loaded_ = false;
+  bool is_catching_up_ = false;
   std::vector<Callback<void()>> listeners_;
 };
 
