@@ -154,6 +154,29 @@ def test_other_input_under_a_converted_instance_neither_erases_nor_delivers_its_
     assert list_hold_causes(gateway) == ["possible_correction"] * 2
 
 
+def test_conversion_holds_a_report_that_a_later_request_may_correct(stopped_gateway):
+    gateway = stopped_gateway
+    set_pending_acceptance_time_to_now(gateway)
+    with contextlib.closing(sqlite3.connect(gateway.data_directory / "spool.sqlite")) as spool, spool:
+        for request_id, context in spool.execute("SELECT * FROM delivery_contexts").fetchall():
+            parameters = (context.replace(b"2.25.33", b"2.25.32"), request_id)
+            spool.execute("UPDATE delivery_contexts SET context = ? WHERE request_id = ?", parameters)
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
+    assert list_hold_causes(gateway) == ["possible_correction"]
+
+
+def test_correction_and_erasure_name_a_report_that_format_1_has_delivered(stopped_gateway):
+    gateway, correction = stopped_gateway, create_old_scan(0)
+    correction.PixelData = create_scan(9).PixelData
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([correction])
+    assert deliver_reports(gateway) == ["DELIVERED"]
+    assert len(gateway.pacs.stored_reports[0].get("PredecessorDocumentsSequence", [])) == 1
+    erasure = json.loads(gateway.run_requests_command("erase", "--patient-id", "DELIVERED", "--json").stdout)
+    assert [request["report"]["may_be_in_pacs"] for request in erasure["requests"]] == [True, True]
+
+
 @pytest.mark.parametrize("is_conversion_begun", [False, True])
 def test_damaged_spool_of_format_1_is_left_unchanged_and_can_be_recovered(stopped_gateway, is_conversion_begun):
     gateway, path = stopped_gateway, stopped_gateway.data_directory / "spool.sqlite"

@@ -24,7 +24,7 @@ void apply_address_overrides(TableReader overrides, ClusterConfig& cluster) {
   for (const std::string& name : overrides.get_keys()) {
     const Address address = overrides.read_address(name);
     if (Endpoint* endpoint = find_endpoint(cluster, name)) {
-      endpoint->address = address;
+      cluster.overridden_addresses[name] = std::exchange(endpoint->address, address);
       cluster.address_overrides[name] = address;
     } else {
       overrides.report_error(name, "the cluster file has no node of this name");
@@ -50,6 +50,14 @@ std::optional<Party> find_party(const ClusterConfig& cluster, const identity::Id
   }
   const DealerEntry* dealer = cluster.find_dealer(node.name);
   return dealer != nullptr && node.role == Role::kDealer ? std::optional(dealer->region) : std::nullopt;
+}
+
+std::optional<identity::Identity> find_partner(const ClusterConfig& cluster, const identity::Identity& node) {
+  const auto location = cluster.find_server(node.name);
+  if (!location || node.role != Role::kServer) {
+    return std::nullopt;
+  }
+  return cluster.pairs[location->pair_index].servers[1 - get_party_index(location->party)].identity;
 }
 
 // The cluster file does not list hospitals' names, so the certificate gives the organisation.
@@ -105,6 +113,9 @@ Result<NodeConfig> reload_node_config(const NodeConfig& running) {
   }
   if (node.identity.role == Role::kServer && node.cluster.link != running.cluster.link) {
     table.report_error("cluster_file", "a change of [link] changes the models' plans, and needs a restart");
+  }
+  if (find_partner(node.cluster, node.identity) != find_partner(running.cluster, node.identity)) {
+    table.report_error("cluster_file", "a change of the server's partner needs a restart");
   }
   TWINFER_RETURN_IF_ERROR(table.get_status());
   // A gateway keeps the pairs of an update that is newer than the file.

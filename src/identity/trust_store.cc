@@ -51,6 +51,15 @@ Status verify_signature(const Certificate& signer, std::string_view record, std:
   return {};
 }
 
+// False for two certificates of one key, such as a renewed CA's.
+bool is_issuer_of(const Certificate& issuer, const Certificate& certificate) {
+  EVP_PKEY* issuer_key = X509_get0_pubkey(issuer.get());
+  const bool is_issuer = EVP_PKEY_eq(issuer_key, X509_get0_pubkey(certificate.get())) != 1 &&
+                         X509_verify(certificate.get(), issuer_key) == 1;
+  ERR_clear_error();
+  return is_issuer;
+}
+
 }  // namespace
 
 Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
@@ -83,6 +92,13 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
             EVP_PKEY_eq(key, X509_get0_pubkey(other.certificate.get())) == 1) {
           return make_error(ErrorCode::kInvalidArgument, "organisations {} and {} have the same CA key",
                             other.organisation, organisation.name);
+        }
+        if (other.organisation == organisation.name &&
+            (is_issuer_of(certificate, other.certificate) || is_issuer_of(other.certificate, certificate))) {
+          return make_error(ErrorCode::kInvalidArgument,
+                            "ca_certificate of organisation {} holds a CA and its issuer, so every other CA of that "
+                            "issuer would be trusted too; list only one of the two",
+                            organisation.name);
         }
       }
       store.authorities_.push_back(
@@ -123,7 +139,13 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
 
 std::optional<std::string> TrustStore::find_revoked_serial_number(const Authority& authority,
                                                                   const CertificateChain& chain) const {
-  for (const Certificate& certificate : chain) {
+  // The peer need not present the listed CA. A root's counter value may also be that of a certificate which it issued.
+  CertificateChain certificates = chain;
+  if (X509_self_signed(authority.certificate.get(), 0) != 1 ||
+      get_serial_number(authority.certificate).size() > kMaxCounterSerialNumberDigits) {
+    certificates.push_back(authority.certificate);
+  }
+  for (const Certificate& certificate : certificates) {
     if (std::string serial_number = get_serial_number(certificate);
         authority.revoked_serial_numbers.contains(serial_number) ||
         revoked_unique_serial_numbers_.contains(serial_number)) {
@@ -156,22 +178,13 @@ Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
   return RecordSigner{identity, get_serial_number(chain.front())};
 }
 
-Result<Identity> TrustStore::authenticate_subject(const CertificateChain& chain,
-                                                  unsigned long verification_flags) const {
-  TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, verification_flags));
+Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
+  TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, 0));
   if (subject.is_revoked) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file revokes certificate {} of {}",
                       subject.serial_number, subject.identity.to_string());
   }
   return subject.identity;
-}
-
-Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
-  return authenticate_subject(chain, 0);
-}
-
-Result<Identity> TrustStore::reauthenticate_chain(const CertificateChain& chain) const {
-  return authenticate_subject(chain, X509_V_FLAG_NO_CHECK_TIME);
 }
 
 std::optional<std::string> TrustStore::find_assigned_owner(const std::string& model_name) const {

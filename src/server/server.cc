@@ -50,10 +50,12 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                             ? HUGE_VAL
                             : kShareTransferFraction * config_.link_rate_mbit_s * 1e6 / 8;
                }}),
-      model_service_(resources.loop, model_store_, config_.node.identity.organisation,
-                     [this](ModelVersionId version_id) {
-                       return !check_readiness().is_ok() || session_->prepare_activation(version_id);
-                     }),
+      model_service_(
+          resources.loop, model_store_, config_.node.identity.organisation,
+          [this](ModelVersionId version_id) {
+            return !check_readiness().is_ok() || session_->prepare_activation(version_id);
+          },
+          [this](ModelVersionId version_id) { return lacks_bundles(version_id); }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
@@ -74,7 +76,8 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
-      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party),
+      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+                      config_.node.cluster.pairs.at(config_.location.pair_index).id),
       client_service_(
           context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
@@ -152,6 +155,7 @@ Status Server::check_readiness() const {
   if (session_ == nullptr) {
     return make_error(ErrorCode::kUnavailable, "no session: {}", connector_->get_last_failure().message);
   }
+  TWINFER_RETURN_IF_ERROR(catalog_.check_caught_up());
   return session_->check_readiness();
 }
 
@@ -173,6 +177,18 @@ wire::LoadReport Server::report_load() const {
   return report;
 }
 
+bool Server::lacks_bundles(ModelVersionId version_id) const {
+  const wire::LoadReport report = report_load();
+  bool serves_other_version = report.running_scan_count() > 0;
+  for (const wire::VersionLoad& version : report.versions()) {
+    if (version.bundle_count() > 0 && version.version_id() == version_id.to_bytes()) {
+      return false;
+    }
+    serves_other_version |= version.bundle_count() > 0;
+  }
+  return serves_other_version;
+}
+
 void Server::describe_evaluation(wire::NodeStatus& status) const {
   *status.mutable_evaluation() = context_.evaluation;
   if (const config::PairUpdate& update = config_.node.cluster.pair_update; update.validity.is_ok()) {
@@ -190,6 +206,9 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
   status.set_failed_check_count(failed_checks_.get_failure_count());
   for (const auto& [version_id, served] : catalog_.get_versions()) {
     (*status.mutable_plan_digests())[version_id.to_hex()] = wire::format_digest(served->plan->digest);
+    if (!catalog_.is_active(*served)) {
+      status.add_inactive_versions(version_id.to_hex());
+    }
   }
 }
 

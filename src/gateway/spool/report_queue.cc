@@ -4,6 +4,7 @@
 
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -410,6 +411,12 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
 }
 
 bool ReportQueue::erase_report(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome) {
+  if (transaction.get_state().uncertain_event_count() > 0) {
+    if (const Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
+      store_reference(transaction, id, *stored, find_report_reference(transaction, id, *stored),
+                      stored->is_report_stored());
+    }
+  }
   return record_erasure(transaction, id, outcome, transaction.update_rows(fmt::format(kEraseStatement, ""), {id}));
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -43,6 +44,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
                           .is_leased = row[kMatchDueTime].integer > transaction.get_clock_us(),
                           .event_number = row[kEventNumber].integer};
   if (stored.is_ok()) {
+    stored->set_report_reference(find_report_reference(transaction, id.to_bytes(), *stored));
     stored->clear_logits_fixed_point();
     stored->clear_varint_logits();
     request.stored = *stored;
