@@ -84,7 +84,7 @@ def test_accepted_upload_outlasts_an_unavailable_spool(browser, cluster, compile
     open_page(browser, cluster)
     script = """
         const [status, done] = arguments;
-        fetchPath = async () => new Response('{"error": "cause"}', {status});
+        window.fetch = async () => new Response('{"error": "cause"}', {status});
         pollRequest({request_id: "1", status: "pending"}).then((request) => done(request.status), () => done("failed"));
     """
     assert [browser.execute_async_script(script, status) for status in (503, 404)] == ["pending", "failed"]
