@@ -21,6 +21,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
                                                         prometheus::Registry& metrics) {
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
+  TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
@@ -62,7 +63,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
       dicom_service_(config_.dicom, service_, decoders_, metrics),
       http_server_(
-          config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log()) {}
+          config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log(),
+          [this] { return service_.create_receipt(); }) {}
 
 Gateway::~Gateway() {
   service_.cancel_waits();
@@ -124,6 +126,13 @@ void Gateway::start_draining(Task on_drained) {
 
 void Gateway::run_periodic_checks() {
   publish_state();
+  const Status health = spool_->get_database().get_health();
+  if (!health.is_ok() && !has_spool_failed_) {
+    spdlog::error("the spool fails, retrying: {}", health.get_error().message);
+  } else if (health.is_ok() && has_spool_failed_) {
+    spdlog::info("the spool works again");
+  }
+  has_spool_failed_ = !health.is_ok();
   if (on_drained_ && (service_.is_drained() || loop_.get_time() >= drain_deadline_)) {
     std::exchange(on_drained_, nullptr)();
   }
@@ -135,13 +144,6 @@ void Gateway::maintain_spool_periodically() {
       disk_executor_, 0, loop_, [spool = spool_] { return spool->run_maintenance(); },
       lifetime_.bind_callback([this](const Result<SpoolUsage>& usage) {
         spool_usage_ = usage.is_ok() ? *usage : spool_usage_;
-        const Status health = spool_->get_database().get_health();
-        if (!health.is_ok() && !has_spool_failed_) {
-          spdlog::error("the spool fails, retrying: {}", health.get_error().message);
-        } else if (health.is_ok() && has_spool_failed_) {
-          spdlog::info("the spool works again");
-        }
-        has_spool_failed_ = !health.is_ok();
         loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] { maintain_spool_periodically(); }));
       }));
 }

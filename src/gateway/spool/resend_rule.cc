@@ -1,6 +1,12 @@
 #include "gateway/spool/resend_rule.h"
 
+#include <spdlog/spdlog.h>
+
+#include <set>
+
 #include "gateway/spool/report_queue.h"
+#include "gateway/spool/restored_reports.h"
+#include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -8,8 +14,9 @@ namespace {
 using model::view_as_bytes;
 
 constexpr size_t kShortDigestBytes = 16;
-// Above the time for which a running gateway does not see another's commits, and below any sender's timeout.
-constexpr Duration kMaxReceiptAge = std::chrono::seconds(2);
+// Of an instance's requests without an undelivered report. A device may give all its images one UID.
+constexpr uint64_t kMaxComparedEndedCount = 16;
+constexpr size_t kMaxLineageCount = 32;
 
 void add_matching_requests(Transaction& transaction, std::string_view column, const std::string& digest,
                            ResendMatch& match) {
@@ -21,14 +28,90 @@ void add_matching_requests(Transaction& transaction, std::string_view column, co
 
 bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& key, const InputDigests& input_digests) {
   const auto input = input_digests.find(stored.version_id());
+  if (input != input_digests.end() && !input->second.preview_digest.empty() && !stored.preview_digest().empty() &&
+      input->second.preview_digest != stored.preview_digest()) {
+    return false;
+  }
+  const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
-         (key.instance_digest.empty() || (input != input_digests.end() && input->second == stored.input_digest()));
+         stored.rendering() == key.rendering &&
+         (!key.patient || (patient.patient_id() == key.patient->patient_id() &&
+                           patient.issuer_of_patient_id() == key.patient->issuer_of_patient_id())) &&
+         (key.instance_digest.empty() ||
+          (input != input_digests.end() && input->second.digest == stored.input_digest()));
 }
 
-// A report whose stored copy is damaged can be replaced only by a new request.
-bool has_damaged_report(Transaction& transaction, const std::string& id) {
+// A report that is dropped or damaged, or that was never requested, can be replaced only by a new request.
+bool has_valid_report(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const SqlRows rows = transaction.query_rows("SELECT context FROM reports WHERE request_id = ?1", {id});
-  return !rows.empty() && !transaction.get_key().open_value("reports", id, rows[0][0].bytes);
+  return rows.empty()
+             ? stored.report_outcome() == wire::REPORT_OUTCOME_DELIVERED && !may_be_replaced(transaction, stored)
+             : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
+}
+
+// The id and the record, whether the report is undelivered, and its hold's cause.
+SqlRows list_compared_rows(Transaction& transaction, const ResendKey& key) {
+  // With "+ 0", no database reads all requests in the order of their numbers.
+  return transaction.query_rows(
+      "SELECT id, record, request_id IS NOT NULL, hold_cause FROM requests LEFT JOIN reports ON request_id = id "
+      "WHERE instance_digest = ?1 AND (request_id IS NOT NULL OR number IN "
+      "(SELECT number FROM requests WHERE instance_digest = ?1 ORDER BY number + 0 DESC LIMIT ?2))",
+      {transaction.get_key().compute_keyed_digest(key.instance_digest), kMaxComparedEndedCount});
+}
+
+void add_similar_requests(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
+                          ResendMatch& match) {
+  for (const SqlRow& row : list_compared_rows(transaction, key)) {
+    Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    if (!stored.is_ok() || match.predecessors.contains(row[0].bytes)) {  // A damaged request's report is never sent.
+      continue;
+    }
+    const bool has_report = row[2].integer != 0;
+    const PictureRelation relation = compare_pictures(*stored, key, input_digests);
+    const bool has_same_picture =
+        compare_with_all_versions(transaction, *stored, key, input_digests) >= PictureRelation::kNearlyEqual;
+    // A restored spool may lack the correction that links two distinct pictures.
+    const bool is_restored = HoldCause(row[3].integer) == HoldCause::kRestoredSpool;
+    if (has_same_picture || is_restored || (has_report && relation == PictureRelation::kUnknown)) {
+      const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual && row[3].integer != 0);
+      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture});
+    }
+  }
+}
+
+// `stored`, and the nearest other versions of its image.
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
+  std::vector<wire::SpooledRequest> lineage = {stored};
+  std::set<std::string> known_ids;
+  for (size_t index = 0; index < lineage.size(); ++index) {
+    auto ids = lineage[index].superseded_ids();
+    ids.MergeFrom(lineage[index].similar_ids());
+    for (const std::string& id : ids) {
+      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
+        continue;
+      }
+      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
+        lineage.push_back(*std::move(version));
+      }
+    }
+  }
+  return lineage;
+}
+
+void add_similar_ids(const ResendMatch& match, wire::SpooledRequest& stored) {
+  for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (request.has_same_picture && std::ranges::count(stored.similar_ids(), request.id) == 0) {
+      stored.add_similar_ids(request.id);
+    }
+  }
+}
+
+// Stores `changed`, and dates it for check_submission_order().
+void record_submission(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
+                       wire::SpooledRequest changed, const std::optional<Receipt>& receipt) {
+  changed.set_refused_correction_number(transaction.allocate_event_number());
+  changed.set_message_id(receipt ? receipt->message_id : 0);
+  update_request(transaction, id, changed, stored.ByteSizeLong());
 }
 
 }  // namespace
@@ -64,6 +147,48 @@ std::string compute_input_digest(const std::string& instance_digest, std::span<c
       {view_as_bytes(instance_digest), {reinterpret_cast<const uint8_t*>(input.data()), input.size_bytes()}});
 }
 
+InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input) {
+  if (key.instance_digest.empty()) {
+    return {};
+  }
+  const ring::Shape& shape = model::get_input_shape(manifest);
+  return {compute_input_digest(key.instance_digest, input), PictureSketch(shape, input), shape.height == shape.width};
+}
+
+bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
+  const auto input = input_digests.find(stored.version_id());
+  return input != input_digests.end() && !input->second.digest.empty() &&
+         stored.input_digest() != compute_input_digest(stored.instance_digest(), {});
+}
+
+PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
+                                 const InputDigests& input_digests) {
+  if (!are_inputs_known(stored, input_digests)) {
+    return PictureRelation::kUnknown;
+  }
+  const InputSummary& input = input_digests.at(stored.version_id());
+  if (input.digest == stored.input_digest()) {
+    return PictureRelation::kEqual;
+  }
+  const bool has_same_rendering = stored.rendering() == key.rendering;
+  if (input.sketch.is_empty()) {
+    return has_same_rendering ? PictureRelation::kDistinct : PictureRelation::kUnknown;
+  }
+  const PictureRelation relation = input.sketch.compare_signs(stored.picture_sketch());
+  // An oblong input may show another part of a rotated picture.
+  return has_same_rendering || input.is_square ? relation : std::max(relation, PictureRelation::kUnknown);
+}
+
+PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,
+                                          const ResendKey& key, const InputDigests& input_digests) {
+  for (const wire::SpooledRequest& version : load_lineage(transaction, stored)) {
+    if (compare_pictures(version, key, input_digests) >= PictureRelation::kNearlyEqual) {
+      return PictureRelation::kNearlyEqual;
+    }
+  }
+  return compare_pictures(stored, key, input_digests);
+}
+
 bool may_be_resend(Transaction& transaction, const ResendKey& key) {
   return !key.key_digest.empty() && !transaction
                                          .query_rows(
@@ -79,6 +204,7 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
                                                                               const InputDigests& input_digests) {
   std::vector<std::shared_ptr<const model::ModelVersion>> versions;
   const std::string instance = transaction.get_key().compute_keyed_digest(key.instance_digest);
+  std::set<std::string> version_ids;
   // One index lookup per version, also if a device gives all its images one UID.
   for (std::string id(1, '\0'); !instance.empty();) {
     const SqlRows rows = transaction.query_rows(
@@ -87,7 +213,16 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
     if (rows.empty()) {
       break;
     }
-    id = rows[0][0].bytes;
+    version_ids.insert(id = rows[0][0].bytes);
+  }
+  for (const SqlRow& row : version_ids.empty() ? SqlRows() : list_compared_rows(transaction, key)) {
+    if (const auto stored = open_request(transaction, row[0].bytes, row[1].bytes); stored.is_ok()) {
+      for (const wire::SpooledRequest& request : load_lineage(transaction, *stored)) {
+        version_ids.insert(request.version_id());
+      }
+    }
+  }
+  for (const std::string& id : version_ids) {
     if (auto version = input_digests.contains(id) ? nullptr : transaction.read_version(id)) {
       versions.push_back(std::move(version));
     }
@@ -96,17 +231,21 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
 }
 
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority) {
+                                 Priority priority, Duration timeout, bool needs_report) {
   ResendMatch match;
   if (!key.key_digest.empty()) {
     add_matching_requests(transaction, "key_digest", key.key_digest, match);
   }
   if (!key.instance_digest.empty()) {
-    add_matching_requests(transaction, "input_digest", compute_input_digest(key.instance_digest, {}), match);
-    for (const auto& [version_id, digest] : input_digests) {
-      add_matching_requests(transaction, "input_digest", digest, match);
+    for (const auto& [version_id, input] : input_digests) {
+      add_matching_requests(transaction, "input_digest", input.digest, match);
+    }
+    add_similar_requests(transaction, key, input_digests, match);
+    if (match.predecessors.size() > 1) {  // Only a new request can supersede the others.
+      return match;
     }
   }
+  Status refusal;  // Spools that were merged may have used one key for several scans.
   for (auto& [id, stored] : match.predecessors) {
     Result<RequestRecord> record = convert_request(transaction, id, stored);
     if (!record.is_ok()) {
@@ -114,46 +253,74 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
     }
     const bool is_equal = is_equal_submission(*stored, key, input_digests);
     if (!is_equal && key.instance_digest.empty()) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the idempotency key belongs to request {}, which has other contents or another version",
-                        record->id.to_hex());
+      refusal = make_error(
+          ErrorCode::kFailedPrecondition,
+          "the idempotency key belongs to request {}, which has other contents or another version or Patient-ID",
+          record->id.to_hex());
     }
     if (!is_equal || record->state == RequestState::kFailed || stored->is_withdrawn() ||
-        has_damaged_report(transaction, id)) {
+        (needs_report && !has_valid_report(transaction, id, *stored))) {
       continue;
     }
     if (priority < record->priority) {
-      raise_priority(transaction, id, priority);
+      raise_priority(transaction, id, priority, timeout);
     }
     if (priority < record->priority && record->state == RequestState::kPending) {
       const size_t previous_size = stored->ByteSizeLong();
       stored->set_priority(uint32_t(priority));
+      stored->set_timeout_us(int64_t(to_microseconds(timeout)));
       update_request(transaction, id, *stored, previous_size);
       record->priority = priority;
     }
-    return ResendMatch{*std::move(record), {{id, std::move(stored)}}};
+    return ResendMatch{*std::move(record), {{id, std::move(stored)}}, std::move(match.similar_requests)};
   }
+  TWINFER_RETURN_IF_ERROR(refusal);
   return match;
 }
 
-Status check_submission_order(Transaction& transaction, const ResendMatch& match, const Receipt& receipt) {
-  const bool is_delayed = transaction.get_clock_us() > receipt.position.clock_us + to_microseconds(kMaxReceiptAge);
-  const auto is_newer = [&](const std::string& id) {
-    return !transaction
-                .query_rows("SELECT 1 FROM requests WHERE id = ?1 AND number > ?2", {id, receipt.position.event_count})
-                .empty();
+Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
+                              const ResendMatch& match, const std::optional<Receipt>& receipt) {
+  if (!receipt) {
+    return {};
+  }
+  const bool is_abandoned = receipt->is_abandoned();
+  if (is_abandoned && transaction.get_state().erasure_number() > receipt->position.event_count) {
+    return Error{ErrorCode::kUnavailable, "the sender has closed the connection, and the scan may have been erased"};
+  }
+  if (key.instance_digest.empty() || (!is_abandoned && !receipt->is_delayed(transaction.get_clock_us()))) {
+    return {};
+  }
+  const auto is_from_other_message = [&](const wire::SpooledRequest& stored) {
+    return receipt->message_id == 0 || stored.message_id() != receipt->message_id;
   };
-  for (const auto& [id, stored] : match.predecessors) {
-    if (receipt.is_abandoned() ||
-        (is_delayed &&
-         (is_newer(id) || (stored.is_ok() && stored->refused_correction_number() > receipt.position.event_count)))) {
-      return Error{ErrorCode::kUnavailable, "the stored version of this instance may be newer; send it again"};
-    }
+  const auto is_confirmed_later = [&](const wire::SpooledRequest& stored) {
+    return stored.refused_correction_number() > receipt->position.event_count && is_from_other_message(stored);
+  };
+  const auto is_related = [&](const wire::SpooledRequest& stored) {
+    return stored.key_digest() == key.key_digest ||
+           compare_pictures(stored, key, input_digests) != PictureRelation::kDistinct;
+  };
+  const auto is_later_version = [&](const SqlRow& row) {
+    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    return !stored.is_ok() ||
+           (is_from_other_message(*stored) && std::ranges::any_of(load_lineage(transaction, *stored), is_related));
+  };
+  const SqlRows later_rows =
+      transaction.query_rows("SELECT id, record FROM requests WHERE instance_digest = ?1 AND number > ?2",
+                             {transaction.get_key().compute_keyed_digest(key.instance_digest),
+                              is_abandoned ? 0 : receipt->position.event_count});
+  if (std::ranges::any_of(later_rows, is_later_version) ||
+      std::ranges::any_of(match.similar_requests, is_confirmed_later, &ResendMatch::SimilarRequest::stored) ||
+      std::ranges::any_of(match.predecessors, [&](const auto& entry) {
+        return entry.second.is_ok() && is_confirmed_later(*entry.second);
+      })) {
+    return Error{ErrorCode::kUnavailable, "the stored version of this instance may be newer; send it again"};
   }
   return {};
 }
 
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor) {
+  add_similar_ids(match, successor.stored);
   for (auto& [id, stored] : match.predecessors) {
     transaction.execute_statement(
         "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {id});
@@ -163,10 +330,16 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
     if (!stored.is_ok()) {
       continue;
     }
-    if (stored->report_reference().empty()) {
+    // Only a delivered report is known to name its own predecessors in the PACS.
+    if (stored->report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
       successor.stored.mutable_predecessor_references()->MergeFrom(stored->predecessor_references());
-    } else {
-      successor.stored.add_predecessor_references(stored->report_reference());
+    }
+    for (const std::string& reference :
+         {find_report_reference(transaction, id, *stored),
+          derive_format1_reference(transaction, id, *stored, successor.delivery_context)}) {
+      if (!reference.empty()) {
+        successor.stored.add_predecessor_references(reference);
+      }
     }
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_superseding_id(successor.id);
@@ -177,17 +350,32 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
   }
 }
 
-void hold_incomparable_reports(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests) {
-  const std::string instance = transaction.get_key().compute_keyed_digest(key.instance_digest);
-  // Two index ranges, which are empty also if a device gives all its images one UID.
-  const std::string query = fmt::format("{0} < ?3 UNION ALL {0} > ?3",
-                                        "SELECT id FROM requests JOIN reports ON request_id = id WHERE instance_digest "
-                                        "= ?1 AND version_id = ?2 AND rendering");
-  for (const auto& [version_id, digest] : input_digests) {
-    for (const SqlRow& row : transaction.query_rows(query, {instance, version_id, key.rendering})) {
-      ReportQueue::hold_report(transaction, row[0].bytes, HoldCause::kPossibleCorrection);
-    }
+void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
+                           const std::optional<Receipt>& receipt) {
+  const auto& [id, stored] = *match.predecessors.begin();
+  if (!stored->instance_digest().empty()) {
+    wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
+    changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
+    add_similar_ids(match, changed);
+    record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
+  ReportQueue::release_hold(transaction, id);
+}
+
+void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,
+                       const std::optional<Receipt>& receipt) {
+  const auto& [id, stored, is_withdrawn, has_same_picture] = request;
+  wire::SpooledRequest changed = stored;
+  changed.set_is_withdrawn(stored.is_withdrawn() || is_withdrawn);
+  record_submission(transaction, id, stored, std::move(changed), receipt);
+  if (is_withdrawn) {
+    ReportQueue::erase_report(transaction, id, wire::REPORT_OUTCOME_WITHDRAWN);
+  } else {
+    ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+  }
+  spdlog::warn("an image of the same instance {} the report of request {:02x}{}", is_withdrawn ? "withdraws" : "holds",
+               fmt::join(view_as_bytes(id), ""),
+               stored.report_reference().empty() ? "" : ", which may already have reached the PACS");
 }
 
 }  // namespace twinfer::gateway
