@@ -17,20 +17,44 @@ void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name
   clients_[key] = {hospital_name, std::move(demands), now};
 }
 
+// A fast model's flood keeps the backlog above the spare capacity of a slow model, until its offers pause.
+bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfill, TimePoint now) const {
+  const auto own = blocked_versions_.find(version_id);
+  const std::pair rank(has_only_backfill, own == blocked_versions_.end() ? now : own->second.start_time);
+  return std::ranges::any_of(blocked_versions_, [&](const auto& entry) {
+    const BlockedVersion& other = entry.second;
+    return std::pair(other.has_only_backfill, other.start_time + kProbeInterval) < rank;
+  });
+}
+
 Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now) {
   std::erase_if(clients_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
+  std::erase_if(blocked_versions_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
   Offers offers;
+  bool has_only_backfill = true;
   for (const auto& [key, client] : clients_) {
     if (client.demands.contains(version_id)) {
       offers.scan_counts[key] = 0;
+      offers.has_expiring_demand |= client.demands.at(version_id).is_expiring;
+      has_only_backfill &= client.demands.at(version_id).priority == Priority::kBackfill;
     }
   }
+  const Decision decision = decide_admission(load, {.is_bulk = true});
+  if (!offers.scan_counts.empty() && (decision == Decision::kBacklog || decision == Decision::kScanLimit ||
+                                      (is_admitted(decision) && must_yield(version_id, has_only_backfill, now)))) {
+    BlockedVersion& version =
+        blocked_versions_.try_emplace(version_id, BlockedVersion{.start_time = now}).first->second;
+    version.update_time = now;
+    version.has_only_backfill = has_only_backfill;
+    return offers;
+  }
+  blocked_versions_.erase(version_id);
   // The lowest is first. A client may have only one request, so it gets a second offer after the others have one.
   // Hospitals of equal urgency alternate, and all recent requests are equally urgent.
   const auto get_rank = [&](const auto& entry) {
     const WaitingClient& client = clients_.at(entry.first);
-    const auto [priority, age] = client.demands.at(version_id);
-    const std::pair urgency(priority, age == Duration::zero() ? Duration::min() : -age);
+    const auto [priority, age, is_expiring] = client.demands.at(version_id);
+    const std::tuple urgency(priority, age > Duration::zero(), !is_expiring, -age);
     return std::tuple(priority == Priority::kBackfill, entry.second,
                       offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),
                       last_offer_numbers_[client.hospital_name]);

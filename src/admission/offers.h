@@ -19,12 +19,14 @@ struct Demand {
   Priority priority = Priority::kLive;
   // Zero for a recent request, which goes before the backlog of an outage or an overload.
   Duration age{};
+  bool is_expiring = false;
 };
 using Demands = std::map<ModelVersionId, Demand>;
 
 // The offers of one report for one version.
 struct Offers {
   std::map<ClientKey, uint32_t> scan_counts;  // Has every client that waits.
+  bool has_expiring_demand = false;
 
   // Any client may use the spare capacity for which none waits.
   uint32_t get_count(ClientKey key) const;
@@ -44,6 +46,17 @@ class OfferAllocator {
     TimePoint update_time;
   };
 
+  // A version with waiting clients that has a bundle and memory, but no spare capacity.
+  struct BlockedVersion {
+    TimePoint start_time;
+    TimePoint update_time;
+    bool has_only_backfill = false;
+  };
+
+  // Whether the version must leave the spare capacity to a blocked one.
+  bool must_yield(ModelVersionId version_id, bool has_only_backfill, TimePoint now) const;
+
+  std::map<ModelVersionId, BlockedVersion> blocked_versions_;
   std::map<ClientKey, WaitingClient> clients_;
   std::map<std::string, uint64_t> last_offer_numbers_;  // By hospital.
   uint64_t offer_number_ = 0;

@@ -50,6 +50,23 @@ TEST_F(OfferAllocatorTest, HospitalsWithRecentRequestsAlternate) {
   EXPECT_THAT(count_offers({{}, {}, {}}, 21), ElementsAre(7, 7, 7));
 }
 
+TEST_F(OfferAllocatorTest, FloodOfAFastModelPausesUntilASlowModelHasSpareCapacity) {
+  const ModelVersionId slow_id{{1}};
+  PairLoad slow_load{.idle_latency = 2s, .backlog = 700ms, .spare_slot_count = 1};
+  const auto count_flood_offers = [&](size_t report_count) {
+    uint32_t offer_count = 0;
+    for (size_t index = 0; index < report_count; ++index) {
+      allocator_.set_demands(1, "other", {{slow_id, {}}}, now_);
+      allocator_.allocate_offers(slow_id, slow_load, now_);
+      offer_count += count_offers({{}}, 1)[0];
+    }
+    return offer_count;
+  };
+  EXPECT_EQ(count_flood_offers(30), 11);
+  slow_load.backlog = 0s;
+  EXPECT_EQ(count_flood_offers(10), 10);
+}
+
 TEST_F(OfferAllocatorTest, DemandOfASilentClientExpires) {
   count_offers({{}}, 1);
   EXPECT_EQ(allocator_.allocate_offers({}, load_, now_).get_count(1), 0);

@@ -45,6 +45,17 @@ inline constexpr size_t kRequestsPerExtraPair = 2;
 // A client with requests replaces its costliest unused pair at this interval, which is 10 times a TLS handshake.
 inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 
+// A request is expiring once it has waited for this fraction of its deadline. A lower one delays new scans for backlogs
+// that the spare capacity would serve in time.
+inline constexpr double kExpiringAgeFraction = 0.85;
+// From this fraction it may also use a token. Earlier, younger requests with tokens would pass older ones without.
+inline constexpr double kPromotionAgeFraction = 0.92;
+// New scans wait behind a backlog for this long after the last expiring request, which gives the next ones a margin.
+inline constexpr Duration kOldestFirstDuration = std::chrono::seconds(2);
+// No younger request is expiring, or delays newer ones. With short deadlines, that would make every scan of an overload
+// late and save none.
+inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;
+
 // Supply.
 
 // The time constant of a version's demand: several scans of a pair at the customer's peak.

@@ -6,6 +6,7 @@ namespace twinfer::admission {
 namespace {
 
 constexpr std::array kPriorities{Priority::kUrgent, Priority::kLive, Priority::kBackfill};
+constexpr std::array kLivePriorities{Priority::kUrgent, Priority::kLive};
 
 // By how much one more scan on each pair would be slower than on the fastest pair when idle. A pair without a current
 // profile counts as the fastest, and so does one within the resolution of the reports.
@@ -52,10 +53,12 @@ std::set<Router::Position>& Router::get_waiting_set(const Request& request) {
   return request.is_bulk ? queue.bulk : queue.live;
 }
 
-void Router::add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time) {
+void Router::add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time,
+                         TimePoint deadline) {
   const Request& request = requests_[key] = {.version_id = version_id,
                                              .priority = priority,
                                              .submission_time = submission_time,
+                                             .deadline = deadline,
                                              .start_time = submission_time,
                                              .is_bulk = priority == Priority::kBackfill};
   ++queues_[version_id].request_count;
@@ -182,12 +185,23 @@ void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptCl
 }
 
 void Router::route_requests(TimePoint now) {
+  routing_time_ = now;
   start_second_attempts();
   for (auto& [version_id, queue] : queues_) {
     if (queue.has_waiting_request() && get_candidates(version_id).empty() && fleet_.list_pairs(version_id).empty()) {
       queue.outage_time = now;
     }
-    route_live_requests(version_id, queue, now);
+    update_queue_order(version_id, queue);
+  }
+  for (const Priority priority : kLivePriorities) {
+    for (auto& [version_id, queue] : queues_) {
+      if (queue.is_oldest_first) {
+        route_bulk_requests(queue, priority, now);
+      }
+    }
+    for (auto& [version_id, queue] : queues_) {
+      route_live_requests(version_id, queue, priority, now);
+    }
   }
   for (const Priority priority : kPriorities) {
     for (auto& [version_id, queue] : queues_) {
@@ -216,7 +230,7 @@ void Router::start_second_attempts() {
     if (normal_count > 0 || lagging_count > (request.is_bulk ? 0 : 1)) {
       continue;
     }
-    const AttemptClass attempt{.is_bulk = request.is_bulk};
+    const AttemptClass attempt = get_attempt_class(request);
     const auto requirement = lagging_count > 0 ? Requirement::kAdmissionDespitePenalty : Requirement::kAdmission;
     if (Candidate* candidate = select_pair(key, attempt, requirement).candidate) {
       start_attempt(key, *candidate, attempt);
@@ -226,8 +240,37 @@ void Router::start_second_attempts() {
   }
 }
 
+bool Router::is_near_deadline(const Request& request, double age_fraction) const {
+  const Duration age = routing_time_ - request.submission_time;
+  return request.priority != Priority::kBackfill && age > kMinBacklogAge &&
+         to_seconds(age) > age_fraction * to_seconds(request.deadline - request.submission_time);
+}
+
+void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
+  bool has_backlog = false;
+  for (const Priority priority : kLivePriorities) {
+    const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
+    if (oldest == queue.bulk.end() || *oldest >= Position(priority, routing_time_ - kMinBacklogAge, 0)) {
+      continue;
+    }
+    has_backlog = true;
+    if (is_near_deadline(requests_.at(std::get<RequestKey>(*oldest)), kExpiringAgeFraction) ||
+        std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load)) {
+      queue.oldest_first_end_time = routing_time_ + kOldestFirstDuration;
+    }
+  }
+  queue.is_oldest_first = has_backlog && routing_time_ < queue.oldest_first_end_time;
+}
+
+// A promoted request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
+AttemptClass Router::get_attempt_class(const Request& request) const {
+  const bool is_promoted = is_near_deadline(request, kPromotionAgeFraction) ||
+                           (request.priority == Priority::kUrgent && queues_.at(request.version_id).is_oldest_first);
+  return {.is_bulk = request.is_bulk && !is_promoted};
+}
+
 // While no late request waits, one that is slightly late is served late. Otherwise it must not make younger ones late.
-void Router::route_live_requests(ModelVersionId version_id, Queue& queue, TimePoint now) {
+void Router::route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now) {
   if (queue.live.empty()) {
     return;
   }
@@ -236,8 +279,9 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, TimePo
   const bool has_late_requests = !queue.bulk.empty() && std::get<Priority>(*queue.bulk.begin()) != Priority::kBackfill;
   const Duration max_age =
       has_late_requests ? reference.target - reference.idle_latency - reference.get_spare_backlog() : reference.target;
-  bool has_capacity = true;
-  for (auto next = queue.live.begin(); next != queue.live.end();) {
+  bool has_capacity = priority == Priority::kUrgent || !queue.is_oldest_first;
+  for (auto next = queue.live.lower_bound({priority, TimePoint::min(), 0});
+       next != queue.live.end() && std::get<Priority>(*next) == priority;) {
     const auto position = next++;
     const RequestKey key = std::get<RequestKey>(*position);
     Request& request = requests_.at(key);
@@ -273,9 +317,10 @@ void Router::visit_bulk_requests(const Queue& queue, Priority priority, TimePoin
 
 void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now) {
   visit_bulk_requests(queue, priority, now, [this](RequestKey key) {
-    const Selection selection = select_pair(key, {.is_bulk = true}, Requirement::kAdmission);
+    const AttemptClass attempt = get_attempt_class(requests_.at(key));
+    const Selection selection = select_pair(key, attempt, Requirement::kAdmission);
     if (selection.candidate != nullptr) {
-      start_attempt(key, *selection.candidate, {.is_bulk = true});
+      start_attempt(key, *selection.candidate, attempt);
     }
     return selection.has_capacity;
   });
@@ -306,10 +351,12 @@ Demands Router::find_demands(PairId pair_id, TimePoint now) const {
       return false;
     }
     const Request& request = requests_.at(key);
-    const bool is_recent = request.submission_time >= queues_.at(request.version_id).get_recent_time(now);
-    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time};
+    const Queue& queue = queues_.at(request.version_id);
+    const bool is_recent = request.submission_time >= queue.get_recent_time(now);
+    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time, is_near_deadline(request, kExpiringAgeFraction)};
     Demand& first = demands.try_emplace(request.version_id, demand).first->second;
-    first = demand.priority < first.priority ? demand : first;
+    const bool is_older = queue.is_oldest_first && demand.priority == first.priority && demand.age > first.age;
+    first = demand.priority < first.priority || is_older ? demand : first;
     return true;
   };
   std::ranges::for_each(stalled_keys_, add_demand);
@@ -335,7 +382,7 @@ std::optional<Decision> Router::predict_refusal(RequestKey key) const {
   }
   const Candidate cheapest = std::ranges::min(
       candidates, {}, [](const Candidate& candidate) { return candidate.base_cost + candidate.load.backlog; });
-  const Decision decision = decide_admission(cheapest.load, {.is_bulk = request.is_bulk});
+  const Decision decision = decide_admission(cheapest.load, get_attempt_class(request));
   return is_admitted(decision) ? std::nullopt : std::optional(decision);
 }
 

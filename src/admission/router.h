@@ -51,7 +51,8 @@ class Router {
   Router(Fleet& fleet, RandomSource& random) : fleet_(fleet), random_(random) {}
 
   // Keys are never reused. The caller removes a request that has passed its deadline.
-  void add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time);
+  void add_request(RequestKey key, ModelVersionId version_id, Priority priority, TimePoint submission_time,
+                   TimePoint deadline);
   // Also ends its attempts.
   void remove_request(RequestKey key);
   void record_acceptance(RequestKey key, PairId pair_id, TimePoint now);
@@ -75,6 +76,7 @@ class Router {
     ModelVersionId version_id;
     Priority priority = Priority::kLive;
     TimePoint submission_time;
+    TimePoint deadline;
     TimePoint start_time;  // Of the latency target: the submission, or the last failover.
     Duration backoff{};    // After its last refusal as bulk.
     TimePoint retry_time;
@@ -92,10 +94,15 @@ class Router {
     std::optional<TimePoint> probe_time;
     PairLoad reference_load;                   // The last report with the highest target.
     TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
+    // It has a backlog, and a request of this or another client is expiring. Only urgent requests then pass older ones.
+    bool is_oldest_first = false;
+    TimePoint oldest_first_end_time;
 
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
     // The submission time from which requests are recent.
-    TimePoint get_recent_time(TimePoint now) const { return std::max(now - 2 * reference_load.target, outage_time); }
+    TimePoint get_recent_time(TimePoint now) const {
+      return is_oldest_first ? TimePoint::max() : std::max(now - 2 * reference_load.target, outage_time);
+    }
   };
   struct Candidate {
     PairId id = 0;
@@ -116,7 +123,11 @@ class Router {
   Selection select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement);
   void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt);
   void start_second_attempts();
-  void route_live_requests(ModelVersionId version_id, Queue& queue, TimePoint now);
+  void update_queue_order(ModelVersionId version_id, Queue& queue);
+  bool is_expiring(const Request& request) const;
+  // Without the age.
+  AttemptClass get_attempt_class(const Request& request) const;
+  void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);
   // Calls `visit` for each bulk request that is due, in the order of service, until it returns false.
   void visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
                            const std::function<bool(RequestKey)>& visit) const;
@@ -125,6 +136,7 @@ class Router {
 
   Fleet& fleet_;
   RandomSource& random_;
+  TimePoint routing_time_;  // Of the last route_requests().
   std::map<RequestKey, Request> requests_;
   std::set<RequestKey> running_keys_;  // The requests with an attempt.
   std::set<RequestKey> stalled_keys_;  // Those of them whose attempts have all stalled.

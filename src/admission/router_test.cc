@@ -21,8 +21,8 @@ class RouterTest : public ::testing::Test, private Router::Fleet {
  protected:
   RouterTest() : router_(*this, random_) {}
 
-  void add_request(RequestKey key, Priority priority = Priority::kLive, Duration age = {}) {
-    router_.add_request(key, {}, priority, now_ - age);
+  void add_request(RequestKey key, Priority priority = Priority::kLive, Duration age = {}, Duration deadline = 24h) {
+    router_.add_request(key, {}, priority, now_ - age, now_ - age + deadline);
   }
   // Each call has a new report.
   void route_after(Duration delay) { router_.route_requests(now_ += delay); }
@@ -81,6 +81,38 @@ TEST_F(RouterTest, SpareCapacityGoesToUrgentThenLateLiveThenBackfill) {
   EXPECT_THAT(bulk_flags_, ElementsAre(false, true, true, true, true, true));
 }
 
+TEST_F(RouterTest, RequestNearItsDeadlineTakesTheTokenOfANewerOneOfItsPriority) {
+  loads_ = {kIdleLoad};
+  loads_[0].spare_slot_count = 0;
+  add_request(0, Priority::kBackfill, 29s, 30s);
+  add_request(1, Priority::kLive, 27s, 30s);
+  add_request(2, Priority::kLive, 4s, 30s);
+  loads_[0].token_count = 0;
+  route_after(0s);
+  add_request(3);
+  add_request(4, Priority::kUrgent);
+  loads_[0].token_count = 3;
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(4, 1));
+  EXPECT_THAT(bulk_flags_, ElementsAre(false, false));
+}
+
+TEST_F(RouterTest, OnlyAClientWithABacklogYieldsToAnotherClientsExpiringRequest) {
+  loads_ = {kIdleLoad};
+  loads_[0].offer_count = 0;
+  loads_[0].has_expiring_demand = true;
+  add_request(0);
+  route_after(0s);
+  add_request(1, Priority::kLive, 1min);
+  route_after(100ms);
+  add_request(2);
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(0));
+  loads_[0].has_expiring_demand = false;
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(0, 2));
+}
+
 TEST_F(RouterTest, BulkWaitsWhileOnlyLiveScansFit) {
   loads_ = {kIdleLoad};
   loads_[0].backlog = 1500ms;
@@ -132,7 +164,7 @@ TEST_F(RouterTest, LateRequestStatesItsDemandAndWaitsForAnOffer) {
   add_request(1, Priority::kLive, 1min);
   route_after(0s);
   EXPECT_TRUE(keys_.empty());
-  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min));
+  EXPECT_THAT(router_.find_demands(0, now_).at({}), ::testing::FieldsAre(Priority::kLive, 1min, false));
   loads_[0].offer_count = 1;
   route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(1));

@@ -98,7 +98,7 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   } else {
     pool_.set_routed_version(pending.request.version->id);
     router_.add_request(index, pending.request.version->id, pending.request.priority,
-                        pending.submission_time - pending.request.age);
+                        pending.submission_time - pending.request.age, pending.deadline);
     request_routing();
   }
 }

@@ -10,6 +10,9 @@
 
 namespace twinfer::dealer {
 
+// The dealer works, and refuses the order's contents, such as a model version that exceeds its memory limit.
+inline constexpr ErrorCode kOrderRefusalCode = ErrorCode::kFailedPrecondition;
+
 // Both servers of a pair make the same request, each once and with its own seed.
 struct BundleRequest {
   std::string dealer_name;

@@ -66,10 +66,21 @@ void DealerClient::set_dealers(config::ServerLocation location, const std::vecto
   }
 }
 
+std::vector<std::string> DealerClient::list_failed_dealers() const {
+  std::vector<std::string> names;
+  for (const Link* link : select_links()) {
+    if (link->has_failed) {
+      names.push_back(link->dealer.endpoint.identity.name);
+    }
+  }
+  return names;
+}
+
 std::vector<DealerInfo> DealerClient::get_dealers() const {
   std::vector<DealerInfo> dealers;
   for (const Link* link : select_links()) {
-    dealers.push_back({link->dealer.endpoint.identity.name, link->dealer.region, link->is_usable()});
+    dealers.push_back(
+        {link->dealer.endpoint.identity.name, link->dealer.region, link->is_usable() && !has_failed_at_partner(*link)});
   }
   return dealers;
 }
@@ -122,7 +133,7 @@ std::vector<DealerClient::Link*> DealerClient::select_links() const {
     size_t working_count = 0;
     for (size_t index = 0; index < links.size() && working_count < kDealersPerRegion; ++index) {
       selected.push_back(links[index]);
-      working_count += links[index]->has_failed ? 0 : 1;
+      working_count += links[index]->has_failed || has_failed_at_partner(*links[index]) ? 0 : 1;
     }
   }
   return selected;
@@ -232,7 +243,9 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
     return {};  // Cancelled or finished.
   }
   if (response.has_error()) {
-    finish_bundle(bundle_id, make_error(ErrorCode::kUnavailable, "dealer {}: {}", name, response.error().message()));
+    const bool is_transient = response.error().code() == static_cast<uint32_t>(ErrorCode::kUnavailable);
+    finish_bundle(bundle_id, make_error(is_transient ? ErrorCode::kUnavailable : kOrderRefusalCode, "dealer {}: {}",
+                                        name, response.error().message()));
     return {};
   }
   std::optional<protocol::BundleHalf>& half = position->second.half;

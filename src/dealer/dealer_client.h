@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "dealer.pb.h"
@@ -24,6 +25,11 @@ class DealerClient {
 
   // Applies a reloaded cluster file. Requests to a removed or changed dealer fail; a draining one finishes them.
   void set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
+
+  // A bundle needs both servers' connections to its dealer, so each server also replaces the dealers that its partner
+  // cannot reach. The list has only dealers to which this server keeps connecting.
+  std::vector<std::string> list_failed_dealers() const;
+  void set_partner_failures(std::set<std::string> dealer_names) { partner_failures_ = std::move(dealer_names); }
 
   // These mean what their namesakes in supply/bundle_source.h do.
   std::vector<DealerInfo> get_dealers() const;
@@ -53,6 +59,9 @@ class DealerClient {
 
   // Per region, the preferred dealers up to the last one that is needed for kDealersPerRegion working ones.
   std::vector<Link*> select_links() const;
+  bool has_failed_at_partner(const Link& link) const {
+    return partner_failures_.contains(link.dealer.endpoint.identity.name);
+  }
   void maintain_links();
   void exchange_heartbeats();
   void connect_link(Link& link);
@@ -71,6 +80,7 @@ class DealerClient {
   Party party_;
   std::map<std::string, std::unique_ptr<Link>> links_;
   std::array<std::vector<Link*>, 2> preferences_;  // By region.
+  std::set<std::string> partner_failures_;
   std::map<BundleId, PendingBundle> pending_;
   Lifetime lifetime_;
 };

@@ -150,13 +150,13 @@ TEST_F(DealerTest, DifferentWeightMasksFailBothOrders) {
   request_half(1, request, halves);
   ASSERT_TRUE(wait_for_halves(halves));
   EXPECT_THAT(halves[0]->get_error().message, HasSubstr("but the follower ordered"));
-  EXPECT_THAT(*halves[1], IsError(ErrorCode::kUnavailable, "the leader ordered"));
+  EXPECT_THAT(*halves[1], IsError(kOrderRefusalCode, "the leader ordered"));
 }
 
 TEST_F(DealerTest, DescriptionOfAnotherVersionFailsTheBundle) {
   BundleRequest request = create_request();
   request.version_id = ModelVersionId::generate(random_);
-  EXPECT_THAT(*fetch_halves(0, request)[1], IsError(ErrorCode::kUnavailable, "the description belongs to version"));
+  EXPECT_THAT(*fetch_halves(0, request)[1], IsError(kOrderRefusalCode, "the description belongs to version"));
 }
 
 TEST_F(DealerTest, CrashInTheMiddleOfABundleCostsOnlyThatBundle) {

@@ -1,7 +1,9 @@
 #include "ring/convolution.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
+#include <fstream>
 #include <random>
 
 #include "ring/testing/convolution_shapes.h"
@@ -105,6 +107,26 @@ TEST(ConvolutionTest, MatchesNaiveLoopOnNetworkLayers) {
   for (const testing::Layer& layer : testing::list_layers()) {
     SCOPED_TRACE(layer.name);
     expect_naive_result(layer.shape, select_algorithm(layer.shape, 30));
+  }
+}
+
+// The segments of all its pixel classes take 78 MiB.
+TEST(ConvolutionTest, WidePaddedKernelMatchesNaiveLoopInLittleMemory) {
+  const auto read_peak_kib = [] {
+    std::ifstream status("/proc/self/status");
+    for (std::string word; status >> word && word != "VmHWM:";) {
+    }
+    size_t peak_kib = 0;
+    status >> peak_kib;
+    return peak_kib;
+  };
+  malloc_trim(0);
+  std::ofstream("/proc/self/clear_refs") << "5";  // Resets the peak.
+  const size_t initial_kib = read_peak_kib();
+  expect_naive_result(testing::create_square_shape(49, 2, 2, 49, 1, 2), Algorithm::kDirect);
+  // A sanitizer's allocator keeps no count, and does not reuse freed memory.
+  if (mallinfo2().uordblks > 0) {
+    EXPECT_LT(read_peak_kib(), initial_kib + (16 << 10));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "ring/direct_convolution.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ring/depthwise_product.h"
 #include "ring/panel_product.h"
@@ -8,6 +9,9 @@
 
 namespace twinfer::ring {
 namespace {
+
+// All classes of a padded kernel together have about taps^2 / 2 segments, so only this many are built at a time.
+constexpr size_t kMaxBatchSegmentCount = 1 << 12;
 
 // Consecutive output indices of one axis whose windows have the same taps inside the input.
 struct TapRun {
@@ -71,24 +75,11 @@ PixelClass create_pixel_class(const ConvolutionShape& shape, const TapRun& rows,
   return result;
 }
 
-std::vector<PixelClass> list_pixel_classes(const ConvolutionShape& shape, Range output_rows) {
-  const auto column_runs = list_tap_runs(shape.window.columns, shape.input.width, {0, shape.output.width});
-  std::vector<PixelClass> classes;
-  for (const TapRun& rows : list_tap_runs(shape.window.rows, shape.input.height, output_rows)) {
-    for (const TapRun& columns : column_runs) {
-      classes.push_back(create_pixel_class(shape, rows, columns));
-    }
-  }
+void accumulate_classes(const ConvolutionShape& shape, std::vector<PixelClass> classes,
+                        const uint32_t* prepared_weights, const uint32_t* input, uint32_t* output,
+                        const OutputRegion& region) {
   // The largest class goes first, since it hides the most of a panel's transfer from memory.
   std::ranges::stable_sort(classes, std::greater(), [](const PixelClass& item) { return item.pixels.size(); });
-  return classes;
-}
-
-}  // namespace
-
-void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
-                       uint32_t* output, const OutputRegion& region) {
-  const std::vector<PixelClass> classes = list_pixel_classes(shape, region.rows);
   const size_t depth = shape.input.channel_count / shape.group_count;
   const size_t group_size = shape.output.channel_count / shape.group_count;
   const auto compute_product = is_depthwise(shape) ? compute_depthwise_product : compute_panel_product;
@@ -106,6 +97,26 @@ void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_w
     }
     panel += is_depthwise(shape) ? 0 : get_panel_row_count(shape) * kPanelWidth;
   }
+}
+
+}  // namespace
+
+void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
+                       uint32_t* output, const OutputRegion& region) {
+  const auto column_runs = list_tap_runs(shape.window.columns, shape.input.width, {0, shape.output.width});
+  std::vector<PixelClass> classes;
+  size_t segment_count = 0;
+  for (const TapRun& rows : list_tap_runs(shape.window.rows, shape.input.height, region.rows)) {
+    for (const TapRun& columns : column_runs) {
+      if (segment_count >= kMaxBatchSegmentCount) {
+        accumulate_classes(shape, std::exchange(classes, {}), prepared_weights, input, output, region);
+        segment_count = 0;
+      }
+      classes.push_back(create_pixel_class(shape, rows, columns));
+      segment_count += classes.back().segments.size();
+    }
+  }
+  accumulate_classes(shape, std::move(classes), prepared_weights, input, output, region);
 }
 
 }  // namespace twinfer::ring

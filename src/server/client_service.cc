@@ -328,6 +328,7 @@ Status ClientService::handle_demands(uint64_t client_id, const wire::Demands& me
     return model == nullptr ||
            !server_.catalog.get_records().check_access(model->version->manifest.name, hospital_name).is_ok();
   });
+  callbacks_.on_demands(demands);
   offer_allocator_.set_demands(client_id, hospital_name, std::move(demands), server_.loop.get_time());
   return {};
 }
@@ -413,6 +414,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
   wire::LoadReport& own_report = *response.mutable_load() = report;
   own_report.set_token_count(callbacks_.count_tokens(client.connection->get_peer().organisation));
   for (wire::VersionLoad& version : *own_report.mutable_versions()) {
+    version.set_has_expiring_demand(offers_[version.version_id()].has_expiring_demand);
     if (const uint32_t count = offers_[version.version_id()].get_count(client_id);
         count != admission::kUnlimitedOfferCount) {
       version.set_offer_count(count);

@@ -27,6 +27,7 @@ class ClientService {
     Callback<void(std::unique_ptr<Attempt>)> on_attempt;
     Callback<wire::LoadReport()> report_load;
     Callback<uint32_t(const std::string& hospital_name)> count_tokens;
+    Callback<void(const admission::Demands&)> on_demands;
   };
 
   ClientService(ServerContext& server, UsageRecorder& usage, Callbacks callbacks);

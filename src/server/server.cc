@@ -80,7 +80,13 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
            .report_load = [this] { return report_load(); },
            .count_tokens =
-               [this](const std::string& name) { return session_ == nullptr ? 0 : session_->count_tokens(name); }}) {
+               [this](const std::string& name) { return session_ == nullptr ? 0 : session_->count_tokens(name); },
+           .on_demands =
+               [this](const admission::Demands& demands) {
+                 if (session_ != nullptr) {
+                   session_->record_waiting_requests(demands);
+                 }
+               }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {

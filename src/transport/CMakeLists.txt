@@ -10,5 +10,5 @@ set_source_files_properties(http_client.cc http_listener.cc PROPERTIES COMPILE_D
 # Clang 14 cannot assemble a coroutine with UBSan's function type prologue ("Cannot represent a difference across
 # sections").
 set_source_files_properties(http_listener.cc PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:Clang>:-fno-sanitize=function>)
-# Its linux/tcp.h conflicts with netinet/tcp.h.
-set_source_files_properties(tcp_path.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
+# Their linux/tcp.h conflicts with netinet/tcp.h.
+set_source_files_properties(tcp_path.cc tcp_path_test.cc PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

@@ -75,7 +75,14 @@ size_t StripedSender::get_window_payload_bytes(const Path& path) const {
   const size_t overhead_bytes =
       options_.header_bytes + sizeof(ParityTag) + get_record_overhead_bytes(state, window_bytes);
   const size_t payload_bytes = window_bytes - std::min(window_bytes, overhead_bytes);
-  return payload_bytes - payload_bytes % options_.payload_unit_bytes;
+  const size_t unit_bytes = options_.payload_unit_bytes;
+  const size_t rounded_bytes = payload_bytes - payload_bytes % unit_bytes;
+  // TCP enlarges only a window that the sender fills, so an idle connection rounds up if it would leave segments
+  // unused.
+  const bool is_idle = state.free_segment_count > 0 && state.unacknowledged_segment_count == 0;
+  const bool must_round_up = is_idle && (rounded_bytes == 0 || state.segment_bytes <= unit_bytes) &&
+                             rounded_bytes + unit_bytes + overhead_bytes <= state.free_receive_bytes;
+  return rounded_bytes + (must_round_up ? unit_bytes : 0);
 }
 
 size_t StripedSender::get_paced_payload_bytes() const {

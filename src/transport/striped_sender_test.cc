@@ -93,6 +93,20 @@ class StripedSenderTest : public ::testing::Test {
   bool is_background_ = false;
 };
 
+TEST_F(StripedSenderTest, IdleConnectionFillsAWindowOfAnySize) {
+  for (const size_t segment_bytes : {536, 1024, 1048}) {
+    for (size_t segment_count = 1; segment_count < 10; ++segment_count) {
+      for (MockConnection& connection : connections_) {
+        connection.state = {.segment_bytes = segment_bytes, .free_segment_count = segment_count};
+      }
+      loop_.run_for(10ms);
+      ASSERT_TRUE(sender_.can_send_message(false)) << segment_count << " segments of " << segment_bytes;
+      // The loss probe takes the last segment.
+      EXPECT_GT(kHeaderBytes + sender_.get_max_payload_bytes() + 2 * segment_bytes, segment_count * segment_bytes);
+    }
+  }
+}
+
 TEST_F(StripedSenderTest, FillsTheLinkWithoutOverflowingAQueueOfTwoMilliseconds) {
   send_for(1 << 30, 0s);
   for (int step = 0; step < 500; ++step) {

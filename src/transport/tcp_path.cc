@@ -49,10 +49,17 @@ PathState TcpPath::read_state() const {
   if (size < offsetof(tcp_info, tcpi_snd_wnd) + sizeof(info.tcpi_snd_wnd) || info.tcpi_snd_mss == 0) {
     return {};  // Linux before 5.4 and user-space kernels do not report the windows.
   }
+  return decode_path_state(info);
+}
+
+PathState decode_path_state(const tcp_info& info) {
   const uint32_t window = get_next_window(info);
   const bool is_blocked = info.tcpi_ca_state != TCP_CA_Open || info.tcpi_notsent_bytes > 0;
-  // tcpi_bytes_acked may include the SYN.
-  const uint64_t stream_bytes = info.tcpi_bytes_sent - info.tcpi_bytes_retrans + 1;
+  // Two upper bounds: tcpi_bytes_sent also counts each segment that the host itself has dropped, and segments may be
+  // short. tcpi_bytes_acked may include the SYN.
+  const uint64_t stream_bytes =
+      std::min<uint64_t>(info.tcpi_bytes_sent - info.tcpi_bytes_retrans + 1,
+                         info.tcpi_bytes_acked + uint64_t{info.tcpi_unacked} * info.tcpi_snd_mss);
   const uint64_t window_end = info.tcpi_bytes_acked + info.tcpi_snd_wnd;
   return {.segment_bytes = info.tcpi_snd_mss,
           .segment_overhead_bytes = kSegmentOverheadBytes,

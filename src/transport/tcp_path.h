@@ -5,7 +5,11 @@
 
 #include "transport/network.h"
 
+struct tcp_info;
+
 namespace twinfer::transport {
+
+PathState decode_path_state(const tcp_info& info);
 
 // Thread-safe.
 class TcpPath {

@@ -40,7 +40,8 @@ std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, M
       .spare_slot_count = version->spare_slot_count(),
       .scarcest_resource = static_cast<admission::Resource>(std::min(version->scarcest_resource(), kLastResource)),
       .token_count = report.token_count(),
-      .offer_count = version->has_offer_count() ? version->offer_count() : admission::kUnlimitedOfferCount};
+      .offer_count = version->has_offer_count() ? version->offer_count() : admission::kUnlimitedOfferCount,
+      .has_expiring_demand = version->has_expiring_demand()};
 }
 
 wire::Demands encode_demands(const admission::Demands& demands) {
@@ -49,6 +50,7 @@ wire::Demands encode_demands(const admission::Demands& demands) {
     wire::Demands::Demand& entry = *message.add_versions();
     entry.set_version_id(version_id.to_bytes());
     entry.set_priority(static_cast<uint32_t>(demand.priority));
+    entry.set_is_expiring(demand.is_expiring);
     entry.set_age_ms(static_cast<uint32_t>(std::clamp<int64_t>(demand.age / milliseconds(1), 0, UINT32_MAX)));
   }
   return message;
@@ -61,7 +63,8 @@ Result<admission::Demands> decode_demands(const wire::Demands& message) {
     if (entry.priority() > static_cast<uint32_t>(admission::Priority::kBackfill)) {
       return make_error(ErrorCode::kProtocolViolation, "a demand has the unknown priority {}", entry.priority());
     }
-    demands[version_id] = {static_cast<admission::Priority>(entry.priority()), milliseconds(entry.age_ms())};
+    demands[version_id] = {static_cast<admission::Priority>(entry.priority()), milliseconds(entry.age_ms()),
+                           entry.is_expiring()};
   }
   return demands;
 }

@@ -20,8 +20,8 @@ struct VersionRange {
 };
 
 struct ProtocolVersions {
-  VersionRange client{6, 7};
-  VersionRange peer{1, 1};
+  VersionRange client{6, 8};
+  VersionRange peer{1, 2};
   VersionRange dealer{1, 1};
 
   const VersionRange& get_range(Protocol protocol) const {

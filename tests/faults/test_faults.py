@@ -18,7 +18,6 @@ from harness.polling import wait_until
 from harness.programs import REPOSITORY, run_program
 
 SESSION_TIMEOUT_S = 2
-FAULT_RUN_DEADLINE_S = 30
 SMALL_POOL = ["--server-set", "pool_bundle_count=2"]
 
 
@@ -35,16 +34,21 @@ def get_results(evidence):
     return [line for line in evidence.history if line["status"] == "succeeded"]
 
 
-def run_every_fault(
-    binary, inputs, directory, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party
+@pytest.mark.needs_free_cores
+@pytest.mark.parametrize(
+    ("dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
+    [(4, 15, 4096, 0), (4, 15, 1, 1), (0, 5, 4096, 1), (0, 5, 3, 0)],
+)
+def test_every_kind_of_fault_keeps_the_promises(
+    twinfer_binary, inputs, tmp_path, dealer_count, scans_per_s, scans_per_weight_mask, first_party
 ):
-    """Two pairs have faults at the same time, and each must serve again after each. The others have none."""
+    """Two pairs have faults at the same time, and each must serve again after each. The third has none."""
     flags = ["--dealers", dealer_count, "--scans-per-weight-mask", scans_per_weight_mask]
     flags += ["--server-set", f"session_timeout_s={SESSION_TIMEOUT_S}"]
     kinds = sorted(FAULT_KINDS if dealer_count else PAIR_FAULT_KINDS, key=lambda kind: kind != "activation")
-    with start_fault_cluster(binary, directory, inputs.models[0], pair_count, flags) as cluster:
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 3, flags) as cluster:
         injector = Injector(cluster, inputs, SESSION_TIMEOUT_S)
-        load = LoadRun(cluster, inputs, generate_trace(scans_per_s, 55, seed=1), deadline_s=FAULT_RUN_DEADLINE_S)
+        load = LoadRun(cluster, inputs, generate_trace(scans_per_s, 55, seed=1), deadline_s=30)
 
         def run_faults(pair):
             for index, kind in enumerate(kinds[pair::2]):
@@ -59,41 +63,11 @@ def run_every_fault(
                 future.result()
         evidence = load.collect_evidence()
     assert find_violations(evidence) == {}
+    assert [line for line in evidence.history if line["status"] != "succeeded"] == []
     assert any(line["attempt_count"] > 1 for line in evidence.history)
     assert len({line["model_version"] for line in evidence.history}) == 2
     # A later trace has new clients, which would hide a client that never returns to a pair after an early crash.
-    if pair_count == 3:  # With more pairs, the load does not need a recovered one.
-        assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
-    return evidence.history
-
-
-@pytest.mark.needs_free_cores
-@pytest.mark.parametrize(
-    ("pair_count", "dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
-    [(3, 4, 15, 4096, 0), (3, 4, 15, 1, 1), (3, 0, 5, 4096, 1), (4, 0, 5, 3, 0)],
-)
-def test_every_kind_of_fault_keeps_the_promises(
-    twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party
-):
-    history = run_every_fault(
-        twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party
-    )
-    assert [line for line in history if line["status"] != "succeeded"] == []
-
-
-@pytest.mark.needs_free_cores
-def test_every_kind_of_fault_in_an_overload_ends_no_request_before_its_deadline(twinfer_binary, inputs, tmp_path):
-    """The pair without faults generates fewer bundles than the load needs, so late scans find no spare capacity."""
-    history = run_every_fault(
-        twinfer_binary, inputs, tmp_path, 3, dealer_count=0, scans_per_s=5, scans_per_weight_mask=3, first_party=0
-    )
-    misses = [line for line in history if line["status"] != "succeeded"]
-    assert [line for line in misses if line["latency_s"] < FAULT_RUN_DEADLINE_S] == []
-    result_times_s = [line["completion_unix_time_s"] for line in history if line["status"] == "succeeded"]
-    for miss in misses:  # The fleet was busy, and not stalled.
-        assert any(
-            0 <= miss["completion_unix_time_s"] - time_s <= FAULT_RUN_DEADLINE_S / 2 for time_s in result_times_s
-        )
+    assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
 
 
 def test_while_the_dealers_are_down_requests_are_refused(twinfer_binary, inputs, tmp_path):

@@ -1,4 +1,4 @@
-add_library(twinfer_simulation STATIC cluster.cc faults.cc generation_checker.cc hospital.cc malformed_client.cc memory_account.cc process.cc
+add_library(twinfer_simulation STATIC cluster.cc contention.cc faults.cc generation_checker.cc hospital.cc malformed_client.cc memory_account.cc process.cc
             scenario.cc simulation.cc vendor.cc wire_checker.cc)
 target_include_directories(twinfer_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(twinfer_simulation PUBLIC twinfer_client twinfer_server_testing twinfer_model_testing
@@ -12,7 +12,7 @@ target_link_libraries(simulate_objects PUBLIC twinfer_simulation)
 add_executable(simulate)
 target_link_libraries(simulate PRIVATE simulate_objects)
 
-add_library(simulation_test_objects OBJECT crash_test.cc generation_test.cc simulation_test.cc wrong_result_test.cc)
+add_library(simulation_test_objects OBJECT contention_test.cc crash_test.cc generation_test.cc simulation_test.cc wrong_result_test.cc)
 target_link_libraries(simulation_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
 add_executable(simulation_test)
 target_link_libraries(simulation_test PRIVATE simulation_test_objects)

@@ -56,6 +56,7 @@ Cluster::Cluster(Environment& environment, const Scenario& scenario)
     const auto& endpoints = config_.pairs[index / 2].servers;
     ServerNode& node = servers_[index];
     node.config = scenario.server;
+    node.config.node.worker_thread_count = scenario.worker_thread_count;
     node.config.link_rate_mbit_s = scenario.peer_link.bandwidth_mbit_s;
     configure_node(node.config.node, endpoints[index % 2], config_);
     node.config.location = {.pair_index = index / 2, .party = static_cast<Party>(index % 2)};
@@ -73,7 +74,7 @@ void Cluster::start_server(size_t index) {
   if (node.process != nullptr) {
     return;
   }
-  node.process = std::make_unique<ServerProcess>(environment_, node.config.node.identity, scenario_);
+  node.process = std::make_unique<ServerProcess>(environment_, node.config.node, scenario_);
   ServerProcess& process = *node.process;
   process.server = *server::Server::start_server(
       node.config, {.loop = process.loop,
@@ -118,6 +119,7 @@ void Cluster::start_dealer(size_t index) {
   config::DealerConfig config{.region = entry.region,
                               .supply_limit_bundles_per_s = scenario_.dealer_supply_bundles_per_s};
   configure_node(config.node, entry.endpoint, config_);
+  config.node.memory_limit_bytes = dealer_memory_limit_bytes_;
   dealers_[index] = std::make_unique<DealerProcess>(environment_, entry.endpoint.identity, scenario_);
   DealerProcess& process = *dealers_[index];
   process.dealer = std::make_unique<dealer::Dealer>(std::move(config), process.loop, process.workers, process.network,

@@ -35,9 +35,9 @@ class SimulatedLedger final : public ledger::Ledger {
 };
 
 struct ServerProcess : Process {
-  ServerProcess(Environment& environment, const identity::Identity& identity, const Scenario& scenario)
-      : Process(environment, identity),
-        workers(loop, environment.generator, scenario.worker_thread_count, scenario.max_task_duration),
+  ServerProcess(Environment& environment, const config::NodeConfig& config, const Scenario& scenario)
+      : Process(environment, config.identity),
+        workers(loop, environment.generator, config.worker_thread_count, scenario.max_task_duration),
         ledger_executor(loop, environment.generator, 1, scenario.max_sync_duration),
         model_executor(loop, environment.generator, 1, scenario.max_sync_duration) {}
   ~ServerProcess() { network.stop_sending(); }
@@ -90,6 +90,8 @@ class Cluster {
   void kill_server(size_t index, DiskLoss disk_loss);
   void start_dealer(size_t index);
   void kill_dealer(size_t index) { dealers_[index].reset(); }
+  // Applies from each dealer's next start.
+  void set_dealer_memory_limit(size_t byte_count) { dealer_memory_limit_bytes_ = byte_count; }
 
  private:
   Environment& environment_;
@@ -98,6 +100,7 @@ class Cluster {
   config::ClusterConfig config_;
   std::vector<ServerNode> servers_;
   std::vector<std::unique_ptr<DealerProcess>> dealers_;
+  size_t dealer_memory_limit_bytes_ = config::DealerConfig().node.memory_limit_bytes;
 };
 
 }  // namespace twinfer::simulation

@@ -23,10 +23,15 @@ Hospital::Hospital(Environment& environment, const std::string& name, const Vend
                                       {.get_day = [] { return 0U; }})) {}
 
 void Hospital::submit_scan(Duration deadline, std::optional<admission::Priority> priority) {
+  submit_model_scan(vendor_.get_latest_version().get_description().manifest.name, deadline, priority);
+}
+
+void Hospital::submit_model_scan(const std::string& model_name, Duration deadline,
+                                 std::optional<admission::Priority> priority) {
   RequestRecord& record = history_.emplace_back(RequestRecord{.submission_time = environment_.loop.get_time()});
   ++open_request_count_;
-  process_.loop.post([this, &record, deadline, priority] {
-    client_->resolve_model(vendor_.get_latest_version().get_description().manifest.name, std::nullopt,
+  process_.loop.post([this, &record, model_name, deadline, priority] {
+    client_->resolve_model(model_name, std::nullopt,
                            [this, &record, deadline, priority](const client::VersionResult& resolved) {
                              submit_request(record, resolved, deadline, priority);
                            });

@@ -26,6 +26,7 @@ class Hospital {
   // Submits a scan for the active version. Every fourth scan is the same, so that a reused mask repeats on the wire.
   // Without a `priority`, it draws one.
   void submit_scan(Duration deadline, std::optional<admission::Priority> priority = {});
+  void submit_model_scan(const std::string& model_name, Duration deadline, std::optional<admission::Priority> priority);
   // Returns whether a scan that was submitted since `start_time` has a result of the latest version. If not, submits
   // one unless one is open.
   bool probe_service(TimePoint start_time);

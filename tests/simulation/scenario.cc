@@ -50,6 +50,26 @@ Fault generate_fault(Generator& generator, const Scenario& scenario) {
   return fault;
 }
 
+Contention generate_contention(Generator& generator, const Scenario& scenario) {
+  Contention contention;
+  for (size_t party_index = 0; party_index < 2; ++party_index) {
+    contention.memory_limit_bytes[party_index] =
+        scenario.server.node.memory_limit_bytes / 4 * generator.draw_element<size_t>({4, 4, 5});
+    contention.session_timeouts[party_index] = generator.draw_element<Duration>({2s, 5s, 15s});
+    contention.worker_thread_counts[party_index] = generator.draw_element<size_t>({1, scenario.worker_thread_count});
+  }
+  contention.active_model_kinds.resize(generator.draw_index(3));
+  for (ModelKind& kind : contention.active_model_kinds) {
+    kind = generator.draw_element({ModelKind::kTiny, scenario.model_kind});
+  }
+  contention.inactive_version_count =
+      scenario.server.node.memory_limit_bytes <= 4 << 20 ? 200 : generator.draw_index(3);
+  if (generator.draw_event(70)) {
+    contention.flood_priority = generator.draw_element({admission::Priority::kLive, admission::Priority::kBackfill});
+  }
+  return contention;
+}
+
 }  // namespace
 
 Scenario generate_scenario(uint64_t seed) {
@@ -75,9 +95,7 @@ Scenario generate_scenario(uint64_t seed) {
   scenario.max_task_duration = generator.draw_element<Duration>({20us, 1ms});
   scenario.max_sync_duration = generator.draw_element<Duration>({1ms, 40ms});
 
-  // Two of the largest random models need more than 2 MiB, and so do two residual ones with plans for a pair.
-  if (scenario.model_kind == ModelKind::kRandom ||
-      (scenario.model_kind != ModelKind::kTiny && scenario.dealer_count == 0)) {
+  if (scenario.model_kind == ModelKind::kRandom) {  // Two of the largest ones need more than 2 MiB.
     scenario.server.node.memory_limit_bytes *= 2;
   }
   // A deep model takes seconds on the slow links. One scan at a time, the backlog alone would outlast 10 s.
@@ -98,6 +116,9 @@ Scenario generate_scenario(uint64_t seed) {
   scenario.faults.resize(generator.draw_element<size_t>({0, 1, 1, 1, 2, 2, 3, 3, 4, 6}));
   for (Fault& fault : scenario.faults) {
     fault = generate_fault(generator, scenario);
+  }
+  if (generator.draw_event(5)) {
+    scenario.contention = generate_contention(generator, scenario);
   }
   return scenario;
 }
@@ -120,6 +141,15 @@ std::string describe_scenario(const Scenario& scenario) {
                         to_seconds(fault.start_time), fault.step_count, kFaultNames[static_cast<size_t>(fault.kind)],
                         to_seconds(fault.duration), fault.server_index, fault.other_index,
                         kDiskLossNames[static_cast<size_t>(fault.disk_loss)]);
+  }
+  if (const auto& contention = scenario.contention) {
+    text += fmt::format(
+        "\n  then: limits of {} and {} KiB, session timeouts of {} and {} s, {} more active models, up to {} inactive "
+        "versions, {}",
+        contention->memory_limit_bytes[0] >> 10, contention->memory_limit_bytes[1] >> 10,
+        contention->session_timeouts[0] / 1s, contention->session_timeouts[1] / 1s,
+        contention->active_model_kinds.size(), contention->inactive_version_count,
+        contention->flood_priority ? "a flood" : "no flood");
   }
   return text;
 }

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "admission/offers.h"
 #include "config/node_config.h"
 #include "transport/testing/simulated_network.h"
 
@@ -59,6 +60,18 @@ enum class ModelKind {
   kScaledResNet,  // ResNet-18's layers and flights, with about 1/64 of its activations and weights.
 };
 
+// A phase after the recovery, in which several models compete for the pairs.
+struct Contention {
+  // By party. The servers restart with them.
+  std::array<size_t, 2> memory_limit_bytes{};
+  std::array<Duration, 2> session_timeouts{std::chrono::seconds(5), std::chrono::seconds(5)};
+  std::array<size_t, 2> worker_thread_counts{2, 2};
+  std::vector<ModelKind> active_model_kinds;  // Beside the scenario's model.
+  // Publications without an activation. The first refusal ends them, so many fill the memory.
+  size_t inactive_version_count = 0;
+  std::optional<admission::Priority> flood_priority;  // Of the scenario's model.
+};
+
 struct Scenario {
   uint64_t seed = 0;
   size_t pair_count = 1;
@@ -84,6 +97,7 @@ struct Scenario {
   std::optional<Duration> publish_time;
   bool retires_first_version = false;
   std::vector<Fault> faults;
+  std::optional<Contention> contention;
 };
 
 // Odd seeds have no dealers.

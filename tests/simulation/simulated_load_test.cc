@@ -40,6 +40,7 @@ TEST_P(SimulatedLoadTest, ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat) {
     const Summary summary = summarize_requests(begin_time, begin_time + 45s);
     EXPECT_GE(summary.timely_scans_per_s, 0.9 * capacity);
     EXPECT_LE(get_quantile(summary.refused_s, 1), 10.2);  // The deadline, and the last attempt's refusal.
+    EXPECT_THAT(summary.refused_s, ::testing::Each(::testing::Ge(9.9)));  // A leader's retry delay is 0.1 s.
   }
   const Summary quietest = summarize_requests(75s, 120s, {30, kHospitalCount});
   EXPECT_GE(quietest.succeeded_s.size(), 2 * quietest.get_miss_count());
@@ -161,8 +162,7 @@ TEST_P(SimulatedLoadTest, FastLinkIsUsedFromAColdStart) {
   scenario_.peer_link.bandwidth_mbit_s *= 10;
   scenario_.worker_thread_count = 32;
   // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
-  // The model's bundles are about 1/40 of ResNet-18's, so this limit holds fewer of them than the default does.
-  scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : 48;
+  scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : 64;
   start_simulation();
   schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
   run_until_time(20s);
@@ -181,7 +181,15 @@ TEST_P(SimulatedLoadTest, CutBetweenRegionsOnlyDelaysRequestsWithALongerDeadline
   EXPECT_LE(get_quantile(summarize_requests(40s, 50s).succeeded_s, 0.99), 3);
 }
 
-// The spare capacity cannot serve this backlog within 30 s.
+TEST_P(SimulatedLoadTest, BacklogAboveTheSpareCapacityDelaysNewRequestsInsteadOfExpiring) {
+  start_simulation();
+  schedule_load(0.9 * get_capacity_scans_per_s(), 0s, 60s, {}, 30s);
+  cut_regions(5s, 20s);
+  run_until_time(90s);
+  EXPECT_EQ(summarize_requests(0s, 60s).get_miss_count(), 0);
+}
+
+// The same backlog is far from its deadline.
 TEST_P(SimulatedLoadTest, BacklogAboveTheSpareCapacityWaitsBehindNewRequests) {
   start_simulation();
   schedule_load(0.9 * get_capacity_scans_per_s(), 0s, 60s, {}, 150s);
@@ -197,7 +205,7 @@ TEST_P(SimulatedLoadTest, RestartedPairStartsExpiringBacklogOneWeightMaskAtATime
   simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s});
   run_until_time(1s);
   for (size_t index = 0; index < 16; ++index) {
-    submit_scan(index, 21s);  // The last second opens the weight masks that are reserved for live scans.
+    submit_scan(index, 20s);
   }
   run_until_time(20100ms);
   const server::Server& leader = *simulation_->get_cluster().get_servers()[0].process->server;

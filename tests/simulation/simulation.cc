@@ -46,6 +46,9 @@ void Simulation::schedule_request(Duration delay, size_t hospital_index) {
 }
 
 void Simulation::run_load() {
+  if (!vendor_.has_version()) {
+    return;
+  }
   Generator& generator = environment_.generator;
   const TimePoint start_time = environment_.loop.get_time();
   for (size_t index = 0; index < scenario_.request_count; ++index) {
@@ -149,18 +152,32 @@ void Simulation::check_quiescence() {
   require_condition(promise::kRecovery, "the rollout has not finished", [this] { return vendor_.is_idle(); });
 }
 
+size_t Simulation::check_peak_memory() {
+  size_t peak_bytes = 0;
+  for (const ServerNode& node : cluster_.get_servers()) {
+    peak_bytes = std::max(peak_bytes, node.get_peak_memory_bytes());
+    if (node.get_peak_memory_bytes() > node.config.node.memory_limit_bytes) {
+      environment_.checker.report_violation(
+          promise::kBoundedMemory, fmt::format("a server allocated {} bytes, and its limit is {}",
+                                               node.get_peak_memory_bytes(), node.config.node.memory_limit_bytes));
+    }
+  }
+  return peak_bytes;
+}
+
 Outcome Simulation::finish_run() {
   Outcome outcome;
-  outcome.recovery_time = check_recovery();
-  check_quiescence();
-  for (const ServerNode& node : cluster_.get_servers()) {
-    outcome.peak_memory_bytes = std::max(outcome.peak_memory_bytes, node.get_peak_memory_bytes());
+  if (vendor_.has_version()) {
+    outcome.recovery_time = check_recovery();
+    check_quiescence();
   }
-  if (outcome.peak_memory_bytes > scenario_.server.node.memory_limit_bytes) {
-    environment_.checker.report_violation(
-        promise::kBoundedMemory, fmt::format("a server allocated {} bytes, and its limit is {}",
-                                             outcome.peak_memory_bytes, scenario_.server.node.memory_limit_bytes));
+  if (vendor_.has_oversized_version()) {
+    check_oversized_version();
   }
+  if (scenario_.contention && vendor_.has_version()) {
+    check_contention(*scenario_.contention);
+  }
+  outcome.peak_memory_bytes = check_peak_memory();
   for (const Hospital& hospital : hospitals_) {
     outcome.request_count += hospital.get_history().size();
     outcome.succeeded_count +=

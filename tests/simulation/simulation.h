@@ -30,6 +30,8 @@ class Simulation {
   // Checks that the service recovers, and then that everything is answered and the ledgers agree.
   Outcome finish_run();
 
+  // Publishes a further model. Returns false if the servers refuse it for lack of memory.
+  bool publish_model(const std::string& name, ModelKind kind, bool must_activate);
   // Starts `fault` now, and schedules its end.
   void start_fault(const Fault& fault);
   // Runs until `condition` holds, a promise is violated or `timeout` has passed. Returns the condition.
@@ -50,7 +52,15 @@ class Simulation {
   void set_server_running(size_t index, bool is_running, DiskLoss disk_loss);
   void drain_server(size_t index);
   Duration check_recovery();
+  bool wait_for_publication(const std::function<void(Callback<void(bool)>)>& start_publication);
+  void check_oversized_version();
+  void restart_servers(const Contention& contention);
+  // Each pair must return a result of each model.
+  void check_progress(const std::vector<std::string>& model_names);
+  void check_contention(const Contention& contention);
   void check_quiescence();
+  // Returns the highest peak of any server.
+  size_t check_peak_memory();
 
   Scenario scenario_;
   size_t active_fault_count_ = 0;

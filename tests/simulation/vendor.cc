@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <regex>
+
 #include "model/testing/test_models.h"
 #include "server/model_admission.h"
 #include "server/testing/pair_harness.h"
@@ -10,7 +12,6 @@ namespace twinfer::simulation {
 namespace {
 
 constexpr Duration kRetryDelay = std::chrono::milliseconds(700);
-constexpr size_t kMaxModelDrawCount = 3;
 
 model::CompiledModel build_model(ModelKind kind, uint64_t seed) {
   if (kind == ModelKind::kScaledResNet) {
@@ -40,7 +41,11 @@ bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
   const pipeline::Options options = server::get_pipeline_options(server_config_);
   model_store::ServedModels models;
   const std::array<model::ModelShare, 2> shares = *model::share_model(model, Seed{});
-  for (const model::ModelShare* share : {&versions_.front().shares.front(), &shares.front()}) {
+  std::vector stored_shares{&shares.front()};
+  if (has_version()) {
+    stored_shares.insert(stored_shares.begin(), &versions_.front().shares.front());
+  }
+  for (const model::ModelShare* share : stored_shares) {
     models.push_back(*model_store::create_served_model(*model::parse_share(model::serialize_share(*share)),
                                                        server::get_mode(server_config_.node.cluster),
                                                        {options, SIZE_MAX, server_config_.node.cluster.link}));
@@ -50,26 +55,63 @@ bool Vendor::exceeds_memory_limit(const model::CompiledModel& model) const {
               .is_ok();
 }
 
+const Version& Vendor::add_version(std::list<Version>& versions, const model::CompiledModel& compiled) {
+  versions.push_back({*model::share_model(compiled, process_.random.generate_seed()),
+                      *model::Evaluator::create(compiled.manifest.program, compiled.parameters)});
+  environment_.checker.add_public_description(versions.back().get_description().description);
+  return versions.back();
+}
+
 void Vendor::release_version(bool retires_first_version) {
-  const auto draw_model = [this] { return build_model(scenario_.model_kind, environment_.generator.draw_seed()); };
-  model::CompiledModel compiled = draw_model();
-  // The last draw is published in any case, so servers that refuse many models still violate a promise.
-  if (scenario_.model_kind == ModelKind::kRandom && !versions_.empty()) {
-    for (size_t draw_count = 1; draw_count < kMaxModelDrawCount && exceeds_memory_limit(compiled); ++draw_count) {
-      compiled = draw_model();
-    }
+  const model::CompiledModel compiled = build_model(scenario_.model_kind, environment_.generator.draw_seed());
+  if (exceeds_memory_limit(compiled)) {
+    oversized_version_ = &add_version(other_versions_, compiled);
+    return;
   }
-  versions_.push_back({*model::share_model(compiled, process_.random.generate_seed()),
-                       *model::Evaluator::create(compiled.manifest.program, compiled.parameters)});
-  environment_.checker.add_public_description(versions_.back().get_description().description);
+  add_version(versions_, compiled);
   retires_first_version_ = retires_first_version;
   repeat_rollout();
 }
 
+void Vendor::publish_once(const Version& version, Callback<void(bool)> on_done) {
+  publisher_.publish_version(version.shares, [this, on_done = std::move(on_done)](
+                                                 const Result<client::ServerReport>& report) mutable {
+    if (!report.is_ok() &&
+        !std::regex_search(report.get_error().message, std::regex("memory_limit_mib|the server holds at most"))) {
+      environment_.checker.report_violation(promise::kRecovery, "a publication failed: " + report.get_error().message);
+    }
+    on_done(report.is_ok());
+  });
+}
+
+void Vendor::publish_oversized_version(Callback<void(bool)> on_done) {
+  publish_once(*oversized_version_, std::move(on_done));
+}
+
+void Vendor::publish_other_model(const std::string& name, ModelKind kind, bool must_activate,
+                                 Callback<void(bool)> on_done) {
+  model::CompiledModel compiled = build_model(kind, environment_.generator.draw_seed());
+  compiled.manifest.name = name;
+  const Version& version = add_version(other_versions_, compiled);
+  publish_once(version, [this, &version, must_activate, on_done = std::move(on_done)](bool is_stored) mutable {
+    if (is_stored && must_activate) {
+      change_version(model::RecordKind::kActivation, version,
+                     [on_done = std::move(on_done)]() mutable { on_done(true); });
+    } else {
+      on_done(is_stored);
+    }
+  });
+}
+
 const Version* Vendor::find_version(ModelVersionId version_id) const {
-  const auto version =
-      std::ranges::find(versions_, version_id, [](const Version& entry) { return entry.get_description().id; });
-  return version == versions_.end() ? nullptr : &*version;
+  for (const std::list<Version>* versions : {&versions_, &other_versions_}) {
+    for (const Version& version : *versions) {
+      if (version.get_description().id == version_id) {
+        return &version;
+      }
+    }
+  }
+  return nullptr;
 }
 
 void Vendor::repeat_rollout() {

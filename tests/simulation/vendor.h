@@ -20,10 +20,17 @@ class Vendor {
  public:
   Vendor(Environment& environment, const Scenario& scenario, const config::ServerConfig& server_config);
 
-  // Creates the next version, with other weights, and rolls it out.
+  // Creates the next version, with other weights, and rolls it out. One that does not fit the servers' memory limit is
+  // left to publish_oversized_version().
   void release_version(bool retires_first_version);
   // Publishes and activates the latest version again.
   void repeat_rollout();
+  // These two make one attempt. Any failure but a refusal for lack of memory is a violation.
+  void publish_oversized_version(Callback<void(bool is_stored)> on_done);
+  void publish_other_model(const std::string& name, ModelKind kind, bool must_activate,
+                           Callback<void(bool is_stored)> on_done);
+  bool has_oversized_version() const { return oversized_version_ != nullptr; }
+  bool has_version() const { return !versions_.empty(); }
   bool is_idle() const { return !is_running_; }
 
   const Version& get_latest_version() const { return versions_.back(); }
@@ -31,6 +38,8 @@ class Vendor {
 
  private:
   bool exceeds_memory_limit(const model::CompiledModel& model) const;
+  const Version& add_version(std::list<Version>& versions, const model::CompiledModel& compiled);
+  void publish_once(const Version& version, Callback<void(bool is_stored)> on_done);
   void publish_version();
   void change_version(model::RecordKind kind, const Version& version, Task on_confirmed);
   void handle_report(const Result<client::ServerReport>& report, Task on_confirmed);
@@ -45,6 +54,8 @@ class Vendor {
   Process process_;
   client::Publisher publisher_;
   std::list<Version> versions_;
+  std::list<Version> other_versions_;
+  const Version* oversized_version_ = nullptr;
   bool retires_first_version_ = false;
   bool is_running_ = false;
   bool must_repeat_ = false;

@@ -28,6 +28,7 @@ inline constexpr std::string_view kFailClosed = "fail closed";
 inline constexpr std::string_view kPrivate = "private";
 inline constexpr std::string_view kBoundedMemory = "bounded memory";
 inline constexpr std::string_view kRecovery = "recovery";
+inline constexpr std::string_view kProgress = "progress";
 inline constexpr std::string_view kIsolation = "isolation";
 }  // namespace promise
 

@@ -280,7 +280,8 @@ class FleetModel {
       Gateway& gateway = gateways_[draw_fraction() * rate < scenario_.scans_per_s ? zipf_(generator_) : kHospitalCount];
       for (size_t scan_count = 1 + generator_() % 3; scan_count > 0; --scan_count) {
         gateway.requests[next_key_] = {.submission_time = now_, .version_index = get_active_version()};
-        gateway.router.add_request(next_key_++, get_version_id(get_active_version()), Priority::kLive, now_);
+        gateway.router.add_request(next_key_++, get_version_id(get_active_version()), Priority::kLive, now_,
+                                   now_ + from_seconds(scenario_.deadline_s));
         open_count_ += gateway.index < kHospitalCount ? 1 : 0;
       }
     }

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "server/wire_format.h"
+#include "supply/two_party_source/pad_job.h"
 
 namespace twinfer::server {
 namespace {
@@ -16,6 +17,17 @@ constexpr Duration kIdleTimeout = 10min;
 constexpr Duration kActivationTimeout = 1min;
 constexpr Duration kLoadRetryDelay = 200ms;
 constexpr Duration kPrefillDelayAfterEviction = 1min;
+// From the time at which the version can start a scan. It exceeds a client's longest backoff.
+constexpr Duration kClaimDuration = 3 * admission::kProbeInterval;
+
+PartyBytes get_source_bytes(const SessionContext& session) {
+  const size_t task_bytes =
+      session.server.has_dealers() ? 0 : supply::get_pad_task_bytes(*session.generation_parameters.ot);
+  const auto get_bytes = [&](size_t worker_count) {
+    return session.source.get_memory_bytes() + (worker_count - session.get_common_worker_count()) * task_bytes;
+  };
+  return {get_bytes(session.server.workers.get_thread_count()), get_bytes(session.partner_worker_count)};
+}
 
 }  // namespace
 
@@ -24,20 +36,44 @@ BundleInventory::BundleInventory(const SessionContext& session, MemoryBudget& me
     : session_(session),
       memory_(memory),
       on_unloaded_(std::move(on_unloaded)),
-      source_reservation_(memory.reserve_on_both(session.source.get_memory_bytes())),
+      source_reservation_(memory.reserve_bytes(get_source_bytes(session))),
       selector_(session.server.loop, session.server.config.bundle_timeout) {}
 
-void BundleInventory::record_demand(ModelVersionId version_id, bool is_unmet) {
+void BundleInventory::record_demand(ModelVersionId version_id, const admission::AttemptClass& attempt, bool is_unmet) {
   if (const auto version = versions_.find(version_id); version != versions_.end()) {
     version->second.demand_scans_per_s += 1 / to_seconds(admission::kDemandDecayTime);
     version->second.demand_time = session_.server.loop.get_time();
+    if (!attempt.is_bulk) {
+      version->second.live_demand_end_time = *version->second.demand_time + admission::kDemandDecayTime;
+    }
     if (is_unmet) {  // A client that still waits sends a probe within this time.
       version->second.unmet_demand_end_time = *version->second.demand_time + 2 * admission::kProbeInterval;
     }
   }
 }
 
-void BundleInventory::record_consumption() { consumed_bundles_per_s_ += 1 / to_seconds(admission::kDemandDecayTime); }
+void BundleInventory::record_waiting_requests(const admission::Demands& demands) {
+  for (const auto& [version_id, demand] : demands) {
+    if (const auto entry = versions_.find(version_id); entry != versions_.end()) {
+      Version& version = entry->second;
+      (demand.priority == admission::Priority::kBackfill ? version.backfill_end_time : version.live_demand_end_time) =
+          session_.server.loop.get_time() + admission::kDemandDecayTime;
+    }
+  }
+}
+
+void BundleInventory::record_consumption(ModelVersionId version_id) {
+  consumed_bundles_per_s_ += 1 / to_seconds(admission::kDemandDecayTime);
+  if (has_claim(version_id)) {
+    schedule_claim_end();
+  }
+}
+
+void BundleInventory::handle_heartbeat(const wire::PeerHeartbeat& heartbeat) {
+  if (heartbeat.has_model_memory()) {
+    follower_models_ = heartbeat.model_memory();
+  }
+}
 
 bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   update_demand();
@@ -68,30 +104,41 @@ Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& runn
   update_demand();
   update_loaded_versions();
   update_plans(running_bundle_bytes);
+  update_claim();
   reclaim_memory();
+  free_required_memory();
   return order_bundles();
 }
 
 void BundleInventory::update_demand() {
   const model_store::ModelCatalog& catalog = session_.server.catalog;
   const TimePoint now = session_.server.loop.get_time();
-  fixed_bytes_ = session_.source.get_memory_bytes();
   for (const auto& [version_id, served] : catalog.get_versions()) {
-    fixed_bytes_ += served->byte_count;
     const auto [entry, is_new] = versions_.try_emplace(version_id);
     if (is_new) {
-      entry->second.model_reservation = memory_.reserve_on_both(served->byte_count);
+      entry->second.model_reservation = memory_.reserve_bytes({served->byte_count, 0});
       // A version that is published during the session is prefilled ahead of its activation.
       entry->second.demand_time = update_time_ ? std::optional(now) : std::nullopt;
     }
   }
-  const double decay =
-      std::exp(-to_seconds(now - update_time_.value_or(now)) / to_seconds(admission::kDemandDecayTime));
+  update_fixed_bytes();
+  const double elapsed_s = to_seconds(now - update_time_.value_or(now));
+  const double decay = std::exp(-elapsed_s / to_seconds(admission::kDemandDecayTime));
+  const auto get_order_time = [](const auto& entry) {
+    return entry.second.pool == nullptr ? TimePoint::max() : entry.second.pool->get_oldest_order_time();
+  };
+  if (const auto oldest = std::ranges::min_element(versions_, {}, get_order_time);
+      oldest != versions_.end() && get_order_time(*oldest) != TimePoint::max()) {
+    oldest->second.supply_time_s += elapsed_s;
+  }
   update_time_ = now;
   consumed_bundles_per_s_ *= decay;
   for (auto& [version_id, version] : versions_) {
     const auto served = catalog.find_version(version_id);
     version.demand_scans_per_s *= decay;
+    version.supply_time_s *= decay;
+    version.has_live_demand = now < version.live_demand_end_time;
+    version.has_only_backfill = now < version.backfill_end_time && !version.has_live_demand;
     version.has_unmet_demand = served != nullptr && now < version.unmet_demand_end_time;
     const bool is_requested = version.demand_time && now - *version.demand_time < kIdleTimeout;
     if (served == nullptr || catalog.is_active(*served)) {
@@ -102,6 +149,28 @@ void BundleInventory::update_demand() {
     }
     version.is_in_use = served != nullptr && (version.state == VersionState::kActive || is_requested);
   }
+}
+
+// The servers may store different versions, for example after a publication that only one of them has refused.
+void BundleInventory::update_fixed_bytes() {
+  size_t stored_bytes = 0;
+  size_t deleted_bytes = 0;
+  for (const auto& [version_id, version] : versions_) {
+    (session_.server.catalog.get_versions().contains(version_id) ? stored_bytes : deleted_bytes) +=
+        version.model_reservation.get_total_bytes();
+  }
+  const size_t follower_stored_bytes = follower_models_ ? follower_models_->stored_bytes() : stored_bytes;
+  const size_t follower_deleted_bytes = follower_models_ ? follower_models_->deleted_bytes() : deleted_bytes;
+  follower_model_reservation_ = memory_.reserve_bytes({0, follower_stored_bytes + follower_deleted_bytes});
+  const PartyBytes source_bytes = get_source_bytes(session_);
+  fixed_bytes_ = {source_bytes[0] + stored_bytes, source_bytes[1] + follower_stored_bytes};
+}
+
+Party BundleInventory::get_fullest_party() const {
+  return std::ranges::min({Party::kLeader, Party::kFollower}, {}, [this](Party party) {
+    return static_cast<double>(memory_.get_limit_bytes(party)) -
+           static_cast<double>(fixed_bytes_[get_party_index(party)]);
+  });
 }
 
 void BundleInventory::update_loaded_versions() {
@@ -169,6 +238,9 @@ Status BundleInventory::handle_version_outcome(const wire::PeerOutcome& outcome)
 }
 
 void BundleInventory::unload_version(ModelVersionId version_id, Version& version) {
+  if (has_claim(version_id)) {
+    claim_.reset();
+  }
   version.pool->close_pool();
   version.pool.reset();
   on_unloaded_(version_id);
@@ -198,7 +270,9 @@ void BundleInventory::update_plans(const std::map<ModelVersionId, size_t>& runni
                                                 std::max(static_cast<double>(pool.get_bundle_bytes()), 1.0)});
   }
   // The slots take at most half of the memory that the models leave; running scans get the rest.
-  const size_t max_bytes = (memory_.get_limit_bytes() - std::min(memory_.get_limit_bytes(), fixed_bytes_)) / 2;
+  const Party party = get_fullest_party();
+  const size_t limit_bytes = memory_.get_limit_bytes(party);
+  const size_t max_bytes = (limit_bytes - std::min(limit_bytes, fixed_bytes_[get_party_index(party)])) / 2;
   const std::vector<admission::OrderPlan> plans =
       admission::plan_orders(supplies, {config.pool_bundle_count, max_bytes, consumed_bundles_per_s_});
   auto plan = plans.begin();
@@ -234,13 +308,105 @@ std::pair<const ModelVersionId, BundleInventory::Version>* BundleInventory::find
   std::pair<const ModelVersionId, Version>* oldest = nullptr;
   for (auto& entry : versions_) {
     const Version& version = entry.second;
-    if (version.pool != nullptr && !version.has_unmet_demand && version.pool->is_idle() &&
-        (!must_be_standby || version.state == VersionState::kStandby) &&
+    if (version.pool != nullptr && !version.has_unmet_demand && version.pool->is_idle() && !has_claim(entry.first) &&
+        (version.state == VersionState::kStandby || (!must_be_standby && !version.has_live_demand)) &&
         (oldest == nullptr || version.demand_time < oldest->second.demand_time)) {
       oldest = &entry;
     }
   }
   return oldest;
+}
+
+// The versions that lack memory claim it in rotation. Backfill takes none from live scans.
+void BundleInventory::update_claim() {
+  const TimePoint now = session_.server.loop.get_time();
+  const auto is_servable = [this](const auto& entry) {
+    return entry.second.pool != nullptr && check_version(entry.first).is_ok() && !entry.second.pool->find_refusal();
+  };
+  if (claim_) {
+    const auto& entry = *versions_.find(claim_->version_id);
+    const bool is_abandoned = claim_->end_time == TimePoint::max() && !entry.second.has_unmet_demand;
+    if (now >= claim_->end_time || is_abandoned || !is_servable(entry)) {
+      claim_.reset();
+    } else {
+      if (entry.second.pool->get_opened_count() > 0 && memory_.get_free_bytes() >= get_claimed_bytes()) {
+        schedule_claim_end();
+      }
+      return;
+    }
+  }
+  const auto has_live_scans = [&](const auto& entry) { return entry.second.has_live_demand && is_servable(entry); };
+  std::pair<const ModelVersionId, Version>* claimant = nullptr;
+  for (auto& entry : versions_) {
+    const Version& version = entry.second;
+    if (version.has_unmet_demand && is_servable(entry) &&
+        memory_.get_free_bytes() < version.pool->get_required_bytes() &&
+        !(version.has_only_backfill && std::ranges::any_of(versions_, has_live_scans)) &&
+        (claimant == nullptr || version.claim_time < claimant->second.claim_time)) {
+      claimant = &entry;
+    }
+  }
+  if (claimant != nullptr) {
+    claimant->second.claim_time = now;
+    claim_ = MemoryClaim{.version_id = claimant->first};
+  }
+}
+
+void BundleInventory::schedule_claim_end() {
+  if (claim_) {
+    claim_->end_time = std::min(claim_->end_time, session_.server.loop.get_time() + kClaimDuration);
+  }
+}
+
+bool BundleInventory::free_memory_for(VersionPool& claimant) {
+  std::vector<std::pair<const ModelVersionId, Version>*> holders;
+  for (auto& entry : versions_) {
+    if (entry.second.pool != nullptr && entry.second.pool->has_weight_mask() && !has_claim(entry.first)) {
+      holders.push_back(&entry);
+    }
+  }
+  std::ranges::stable_sort(holders, std::greater(),
+                           [](const auto* entry) { return entry->second.pool->get_slot_count(); });
+  if (std::ranges::any_of(holders, [](const auto* entry) { return entry->second.pool->drop_newest_slot(); })) {
+    return true;
+  }
+  // An order or a weight mask that cannot be aborted will free its memory soon.
+  if (!claimant.is_idle() ||
+      !std::ranges::all_of(holders, [](const auto* entry) { return entry->second.pool->is_idle(); })) {
+    return false;
+  }
+  if (holders.empty()) {  // Only its own weight masks are left.
+    claimant.close_pool();
+    return false;
+  }
+  auto* const oldest = std::ranges::min(holders, {}, [](const auto* entry) { return entry->second.demand_time; });
+  evict_version(oldest->first, oldest->second);
+  return true;
+}
+
+// A publication takes its memory from what the pools have left for a scan. Running scans free theirs without help.
+void BundleInventory::free_required_memory() {
+  if (session_.batch_runner.get_scan_count() > 0) {
+    return;
+  }
+  for (auto& [version_id, version] : versions_) {
+    VersionPool* pool = version.pool.get();
+    while (pool != nullptr && pool->get_ready_count() > 1 && memory_.get_free_bytes() < pool->get_required_bytes()) {
+      pool->drop_newest_slot();
+    }
+  }
+  while (claim_ && memory_.get_free_bytes() < get_claimed_bytes() && free_memory_for(*find_pool(claim_->version_id))) {
+  }
+}
+
+size_t BundleInventory::get_available_bytes(ModelVersionId version_id) const {
+  const size_t free_bytes = memory_.get_free_bytes();
+  return has_claim(version_id) ? free_bytes : free_bytes - std::min(free_bytes, get_claimed_bytes());
+}
+
+void BundleInventory::evict_version(ModelVersionId version_id, Version& version) {
+  unload_version(version_id, version);
+  version.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
 }
 
 // Surplus bundles go first. A whole version goes for waiting clients if nothing runs that would free memory, and a
@@ -252,7 +418,7 @@ void BundleInventory::reclaim_memory() {
   bool is_needed_for_first_bundle = false;
   for (const auto& [version_id, version] : versions_) {
     is_needed_for_scans |= version.pool != nullptr && version.has_unmet_demand &&
-                           memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes();
+                           memory_.get_free_bytes() < version.pool->get_next_scan_bytes();
     is_needed_for_activation |= version.state == VersionState::kActivating && lacks_prefill_memory(version) &&
                                 version.pool->get_slot_count() < version.plan.target_slot_count;
     // Clients send no probe while another pair serves an active version. Once evicted, it waits for one.
@@ -276,8 +442,7 @@ void BundleInventory::reclaim_memory() {
   auto* const evicted = may_evict_any || is_needed_for_prefill ? find_evictable_version(!may_evict_any) : nullptr;
   is_activation_blocked_ = is_needed_for_activation && evicted == nullptr;
   if (evicted != nullptr) {
-    unload_version(evicted->first, evicted->second);
-    evicted->second.next_prefill_time = session_.server.loop.get_time() + kPrefillDelayAfterEviction;
+    evict_version(evicted->first, evicted->second);
   }
 }
 
@@ -295,6 +460,15 @@ bool BundleInventory::must_defer_start(const Version& version) const {
 }
 
 Status BundleInventory::order_bundles() {
+  if (VersionPool* claimant = claim_ ? find_pool(claim_->version_id) : nullptr;
+      claimant != nullptr && claimant->get_slot_count() == 0) {
+    TWINFER_RETURN_IF_ERROR(claimant->prepare_weight_masks(1));
+    if (const Result<bool> is_ordered = claimant->order_bundle(); !is_ordered.is_ok()) {
+      return is_ordered.get_error();
+    }
+  }
+  // No further weight mask or bundle takes the claimed memory.
+  const MemoryBudget::Reservation claimed_memory = memory_.reserve_on_both(get_claimed_bytes());
   std::vector<Version*> candidates;
   for (auto& [version_id, version] : versions_) {
     if (version.pool != nullptr) {
@@ -310,18 +484,21 @@ Status BundleInventory::order_bundles() {
       TWINFER_RETURN_IF_ERROR(version->pool->prepare_weight_masks(version->plan.target_slot_count));
     }
   }
-  const auto get_fill_ratio = [](const Version* version) {
-    return static_cast<double>(version->pool->get_slot_count()) /
-           static_cast<double>(version->plan.target_slot_count + (version->has_unmet_demand ? 1 : 0));
+  // Bundles differ in cost, so the versions share the supply's time, and not its orders. Backfill gets what is left.
+  const auto get_rank = [](const Version* version) {
+    const double fill_ratio =
+        static_cast<double>(version->pool->get_slot_count()) /
+        static_cast<double>(version->plan.target_slot_count + (version->has_unmet_demand ? 1 : 0));
+    return std::tuple(version->has_only_backfill, version->supply_time_s, fill_ratio);
   };
   while (!candidates.empty()) {
-    const auto emptiest = std::ranges::min_element(candidates, {}, get_fill_ratio);
-    VersionPool& pool = *(*emptiest)->pool;
-    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*emptiest)->plan.orderable_slot_count
+    const auto first = std::ranges::min_element(candidates, {}, get_rank);
+    VersionPool& pool = *(*first)->pool;
+    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*first)->plan.orderable_slot_count
                                                         ? pool.order_bundle()
                                                         : Result<bool>(false));
     if (!is_ordered) {
-      candidates.erase(emptiest);
+      candidates.erase(first);
     }
   }
   return {};
@@ -349,10 +526,13 @@ Status BundleInventory::check_version(ModelVersionId version_id) {
   if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
     return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
   }
-  if (pool != nullptr && fixed_bytes_ + pool->get_model().get_minimum_memory_bytes() > memory_.get_limit_bytes()) {
-    return make_error(
-        ErrorCode::kResourceExhausted, "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
-        (fixed_bytes_ + pool->get_model().get_minimum_memory_bytes()) / 0x1p20, memory_.get_limit_bytes() / 0x1p20);
+  const Party party = get_fullest_party();
+  const size_t needed_bytes =
+      pool == nullptr ? 0 : fixed_bytes_[get_party_index(party)] + pool->get_model().get_minimum_memory_bytes();
+  if (needed_bytes > memory_.get_limit_bytes(party)) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "the models and one scan need {:.1f} MiB; the memory limit leaves {:.1f} MiB",
+                      needed_bytes / 0x1p20, memory_.get_limit_bytes(party) / 0x1p20);
   }
   return {};
 }
@@ -369,8 +549,10 @@ Error BundleInventory::explain_shortage(ModelVersionId version_id) const {
   if (version.pool == nullptr) {
     return make_error(ErrorCode::kResourceExhausted, "the pair is loading model version {}", version_id.to_hex());
   }
-  const bool lacks_memory = memory_.get_free_bytes() < version.pool->get_model().get_minimum_memory_bytes() -
-                                                           version.pool->get_model().get_mask_memory_bytes();
+  if (const std::optional<Error> refusal = version.pool->find_refusal()) {
+    return make_error(ErrorCode::kResourceExhausted, "the dealers refuse the model version: {}", refusal->message);
+  }
+  const bool lacks_memory = get_available_bytes(version_id) < version.pool->get_next_scan_bytes();
   const std::string cause = version.pool->get_ready_count() > version.pool->get_opened_count()
                                 ? "the weight masks of its bundles are not open yet"
                             : lacks_memory ? "memory_limit_mib leaves no memory for a bundle"

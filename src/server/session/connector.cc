@@ -58,6 +58,13 @@ SessionId derive_session_id(const wire::PeerHello& leader_hello, const wire::Pee
   return session_id;
 }
 
+// A partner with protocol version 1 reports no timeout.
+Duration select_lower_timeout(Duration own_timeout, uint64_t partner_timeout_us) {
+  return partner_timeout_us > 0 && std::cmp_less(partner_timeout_us, own_timeout / 1us)
+             ? std::chrono::microseconds(partner_timeout_us)
+             : own_timeout;
+}
+
 }  // namespace
 
 Connector::Connector(ServerContext& server, Callbacks callbacks) : server_(server), callbacks_(std::move(callbacks)) {
@@ -101,6 +108,8 @@ wire::PeerHello Connector::create_hello() {
   *hello.mutable_evaluation() = server_.evaluation;
   hello.set_small_lpn_table(server_.config.small_lpn_table);
   hello.set_process_id(process_id_);
+  hello.set_worker_count(static_cast<uint32_t>(server_.workers.get_thread_count()));
+  hello.set_session_timeout_us(server_.config.session_timeout / 1us);
   return hello;
 }
 
@@ -199,8 +208,11 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
                                                model::view_as_bytes(follower_hello.nonce())}),
        .nonces = {leader_hello.nonce(), follower_hello.nonce()},
        .partner_memory_bytes = message.hello().memory_limit_bytes(),
+       .partner_worker_count = message.hello().worker_count(),
        .small_lpn_table = leader_hello.small_lpn_table() || follower_hello.small_lpn_table(),
        .data_connection_count = std::max(leader_hello.data_connection_count(), follower_hello.data_connection_count()),
+       .min_session_timeout =
+           select_lower_timeout(server_.config.session_timeout, message.hello().session_timeout_us()),
        .control_connection = std::move(connection)});
   return {};
 }

@@ -15,8 +15,11 @@ struct Handshake {
   Seed output_mask_key;               // Another hash of the nonces. Unlike the session id, it never leaves the pair.
   std::array<std::string, 2> nonces;  // By party.
   size_t partner_memory_bytes = 0;
+  size_t partner_worker_count = 0;  // 0 if it is unknown.
   bool small_lpn_table = false;
   size_t data_connection_count = 0;
+  // The lower of the two servers' values.
+  Duration min_session_timeout = Duration::max();
   std::unique_ptr<PeerConnection> control_connection;
 };
 

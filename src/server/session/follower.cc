@@ -98,6 +98,19 @@ void Follower::report_load(wire::LoadReport& report) const {
   }
 }
 
+void Follower::extend_heartbeat(wire::PeerHeartbeat& heartbeat) const {
+  const auto& stored_versions = session_.server.catalog.get_versions();
+  wire::PeerHeartbeat::ModelMemory& memory = *heartbeat.mutable_model_memory();
+  for (const auto& [version_id, served] : stored_versions) {
+    memory.set_stored_bytes(memory.stored_bytes() + served->byte_count);
+  }
+  for (const auto& [version_id, model] : models_) {
+    if (!stored_versions.contains(version_id)) {
+      memory.set_deleted_bytes(memory.deleted_bytes() + model->served->byte_count);
+    }
+  }
+}
+
 Status Follower::load_version(std::string_view id_bytes) {
   TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_bytes(id_bytes));
   wire::PeerMessage message;

@@ -17,6 +17,7 @@ class Follower final : public SessionRole {
   Status update_state(const Status& readiness) override;
   void report_load(wire::LoadReport& report) const override;
   uint32_t count_tokens(const std::string& /*hospital_name*/) const override { return 0; }
+  void extend_heartbeat(wire::PeerHeartbeat& heartbeat) const override;
 
  private:
   struct MaskState {

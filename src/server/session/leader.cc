@@ -127,10 +127,14 @@ admission::PairLoad Leader::get_load(ModelVersionId version_id) const {
     max_scan_count = std::min(max_scan_count, (kSerialBatchCount + 1) * get_max_batch_size());
     load.backlog = load.scan_time = Duration::zero();
   }
-  const size_t fitting_count = memory_.get_free_bytes() / pool->get_model().tiled->scan_memory_bytes;
+  const size_t fitting_count = inventory_.get_available_bytes(version_id) / pool->get_model().tiled->scan_memory_bytes;
   load.set_resources({{{pool->get_usable_count(load.running_count == 0), inventory_.get_target_slot_count(version_id)},
                        {fitting_count, fitting_count + load.running_count},
                        {max_scan_count - load.running_count, max_scan_count}}});
+  // Other versions' scans may keep the pair busy, and this version at its reserve, for any length of time.
+  if (!pool->has_running_scan() && load.slot_count > 0) {
+    load.spare_slot_count = std::max(load.spare_slot_count, 1U);
+  }
   return load;
 }
 
@@ -167,7 +171,8 @@ bool Leader::check_admission(AttemptId attempt_id) {
   admission::PairLoad load = get_load(request.version_id);
   load.token_count = count_tokens(request.hospital_name);
   const Decision decision = admission::decide_admission(load, request.attempt_class);
-  inventory_.record_demand(request.version_id, decision == Decision::kNoBundle || decision == Decision::kNoMemory);
+  inventory_.record_demand(request.version_id, request.attempt_class,
+                           decision == Decision::kNoBundle || decision == Decision::kNoMemory);
   if (const VersionPool* pool = inventory_.find_pool(request.version_id)) {
     tracker_.record_decision(request.hospital_name, request.attempt_class, decision, get_cost(*pool), get_time());
   }
@@ -189,7 +194,7 @@ Status Leader::add_scan(std::unique_ptr<Attempt> attempt, Batch& batch) {
   const AttemptRequest& request = attempt->get_request();
   VersionPool& pool = *inventory_.find_pool(request.version_id);
   TakenBundle bundle = pool.take_bundle();
-  inventory_.record_consumption();
+  inventory_.record_consumption(request.version_id);
   if (!batch.scans.empty() &&
       (batch.weight_mask_id != bundle.weight_mask_id || batch.scans.size() == get_max_batch_size())) {
     TWINFER_RETURN_IF_ERROR(propose_batch(std::exchange(batch, {})));

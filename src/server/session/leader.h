@@ -22,6 +22,10 @@ class Leader final : public SessionRole {
     return tracker_.count_tokens(hospital_name, get_time());
   }
   bool prepare_activation(ModelVersionId version_id) override { return inventory_.prepare_activation(version_id); }
+  void record_waiting_requests(const admission::Demands& demands) override {
+    inventory_.record_waiting_requests(demands);
+  }
+  void handle_heartbeat(const wire::PeerHeartbeat& heartbeat) override { inventory_.handle_heartbeat(heartbeat); }
 
  private:
   struct RunningScan {

@@ -74,7 +74,7 @@ class MemoryBudget {
   size_t get_free_bytes() const { return std::min(get_free_bytes(Party::kLeader), get_free_bytes(Party::kFollower)); }
   // A published model is reserved without a check of the free bytes.
   bool is_exceeded() const { return reserved_[0] > limits_[0] || reserved_[1] > limits_[1]; }
-  size_t get_limit_bytes() const { return std::min(limits_[0], limits_[1]); }
+  size_t get_limit_bytes(Party party) const { return limits_[get_party_index(party)]; }
 
  private:
   PartyBytes limits_;

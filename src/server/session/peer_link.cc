@@ -18,6 +18,7 @@ constexpr size_t kMaxConcurrentDialCount = 32;
 PeerLink::PeerLink(ServerContext& server, Handshake handshake, Callbacks callbacks)
     : server_(server),
       session_id_(handshake.session_id),
+      keep_alive_interval_(handshake.min_session_timeout),
       callbacks_(std::move(callbacks)),
       control_connection_(std::move(handshake.control_connection)),
       control_receive_time_(server.loop.get_time()),
@@ -119,8 +120,7 @@ Status PeerLink::check_connections() {
 
 void PeerLink::update_paths() {
   Metrics& metrics = server_.metrics;
-  const auto [increase, round_trip, pacing_bytes_per_s, parity_bytes] =
-      sender_->update_paths(server_.config.session_timeout);
+  const auto [increase, round_trip, pacing_bytes_per_s, parity_bytes] = sender_->update_paths(keep_alive_interval_);
   const double sent_count = increase.sent_segment_count;
   const double lost_count = increase.retransmitted_segment_count;
   metrics.link_sent_segments.Increment(sent_count);

@@ -60,6 +60,7 @@ class PeerLink final : public pipeline::FrameLink, private PeerConnection::Recei
 
   ServerContext& server_;
   SessionId session_id_;
+  Duration keep_alive_interval_;
   Callbacks callbacks_;
   std::unique_ptr<PeerConnection> control_connection_;
   TimePoint control_receive_time_;

@@ -25,6 +25,8 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       output_mask_key_(handshake.output_mask_key),
       nonces_(handshake.nonces),
       partner_memory_bytes_(handshake.partner_memory_bytes),
+      partner_worker_count_(handshake.partner_worker_count > 0 ? handshake.partner_worker_count
+                                                               : server.workers.get_thread_count()),
       generation_parameters_{
           handshake.small_lpn_table ? &ot::get_ferret_b11_parameters() : server.generation_parameters.ot,
           server.generation_parameters.lattice},
@@ -43,7 +45,8 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
                          record_log_,
                          batch_runner_,
                          [this] { request_update(); },
-                         generation_parameters_};
+                         generation_parameters_,
+                         partner_worker_count_};
   if (server.is_leader()) {
     role_ = std::make_unique<Leader>(std::move(context), partner_memory_bytes_);
   } else {
@@ -95,6 +98,9 @@ Status Session::handle_control_message(const wire::PeerMessage& message) {
   request_update();
   if (message.has_heartbeat()) {
     partner_heartbeat_ = message.heartbeat();
+    const auto& dealer_names = message.heartbeat().failed_dealer_names();
+    server_.dealer_client.set_partner_failures({dealer_names.begin(), dealer_names.end()});
+    role_->handle_heartbeat(message.heartbeat());
     return {};
   }
   if (message.has_catch_up()) {
@@ -265,6 +271,10 @@ void Session::send_heartbeat() {
   }
   heartbeat.set_is_draining(is_draining_);
   heartbeat.set_is_drained(is_drained());
+  for (const std::string& name : server_.dealer_client.list_failed_dealers()) {
+    heartbeat.add_failed_dealer_names(name);
+  }
+  role_->extend_heartbeat(heartbeat);
   std::string serialized = message.SerializeAsString();
   const TimePoint now = server_.loop.get_time();
   if (serialized != sent_heartbeat_ ||

@@ -24,6 +24,7 @@ class Session {
   void submit_attempt(std::unique_ptr<Attempt> attempt);
   wire::LoadReport report_load() const;
   bool prepare_activation(ModelVersionId version_id) { return role_->prepare_activation(version_id); }
+  void record_waiting_requests(const admission::Demands& demands) { role_->record_waiting_requests(demands); }
   uint32_t count_tokens(const std::string& hospital_name) const { return role_->count_tokens(hospital_name); }
   size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
 
@@ -53,6 +54,7 @@ class Session {
   Seed output_mask_key_;
   std::array<std::string, 2> nonces_;
   size_t partner_memory_bytes_;
+  size_t partner_worker_count_;
   supply::GenerationParameters generation_parameters_;
   SeedRecorder seed_recorder_{server_, id_};
   PeerLink link_;

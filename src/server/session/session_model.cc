@@ -8,7 +8,7 @@ void load_session_model(const SessionContext& session, std::shared_ptr<const mod
                         Callback<void(Result<SessionModel>)> on_loaded) {
   const ServerContext& server = session.server;
   auto create_model = [served = std::move(served), options = server.pipeline_options,
-                       parameters = session.generation_parameters, worker_count = server.workers.get_thread_count()] {
+                       parameters = session.generation_parameters, worker_count = session.get_common_worker_count()] {
     return supply::create_supplied_model(served, options, parameters, worker_count);
   };
   run_in_background(server.workers, 0, server.loop, std::move(create_model), std::move(on_loaded));

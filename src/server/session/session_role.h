@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "admission/offers.h"
 #include "client.pb.h"
 #include "pipeline/engine.h"
 #include "server/attempt.h"
@@ -24,6 +25,10 @@ struct SessionContext {
   // Asks for a call of SessionRole::update_state() as soon as the current task has finished.
   std::function<void()> request_update;
   supply::GenerationParameters generation_parameters;
+  size_t partner_worker_count = 1;
+
+  // A model's cost includes the memory of this many workers. Each server's further workers are charged only to it.
+  size_t get_common_worker_count() const { return std::min(server.workers.get_thread_count(), partner_worker_count); }
 };
 
 class SessionRole {
@@ -42,6 +47,11 @@ class SessionRole {
   virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
   // See BundleInventory::prepare_activation().
   virtual bool prepare_activation(ModelVersionId /*version_id*/) { return true; }
+  virtual void record_waiting_requests(const admission::Demands& /*demands*/) {}
+
+  // The fields of a heartbeat that only one role sends.
+  virtual void extend_heartbeat(wire::PeerHeartbeat& /*heartbeat*/) const {}
+  virtual void handle_heartbeat(const wire::PeerHeartbeat& /*heartbeat*/) {}
 };
 
 }  // namespace twinfer::server

@@ -6,6 +6,7 @@ namespace twinfer::server {
 namespace {
 
 constexpr Duration kMaxTimeoutExtension = std::chrono::minutes(1);
+constexpr Duration kRefusedOrderRetryDelay = std::chrono::seconds(5);
 
 }  // namespace
 
@@ -31,6 +32,23 @@ size_t VersionPool::get_opened_count() const {
   return static_cast<size_t>(std::ranges::count_if(slots_, &Slot::is_opened));
 }
 
+TimePoint VersionPool::get_oldest_order_time() const {
+  const auto slot = std::ranges::find_if_not(slots_, &Slot::is_ready);
+  return slot == slots_.end() ? TimePoint::max() : slot->order_time;
+}
+
+std::optional<Error> VersionPool::find_refusal() const {
+  std::optional<Error> error;
+  for (const supply::DealerInfo& dealer : session_.source.get_dealers()) {
+    if (const auto refusal = refusals_.find(dealer.name); refusal != refusals_.end()) {
+      error = refusal->second.error;
+    } else if (dealer.is_available) {
+      return std::nullopt;
+    }
+  }
+  return error;
+}
+
 Result<bool> VersionPool::order_bundle() {
   ServerContext& server = session_.server;
   MaskState* mask = masks_.find_assignable_mask();
@@ -44,7 +62,10 @@ Result<bool> VersionPool::order_bundle() {
   const bool is_role_1_larger = half_bytes[protocol::kRole1] >= half_bytes[protocol::kRole0];
   const Party preferred_party = is_follower_emptier == is_role_1_larger ? Party::kFollower : Party::kLeader;
   const size_t extra_bytes = model_->cost.order_memory_bytes + model_->tiled->scan_memory_bytes;
-  const std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  std::erase_if(dealers, [&](const supply::DealerInfo& entry) {
+    return refusals_.contains(entry.name) && server.loop.get_time() < refusals_.at(entry.name).retry_time;
+  });
   const supply::DealerInfo* dealer = nullptr;
   for (const Party party : {preferred_party, get_partner(preferred_party)}) {
     if (dealer == nullptr && memory_.get_free_bytes(party) >= half_bytes[protocol::kRole1] + extra_bytes &&
@@ -113,6 +134,7 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
     fail_slot(slot, outcome.get_error());
   } else if (slot->is_ready()) {
     slot->order_reservation = {};
+    refusals_.erase(slot->order.dealer_name);
     selector_.record_delivery(slot->order.dealer_name, slot->order_time, slot->due_time);
   }
   session_.request_update();
@@ -136,7 +158,13 @@ void VersionPool::drop_timed_out_slots() {
 void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
   spdlog::warn("bundle order at {} failed: {}", slot->order.dealer_name, error.message);
   session_.server.metrics.failed_bundles.Increment();
-  selector_.record_failure(slot->order.dealer_name, session_.server.loop.get_time() - slot->due_time);
+  const TimePoint now = session_.server.loop.get_time();
+  if (error.code == dealer::kOrderRefusalCode) {  // The dealer still supplies other versions.
+    refusals_.insert_or_assign(slot->order.dealer_name, Refusal{error, now + kRefusedOrderRetryDelay});
+    selector_.record_cancellation(slot->order.dealer_name);
+  } else {
+    selector_.record_failure(slot->order.dealer_name, now - slot->due_time);
+  }
   drop_slot(slot);
 }
 

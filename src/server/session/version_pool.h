@@ -34,6 +34,16 @@ class VersionPool {
     return model_->get_minimum_memory_bytes() -
            (masks_.count_covered_orders() > 0 ? model_->get_mask_memory_bytes() : 0);
   }
+  // The free memory without which no further scan can start.
+  size_t get_required_bytes() const {
+    return slots_.empty() ? get_next_scan_bytes() : model_->tiled->scan_memory_bytes;
+  }
+  bool has_weight_mask() const { return !masks_.is_empty(); }
+  bool has_running_scan() const { return running_scan_count_ > 0; }
+  // TimePoint::max() without an incomplete order.
+  TimePoint get_oldest_order_time() const;
+  // Set if every available dealer has refused its last order of this version.
+  std::optional<Error> find_refusal() const;
   // Ordered and ready bundles.
   size_t get_slot_count() const { return slots_.size(); }
   size_t get_ready_count() const;
@@ -90,6 +100,10 @@ class VersionPool {
     bool is_opened() const { return is_ready() && mask->is_opened; }
   };
   using SlotIterator = std::list<Slot>::iterator;
+  struct Refusal {
+    Error error;
+    TimePoint retry_time;
+  };
 
   const protocol::ByRole<size_t>& get_half_bytes() const { return model_->served->plan->cost.bundle_bytes; }
   bool can_drop(const Slot& slot) const { return slot.is_ready() || session_.source.can_abort_work(); }
@@ -102,7 +116,8 @@ class VersionPool {
   MemoryBudget& memory_;
   DealerSelector& selector_;
   WeightMaskRegistry masks_;
-  std::list<Slot> slots_;  // Oldest first.
+  std::list<Slot> slots_;                    // Oldest first.
+  std::map<std::string, Refusal> refusals_;  // By dealer.
   size_t running_scan_count_ = 0;
   bool has_served_ = false;
   Duration pacing_duration_{};

@@ -84,11 +84,12 @@ PadPlan::PadPlan(const ot::Parameters& parameters, const ByRole<size_t>& sender_
   description = describe_pad_job(*this);
 }
 
-size_t PadPlan::get_working_bytes(size_t worker_count) const {
-  const size_t task_bytes = parameters.get_group_size() * sizeof(ot::Block) +
-                            ot::get_segment_message_bytes(parameters) + sizeof(ot::PadBatch);
-  return worker_count * task_bytes;
+size_t get_pad_task_bytes(const ot::Parameters& parameters) {
+  return parameters.get_group_size() * sizeof(ot::Block) + ot::get_segment_message_bytes(parameters) +
+         sizeof(ot::PadBatch);
 }
+
+size_t PadPlan::get_working_bytes(size_t worker_count) const { return worker_count * get_pad_task_bytes(parameters); }
 
 PadJob::PadJob(std::shared_ptr<const PadPlan> plan, OtBases bases, Role role, PadSinks sinks, RandomSource& random)
     : plan_(std::move(plan)),

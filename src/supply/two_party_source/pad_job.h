@@ -8,6 +8,9 @@
 
 namespace twinfer::supply {
 
+// The working memory of one worker.
+size_t get_pad_task_bytes(const ot::Parameters& parameters);
+
 // What all pad jobs of one model version share. Immutable, and without secrets.
 struct PadPlan {
   // `parameters` outlives the plan.
