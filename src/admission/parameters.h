@@ -49,9 +49,7 @@ inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 // that the spare capacity would serve in time.
 inline constexpr double kExpiringAgeFraction = 0.85;
 // From this fraction it may also use a token. Earlier, younger requests with tokens would pass older ones without.
-inline constexpr double kPromotionAgeFraction = 0.92;
-// New scans wait behind a backlog for this long after the last expiring request, which gives the next ones a margin.
-inline constexpr Duration kOldestFirstDuration = std::chrono::seconds(2);
+inline constexpr double kPromotionAgeFraction = 0.93;
 // No younger request is expiring, or delays newer ones. With short deadlines, that would make every scan of an overload
 // late and save none.
 inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;

@@ -94,7 +94,8 @@ void Router::end_attempt(RequestKey key, PairId pair_id, bool is_refused, TimePo
     queue.probe_time.reset();
     if (request.is_bulk) {
       request.backoff = std::clamp(2 * request.backoff, kReportInterval, 2 * kProbeInterval);
-      request.retry_time = now + request.backoff;
+      const bool is_expiring = is_near_deadline(request, kExpiringAgeFraction);
+      request.retry_time = now + (is_expiring ? std::min(request.backoff, kLagLimit) : request.backoff);
     }
   }
   request.attempts.erase(attempt);
@@ -247,19 +248,12 @@ bool Router::is_near_deadline(const Request& request, double age_fraction) const
 }
 
 void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
-  bool has_backlog = false;
-  for (const Priority priority : kLivePriorities) {
+  queue.is_oldest_first = std::ranges::any_of(kLivePriorities, [&](Priority priority) {
     const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
-    if (oldest == queue.bulk.end() || *oldest >= Position(priority, routing_time_ - kMinBacklogAge, 0)) {
-      continue;
-    }
-    has_backlog = true;
-    if (is_near_deadline(requests_.at(std::get<RequestKey>(*oldest)), kExpiringAgeFraction) ||
-        std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load)) {
-      queue.oldest_first_end_time = routing_time_ + kOldestFirstDuration;
-    }
-  }
-  queue.is_oldest_first = has_backlog && routing_time_ < queue.oldest_first_end_time;
+    return oldest != queue.bulk.end() && *oldest < Position(priority, routing_time_ - kMinBacklogAge, 0) &&
+           (is_near_deadline(requests_.at(std::get<RequestKey>(*oldest)), kExpiringAgeFraction) ||
+            std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load));
+  });
 }
 
 // A promoted request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
@@ -353,7 +347,8 @@ Demands Router::find_demands(PairId pair_id, TimePoint now) const {
     const Request& request = requests_.at(key);
     const Queue& queue = queues_.at(request.version_id);
     const bool is_recent = request.submission_time >= queue.get_recent_time(now);
-    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time, is_near_deadline(request, kExpiringAgeFraction)};
+    const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time,
+                        is_near_deadline(request, kExpiringAgeFraction)};
     Demand& first = demands.try_emplace(request.version_id, demand).first->second;
     const bool is_older = queue.is_oldest_first && demand.priority == first.priority && demand.age > first.age;
     first = demand.priority < first.priority || is_older ? demand : first;

@@ -96,7 +96,6 @@ class Router {
     TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
     // It has a backlog, and a request of this or another client is expiring. Only urgent requests then pass older ones.
     bool is_oldest_first = false;
-    TimePoint oldest_first_end_time;
 
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
     // The submission time from which requests are recent.
@@ -124,7 +123,7 @@ class Router {
   void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt);
   void start_second_attempts();
   void update_queue_order(ModelVersionId version_id, Queue& queue);
-  bool is_expiring(const Request& request) const;
+  bool is_near_deadline(const Request& request, double age_fraction) const;
   // Without the age.
   AttemptClass get_attempt_class(const Request& request) const;
   void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);

@@ -85,7 +85,7 @@ TEST_F(RouterTest, RequestNearItsDeadlineTakesTheTokenOfANewerOneOfItsPriority) 
   loads_ = {kIdleLoad};
   loads_[0].spare_slot_count = 0;
   add_request(0, Priority::kBackfill, 29s, 30s);
-  add_request(1, Priority::kLive, 27s, 30s);
+  add_request(1, Priority::kLive, 28s, 30s);
   add_request(2, Priority::kLive, 4s, 30s);
   loads_[0].token_count = 0;
   route_after(0s);

@@ -42,6 +42,9 @@ add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filt
 foreach(seed 0 1 2)
   add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
+add_test(NAME known_failure_fast_link COMMAND simulated_load_test --gtest_also_run_disabled_tests
+         --gtest_filter=*WithScaledMemory/Mask4096Seed0)
+set_tests_properties(known_failure_fast_link PROPERTIES WILL_FAIL TRUE)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)

@@ -88,7 +88,8 @@ TEST_F(SupplyContentionTest, ModelThatTheDealersRefuseDelaysNoOther) {
   for (scenario_.seed = 0; scenario_.seed < 3; ++scenario_.seed) {  // The order of the version ids differs.
     start_two_models(ModelKind::kLargeResidual);
     Cluster& cluster = simulation_->get_cluster();
-    cluster.set_dealer_memory_limit(64 << 10);
+    cluster.set_dealer_memory_limit(
+        2 * get_node(0).process->server->get_catalog().find_active_version("tiny")->plan->weights_memory_bytes);
     for (size_t index = 0; index < 2; ++index) {
       cluster.kill_dealer(index);
       cluster.start_dealer(index);

@@ -459,6 +459,22 @@ bool BundleInventory::must_defer_start(const Version& version) const {
          });
 }
 
+bool BundleInventory::must_defer_order(const Version& version) const {
+  // More bundles would only take the memory in which the ready ones could run.
+  const VersionPool& pool = *version.pool;
+  const size_t fitting_count = memory_.get_free_bytes() / pool.get_model().tiled->scan_memory_bytes;
+  if (pool.has_running_scan() &&
+      pool.get_slot_count() > fitting_count + admission::kStudyScanCount) {
+    return true;
+  }
+  // Backfill waits while live scans need the supply at its full speed.
+  return version.has_only_backfill && std::ranges::any_of(versions_, [](const auto& entry) {
+           const Version& other = entry.second;
+           return other.has_live_demand && other.pool != nullptr && other.plan.pacing_duration == Duration::zero() &&
+                  other.pool->get_oldest_order_time() != TimePoint::max();
+         });
+}
+
 Status BundleInventory::order_bundles() {
   if (VersionPool* claimant = claim_ ? find_pool(claim_->version_id) : nullptr;
       claimant != nullptr && claimant->get_slot_count() == 0) {
@@ -494,9 +510,10 @@ Status BundleInventory::order_bundles() {
   while (!candidates.empty()) {
     const auto first = std::ranges::min_element(candidates, {}, get_rank);
     VersionPool& pool = *(*first)->pool;
-    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered, pool.get_slot_count() < (*first)->plan.orderable_slot_count
-                                                        ? pool.order_bundle()
-                                                        : Result<bool>(false));
+    TWINFER_ASSIGN_OR_RETURN(const bool is_ordered,
+                             pool.get_slot_count() < (*first)->plan.orderable_slot_count && !must_defer_order(**first)
+                                 ? pool.order_bundle()
+                                 : Result<bool>(false));
     if (!is_ordered) {
       candidates.erase(first);
     }

@@ -98,6 +98,7 @@ class BundleInventory {
   void evict_version(ModelVersionId version_id, Version& version);
   void reclaim_memory();
   bool must_defer_start(const Version& version) const;
+  bool must_defer_order(const Version& version) const;
   Status order_bundles();
 
   const SessionContext& session_;
