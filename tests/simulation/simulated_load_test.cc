@@ -160,19 +160,18 @@ TEST_P(SimulatedLoadTest, FluctuatingBandwidthBehindLongQueuesKeepsTheRunningSca
 
 class FastLinkTest : public SimulatedLoadTest {
  protected:
- void expect_timely_cold_start(size_t memory_divisor) {
-  scenario_.peer_link.bandwidth_mbit_s *= 10;
-  scenario_.worker_thread_count = 32;
-  // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
-  scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : memory_divisor;
-  start_simulation();
-  schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
-  run_until_time(20s);
-  const Summary summary = summarize_requests(0s, 10s);
-  EXPECT_EQ(summary.get_miss_count(), 0);
-  EXPECT_LE(get_quantile(summary.succeeded_s, 0.99), 3);
-}
-
+  void expect_timely_cold_start(size_t memory_divisor) {
+    scenario_.peer_link.bandwidth_mbit_s *= 10;
+    scenario_.worker_thread_count = 32;
+    // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
+    scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : memory_divisor;
+    start_simulation();
+    schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
+    run_until_time(20s);
+    const Summary summary = summarize_requests(0s, 10s);
+    EXPECT_EQ(summary.get_miss_count(), 0);
+    EXPECT_LE(get_quantile(summary.succeeded_s, 0.99), 3);
+  }
 };
 
 TEST_P(FastLinkTest, FastLinkIsUsedFromAColdStart) { expect_timely_cold_start(48); }

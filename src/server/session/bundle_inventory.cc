@@ -463,8 +463,7 @@ bool BundleInventory::must_defer_order(const Version& version) const {
   // More bundles would only take the memory in which the ready ones could run.
   const VersionPool& pool = *version.pool;
   const size_t fitting_count = memory_.get_free_bytes() / pool.get_model().tiled->scan_memory_bytes;
-  if (pool.has_running_scan() &&
-      pool.get_slot_count() > fitting_count + admission::kStudyScanCount) {
+  if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + admission::kStudyScanCount) {
     return true;
   }
   // Backfill waits while live scans need the supply at its full speed.
