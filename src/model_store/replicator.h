@@ -11,7 +11,8 @@
 namespace twinfer::model_store {
 
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
-// log(n) rounds. Used on the server's event loop.
+// log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
+// servers at once, since any one of them may have been down too. Used on the server's event loop.
 class ModelReplicator {
  public:
   // The references outlive the replicator. Each round reads the current cluster from `config`.
@@ -23,7 +24,7 @@ class ModelReplicator {
     std::string source_name;
     std::unique_ptr<transport::ModelStoreLink> link;
     std::deque<wire::SignedRecord> missing_records;
-    std::deque<wire::StoredVersion> offered_versions;
+    wire::ModelInventory offered;
     // Of the share that is being copied.
     ModelVersionId version_id;
     size_t byte_count = 0;
@@ -32,11 +33,23 @@ class ModelReplicator {
     Lifetime lifetime;
   };
 
+  struct CatchUp {
+    std::map<size_t, std::unique_ptr<transport::ModelStoreLink>> links;  // Those that have not answered.
+    std::set<std::string> seen_records;
+    wire::ModelInventory offered;  // Only the names.
+    Lifetime lifetime;
+  };
+
+  std::vector<const config::Endpoint*> list_sources() const;
+  void start_catch_up();
+  void request_records(size_t link_index, const config::Endpoint& source);
+  void finish_catch_up();
   void schedule_round(Duration mean_delay);
   void start_round();
   void fail_round(const Error& error);
   void compare_inventories(const wire::ModelInventory& own, const wire::ModelInventory& offered);
   void copy_next_item();
+  void copy_next_share();
   void copy_share(const std::string& model_name, ModelVersionId version_id, size_t byte_count);
   void request_chunks();
   void store_chunk(size_t offset, Buffer chunk);
@@ -47,7 +60,9 @@ class ModelReplicator {
   RandomSource& random_;
   const config::NodeConfig& config_;
   ModelStore& store_;
+  std::unique_ptr<CatchUp> catch_up_;
   std::unique_ptr<Round> round_;
+  std::map<ModelVersionId, size_t> failure_counts_;  // Of the copies that have not succeeded.
   Lifetime lifetime_;
 };
 
