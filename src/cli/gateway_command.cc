@@ -10,7 +10,8 @@ namespace {
 
 class GatewayService final : public node::NodeService {
  public:
-  explicit GatewayService(std::unique_ptr<gateway::Gateway> gateway) : gateway_(std::move(gateway)) {}
+  GatewayService(std::unique_ptr<gateway::Gateway> gateway, Duration drain_timeout)
+      : gateway_(std::move(gateway)), drain_timeout_(drain_timeout) {}
 
   Status check_readiness() const override {
     gateway_->publish_state();  // So that /v2/health/ready agrees with /readyz.
@@ -23,9 +24,11 @@ class GatewayService final : public node::NodeService {
     }
   }
   void start_draining(Task on_drained) override { gateway_->start_draining(std::move(on_drained)); }
+  Duration get_drain_timeout() const override { return drain_timeout_; }
 
  private:
   std::unique_ptr<gateway::Gateway> gateway_;
+  Duration drain_timeout_;
 };
 
 Status run_gateway(const std::string& config_path) {
@@ -36,7 +39,8 @@ Status run_gateway(const std::string& config_path) {
         TWINFER_ASSIGN_OR_RETURN(auto gateway, gateway::Gateway::start_gateway(
                                                    config, resources.loop, resources.disk_executor, resources.network,
                                                    resources.verifier, resources.cluster_owner, resources.metrics));
-        return std::unique_ptr<node::NodeService>(std::make_unique<GatewayService>(std::move(gateway)));
+        return std::unique_ptr<node::NodeService>(
+            std::make_unique<GatewayService>(std::move(gateway), config.drain_timeout));
       });
 }
 

@@ -39,6 +39,7 @@ class ServerService final : public node::NodeService {
   void update_metrics() override { server_->update_metrics(); }
   Status start_trace(const std::weak_ptr<pipeline::Trace>& trace) override { return server_->start_trace(trace); }
   void start_draining(Task on_drained) override { server_->start_draining(std::move(on_drained)); }
+  Duration get_drain_timeout() const override { return server_->get_drain_timeout(); }
   void describe_load(wire::NodeStatus& status) const override {
     server_->describe_evaluation(status);
     const wire::LoadReport report = server_->report_load();

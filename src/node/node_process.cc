@@ -19,6 +19,8 @@
 namespace twinfer::node {
 namespace {
 
+// After the drain, for closing the connections and files and for joining the threads.
+constexpr Duration kShutdownTimeout = std::chrono::seconds(4);
 constexpr Duration kBufferEvictionInterval = std::chrono::seconds(10);
 // For a session's connections, and those of the previous session that are still closing.
 constexpr size_t kReservedServerConnectionCount = 2 * config::kMaxPeerConnectionCount;
@@ -79,6 +81,7 @@ class NodeProcess final : private transport::Network, private config::ClusterOwn
     if (const Status status = notify_service_started(); !status.is_ok()) {
       spdlog::warn("{}", status.get_error().message);
     }
+    signals_.set_exit_timeout(service_->get_drain_timeout() + kShutdownTimeout);
     signals_.start_delivery(loop_, [this](int signal) { signal == SIGHUP ? handle_reload() : handle_termination(); });
     threads_.run_loop(loop_);
     signals_.stop_delivery();

@@ -48,6 +48,8 @@ class NodeService {
   }
   // Called at the first SIGTERM or SIGINT. The process exits after `on_drained`, or at a second signal.
   virtual void start_draining(Task on_drained) { on_drained(); }
+  // The longest time from start_draining() to `on_drained`.
+  virtual Duration get_drain_timeout() const { return {}; }
 };
 
 using NodeServiceFactory = std::function<Result<std::unique_ptr<NodeService>>(const NodeResources&)>;

@@ -1,6 +1,15 @@
 #include "node/signal_watcher.h"
 
+#include <cstdlib>
+#include <optional>
+
 namespace twinfer::node {
+namespace {
+
+constexpr Duration kSecondSignalTimeout = std::chrono::milliseconds(500);
+constexpr timespec kExitPollInterval{.tv_sec = 0, .tv_nsec = 100'000'000};
+
+}  // namespace
 
 SignalWatcher::SignalWatcher(const std::vector<int>& signals) : wakeup_signal_(signals.front()) {
   sigemptyset(&signals_);
@@ -10,20 +19,41 @@ SignalWatcher::SignalWatcher(const std::vector<int>& signals) : wakeup_signal_(s
   pthread_sigmask(SIG_BLOCK, &signals_, nullptr);
 }
 
-void SignalWatcher::start_delivery(EventLoop& loop, std::function<void(int)> on_signal) {
-  thread_ = std::jthread([this, &loop, on_signal = std::move(on_signal)](const std::stop_token& stop) {
-    int signal = 0;
-    while (sigwait(&signals_, &signal) == 0 && !stop.stop_requested()) {
-      loop.post([on_signal, signal] { on_signal(signal); });
-    }
-  });
-}
-
-void SignalWatcher::stop_delivery() {
+SignalWatcher::~SignalWatcher() {
   if (thread_.joinable()) {
     thread_.request_stop();
     pthread_kill(thread_.native_handle(), wakeup_signal_);
-    thread_.join();
+  }
+}
+
+void SignalWatcher::start_delivery(EventLoop& loop, std::function<void(int)> on_signal) {
+  loop_ = &loop;
+  thread_ = std::jthread(
+      [this, on_signal = std::move(on_signal)](const std::stop_token& stop) { watch_signals(stop, on_signal); });
+}
+
+void SignalWatcher::stop_delivery() {
+  const std::lock_guard lock(mutex_);
+  loop_ = nullptr;
+}
+
+void SignalWatcher::watch_signals(const std::stop_token& stop, const std::function<void(int)>& on_signal) {
+  std::optional<std::chrono::steady_clock::time_point> exit_time;
+  while (true) {
+    const int signal = sigtimedwait(&signals_, nullptr, exit_time ? &kExitPollInterval : nullptr);
+    const auto now = std::chrono::steady_clock::now();
+    if (stop.stop_requested()) {
+      return;
+    }
+    if (exit_time && now >= *exit_time) {
+      std::_Exit(EXIT_FAILURE);  // A log entry could block on the same disk.
+    }
+    if (signal == SIGTERM || signal == SIGINT) {
+      exit_time = exit_time ? std::min(*exit_time, now + kSecondSignalTimeout) : now + exit_timeout_;
+    }
+    if (const std::lock_guard lock(mutex_); signal > 0 && loop_ != nullptr) {
+      loop_->post([on_signal, signal] { on_signal(signal); });
+    }
   }
 }
 

@@ -26,10 +26,13 @@ model_store::ModelCheck create_model_check(const config::ServerConfig& config, c
     size_t stored_bytes = source_bytes;
     size_t scan_bytes = 0;
     for (const auto& served : models) {
-      TWINFER_ASSIGN_OR_RETURN(const auto model,
-                               supply::create_supplied_model(served, options, parameters, worker_count));
+      const auto model = supply::create_supplied_model(served, options, parameters, worker_count);
       stored_bytes += served->byte_count;
-      scan_bytes = std::max(scan_bytes, model->get_minimum_memory_bytes());
+      if (model.is_ok()) {
+        scan_bytes = std::max(scan_bytes, (*model)->get_minimum_memory_bytes());
+      } else if (served == models.back()) {  // A stored version may have been published in the other mode.
+        return model.get_error();
+      }
     }
     const size_t needed_bytes = get_needed_memory_limit(stored_bytes + scan_bytes, input_bytes);
     if (needed_bytes > limit_bytes) {

@@ -106,6 +106,16 @@ TEST(ModelAdmissionTest, ScheduleOfTheTriplesStopsAtWhatThePlanLeaves) {
               HasSubstr("memory_limit_mib leaves"));
 }
 
+TEST(ModelAdmissionTest, StoredVersionThatThePairCannotGenerateBlocksNoPublication) {
+  const model::Program program = create_chain({16, 16, 4}, model::Convolution{make_window(3, 1, 1)}, 1);
+  const auto served = *model_store::create_served_model(create_share(program), Mode::kPair);
+  const auto unservable = std::make_shared<model_store::ServedModel>(*served);
+  unservable->max_schedule_bytes = 0;
+  const model_store::ModelCheck check_model = create_model_check({}, {}, {}, 1);
+  EXPECT_FALSE(check_model({served, unservable}).is_ok());
+  EXPECT_TRUE(check_model({unservable, served}).is_ok());
+}
+
 TEST(ModelAdmissionTest, InputShareAboveTheLimitIsRefused) {
   config::ServerConfig config;
   config.node.memory_limit_bytes = size_t{64} << 30;

@@ -79,6 +79,24 @@ def test_every_kind_of_fault_keeps_the_promises(
     assert misses == []
 
 
+@pytest.mark.parametrize(("drain_timeout_s", "signal_count"), [(1, 1), (600, 2)])
+def test_a_server_with_a_stalled_disk_exits(twinfer_binary, inputs, tmp_path, drain_timeout_s, signal_count):
+    flags = ["--server-set", f"drain_timeout_s={drain_timeout_s}"]
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, None) as cluster:
+        leader = cluster.server_names[0]
+        fault_path = cluster.get_node_directory(leader) / "disk_fault"
+        fault_path.write_text("stalled")
+        try:
+            LoadRun(cluster, inputs, generate_trace(5, 5, seed=1), deadline_s=2)
+            wait_until(lambda: cluster.get_metric(leader, "twinfer_ready") == 0, 30, "the ledger's sync has stalled")
+            for _ in range(signal_count):
+                time.sleep(1)
+                cluster.send_signal([leader], signal.SIGTERM)
+            wait_until(lambda: not cluster.is_running(leader), 20, "the leader has exited")
+        finally:
+            fault_path.unlink()
+
+
 def test_while_the_dealers_are_down_requests_are_refused(twinfer_binary, inputs, tmp_path):
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, SMALL_POOL) as cluster:
         cluster.stop_nodes(cluster.get_dealer_names(), signal.SIGKILL)
