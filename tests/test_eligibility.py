@@ -105,6 +105,17 @@ ATTRIBUTE_CASES = [
     *[(None, {"SeriesDescription": value}) for value in ["Chest PA half dose", "Thorax reduzierte Dosis"]],
     *[(None, {"ViewPosition": value}) for value in ["UNKNOWN", "SUPINE", "SEMI ERECT"]],
     ("view", {"ViewPosition": "SUPINE", "ProtocolName": "Chest lateral"}),
+    *[
+        (cause, {**NO_VIEW, "PatientOrientation": "L\\F", "ProtocolName": value})
+        for cause, value in [
+            ("view", "Chest decubitus"),
+            ("view", "Chest RAO"),
+            (None, "Chest AP"),
+            (None, "Chest lateral"),
+        ]
+    ],
+    *[("view", {**NO_VIEW, "BodyPartExamined": value}) for value in ["CHESTLAT", "CHEST DECUB"]],
+    *[("body_part", {"AnatomicRegionSequence": create_codes(code, "Knie")}) for code in ["72696002", "T-D9200"]],
 ]
 JAPANESE, UNICODE = ["", "ISO 2022 IR 87"], "ISO_IR 192"
 # The character set, and descriptions of a frontal view, of another view, and of an examination with both.

@@ -119,6 +119,22 @@ def test_sparse_map_is_precise(operator, compute_results, compute_expected_maps)
     assert errors[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
 
 
+def test_coarsely_quantized_map_is_refused(get_refusal, tmp_path):
+    builder = GraphBuilder()
+    stem, parameters = builder.add_stem(), [builder.add_constant(0.1), builder.add_constant(0, np.int8)]
+    levels = builder.add_node("QuantizeLinear", builder.add_convolution(stem, 3, 8, 1, 1), *parameters)
+    outputs = [builder.add_classifier(stem), builder.add_node("DequantizeLinear", levels, *parameters)]
+    assert "changes cells of a heat map" in get_refusal(
+        builder.save_model(tmp_path / "model.onnx", *outputs), "--heat-maps"
+    )
+
+
+def test_flattened_zones_are_scores(assert_scores, tmp_path):
+    builder = GraphBuilder()
+    zones = builder.add_node("Flatten", builder.add_convolution(builder.add_stem(), 2, 8, 5, 8, strides=[5, 8]))
+    assert_scores(builder.save_model(tmp_path / "model.onnx", builder.add_node("Sigmoid", zones)), activation=None)
+
+
 def add_separate_layer(builder, tensor):
     return builder.add_node("Relu", builder.add_convolution(tensor, 4, 8, 4, 4, strides=[4, 4]))
 

@@ -209,6 +209,26 @@ def test_no_overlay_has_the_name_of_another_scan(cluster, scans, tmp_path):
     assert names == [f"{name}.overlay.png" for name in ("IM", "IM.3", "IM.2", "IM.4", "IM.2.2")]
 
 
+def test_failed_scan_leaves_no_earlier_overlay(cluster, tmp_path):
+    scan, overlay = tmp_path / "IM0001", tmp_path / "IM0001.overlay.png"
+    scan.write_text("no image")
+    overlay.write_text("another patient")
+    flags = ["--cluster", cluster.file, "--model", "chest", "--overlay-directory", tmp_path]
+    assert cluster.run_twinfer("infer", scan, *flags, check=False).returncode == 1
+    assert not overlay.exists()
+
+
+def test_highest_score_without_an_activation_is_tinted(run_twinfer, cluster, tmp_path):
+    model, scan = tmp_path / "grades.twm", tmp_path / "scan.png"
+    flags = ["--name", "grades", "--calibration", write_spot_scans(tmp_path / "scans"), "--output", model]
+    flags += ["--input-range", "0,1", "--output-activation", "none", "--tolerance", 1, "--heat-maps"]
+    run_twinfer("model", "compile", write_onnx_model(tmp_path / "grades.onnx"), *flags)
+    cluster.publish_model(model)
+    Image.fromarray(draw_spots(512, 512, BRIGHT)).save(scan)
+    (picture,) = draw_overlays(cluster, "grades", [scan], tmp_path)
+    assert locate_tints(picture, 512, 512)[0] == pytest.approx(BRIGHT, abs=POSITION_TOLERANCE)
+
+
 def test_existing_history_becomes_private(cluster, model, scans, tmp_path):
     history = tmp_path / "history.jsonl"
     history.touch()

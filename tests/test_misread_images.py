@@ -94,6 +94,15 @@ def test_signed_image_in_a_narrower_codestream_does_not_wrap(model, write_scan):
     assert_picture(model, write_frame(-2048, np.int16))
 
 
+def test_values_above_16_of_32_allocated_bits_are_refused(model, write_scan):
+    samples = scale_brightness(0, 2**18 - 1, "<u4")
+    assert "have more bits" in model.read_error(write_scan(GRAY, 16, BitsAllocated=32, PixelData=samples.tobytes()))
+    planes = [(samples >> shift).astype(np.uint8) for shift in (24, 16, 8, 0)]
+    segments = [b"".join(bytes([len(row) - 1]) + row.tobytes() for row in plane) for plane in planes]
+    frame = struct.pack("<5I44x", 4, *(64 + index * len(segments[0]) for index in range(4))) + b"".join(segments)
+    assert "have more bits" in model.read_error(write_scan(GRAY, 16, uid.RLELossless, frame, BitsAllocated=32))
+
+
 def test_missing_column_is_refused(model, write_scan, tmp_path):
     samples = GRAY[:63, :95].copy()
     samples[-4:] = 0

@@ -1,5 +1,6 @@
 """`twinfer study`: interruptions, versions, and the text in its CSV file."""
 
+import contextlib
 import csv
 import http.server
 import io
@@ -8,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import threading
+import time
 import types
 
 import pytest
@@ -218,26 +220,46 @@ def test_changed_scan_gets_no_second_row(run_twinfer, gateway, tmp_path):
     assert [row["patient_id"] for row in read_rows(output)] == ["RIGHT"]
 
 
+class MetadataHandler(http.server.BaseHTTPRequestHandler):
+    def send_json(self, status, document):
+        body = json.dumps(document).encode()
+        self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+
+    def do_GET(self):
+        self.send_json(200, {"labels": ["finding"], "versions": ["0" * 32]})
+
+
+@contextlib.contextmanager
+def serve_requests(handler):
+    with http.server.HTTPServer(("127.0.0.1", 0), handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield types.SimpleNamespace(url=f"http://127.0.0.1:{server.server_port}")
+        finally:
+            server.shutdown()
+
+
 def test_refusal_before_the_end_of_the_upload_excludes_the_file(run_twinfer, tmp_path):
-    class RefusingGateway(http.server.BaseHTTPRequestHandler):
-        def send_json(self, status, document):
-            body = json.dumps(document).encode()
-            self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
-
-        def do_GET(self):
-            self.send_json(200, {"labels": ["finding"], "versions": ["0" * 32]})
-
+    class RefusingGateway(MetadataHandler):
         def do_POST(self):
             self.send_json(413, {"error": "above max_body_mib"})
 
     scan, output = tmp_path / "large", tmp_path / "study.csv"
     with scan.open("wb") as file:
         file.truncate(64 << 20)
-    with http.server.HTTPServer(("127.0.0.1", 0), RefusingGateway) as server:
-        threading.Thread(target=server.serve_forever).start()
-        gateway = types.SimpleNamespace(url=f"http://127.0.0.1:{server.server_port}")
-        try:
-            run_twinfer(*list_arguments(gateway, scan, output, "--outage-timeout-s", 5))
-        finally:
-            server.shutdown()
+    with serve_requests(RefusingGateway) as gateway:
+        run_twinfer(*list_arguments(gateway, scan, output, "--outage-timeout-s", 5))
     assert [(row["status"], row["error"]) for row in read_rows(output)] == [("excluded", "above max_body_mib")]
+
+
+def test_silent_gateway_ends_the_study_after_one_response_timeout(run_twinfer, tmp_path):
+    class SilentGateway(MetadataHandler):
+        def do_POST(self):
+            self.rfile.read()
+
+    (tmp_path / "scan").write_text("scan")
+    with serve_requests(SilentGateway) as gateway:
+        start_time_s = time.monotonic()
+        arguments = list_arguments(gateway, tmp_path / "scan", tmp_path / "study.csv", "--outage-timeout-s", 5)
+        assert "timeout" in run_twinfer(*arguments, check=False).stderr
+    assert time.monotonic() - start_time_s < 60

@@ -95,6 +95,14 @@ class InferRun {
   }
 
  private:
+  struct RefusedScan {
+    size_t index = 0;
+    TimePoint start_time;
+    size_t earlier_success_count = 0;
+    nlohmann::ordered_json result;
+    std::optional<Error> outage;  // If no pair was ready for it.
+  };
+
   void start_scans() {
     progress_.show_progress(finished_count_, error_count_);
     if (finished_count_ == scans_.size()) {
@@ -129,6 +137,7 @@ class InferRun {
     }
     const Duration deadline = from_seconds(options_.hospital.deadline_s);
     const std::string checksum = options_.overlay_directory.empty() ? "" : gateway::compute_input_checksum(*input);
+    ++submitted_count_;
     client_.submit_request(
         {.version = version_,
          .input = *std::move(input),
@@ -136,16 +145,20 @@ class InferRun {
          .priority = kPriorities.at(options_.priority)},
         [this, index, scan, checksum, start_time = loop_.get_time() - age,
          earlier_success_count = success_count_](const client::Response& response) {
-          // On a slow cluster, a scan can reach its deadline behind this run's other scans.
-          if (response.status == client::RequestStatus::kRefused && success_count_ > earlier_success_count) {
-            decode_scan(index, loop_.get_time() - start_time);
+          --submitted_count_;
+          success_count_ += response.result.is_ok() ? 1 : 0;
+          auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
+          if (response.status == client::RequestStatus::kRefused) {
+            refused_scans_.push_back(
+                {index, start_time, earlier_success_count, std::move(result),
+                 response.attempt_count == 0 ? std::optional(response.result.get_error()) : std::nullopt});
+            settle_refused_scans();
             return;
           }
-          success_count_ += response.result.is_ok() ? 1 : 0;
+          settle_refused_scans();
           if (response.attempt_count == 0) {
             outage_ = response.result.get_error();
           }
-          auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
           if (options_.overlay_directory.empty() || !response.result.is_ok()) {
             finish_scan(index, std::move(result));
             return;
@@ -157,6 +170,21 @@ class InferRun {
                         .state = gateway::RequestState::kSucceeded,
                         .logits_fixed_point = response.result->logits_fixed_point});
         });
+  }
+
+  // On a slow cluster, a scan can reach its deadline behind this run's other scans. So it is submitted again once one
+  // of those succeeds, and its refusal is final once none is left.
+  void settle_refused_scans() {
+    for (RefusedScan& scan : std::exchange(refused_scans_, {})) {
+      if (success_count_ > scan.earlier_success_count) {
+        decode_scan(scan.index, loop_.get_time() - scan.start_time);
+      } else if (submitted_count_ > 0) {
+        refused_scans_.push_back(std::move(scan));
+      } else {
+        outage_ = scan.outage ? scan.outage : outage_;
+        finish_scan(scan.index, std::move(scan.result));
+      }
+    }
   }
 
   // The result keeps its scores if the overlay fails. Drawing takes longer with each positive finding, and the servers
@@ -186,6 +214,10 @@ class InferRun {
     if (result.contains("error") && error_count_++ == 0) {
       first_error_message_ = result["error"];
     }
+    // An earlier run's overlay of that name may show another patient.
+    if (std::error_code ignored; result.contains("error") && !overlay_paths_.empty()) {
+      std::filesystem::remove(overlay_paths_[index], ignored);
+    }
     unprinted_results_.emplace(index, std::move(result));
     progress_.erase_line();
     while (auto next_result = unprinted_results_.extract(printed_count_)) {
@@ -208,7 +240,9 @@ class InferRun {
   std::shared_ptr<const model::ModelVersion> version_;
   // Set once no pair was ready for a whole deadline. The remaining scans are then refused at once.
   std::optional<Error> outage_;
+  std::vector<RefusedScan> refused_scans_;
   size_t started_count_ = 0;
+  size_t submitted_count_ = 0;  // Without a response yet.
   size_t finished_count_ = 0;
   size_t pending_overlay_count_ = 0;
   size_t success_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/worker_pool.h"
+#include "compiler/bit_allocation.h"
 #include "compiler/expected_scores.h"
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
@@ -21,6 +22,7 @@ constexpr size_t kMaxImageCount = 512;
 constexpr size_t kHoldOutPeriod = 4;
 // Leaves most of the tolerance to the program's own rounding, and to scans that calibration does not have.
 constexpr int kRoundingMargin = 3;
+constexpr int kMapRoundingMargin = 2;
 
 // Refuses, before any calibration, what model::validate_program() would refuse after it.
 Status validate_graph_size(const Graph& graph) {
@@ -85,7 +87,7 @@ Result<ImageSets> load_images(const std::filesystem::path& directory, const imag
 }
 
 // The integer program keeps more bits than a quantized ONNX model, so it computes that model without its rounding.
-// Fails if that changes the scores too much. `graph` is folded.
+// Fails if that changes the scores or the maps too much. `graph` is folded.
 Status remove_rounding(Graph& graph, const model::Manifest& manifest, const ImageSets& images, double tolerance) {
   if (std::ranges::none_of(graph.nodes, &GraphNode::is_rounded)) {
     return {};
@@ -93,14 +95,23 @@ Status remove_rounding(Graph& graph, const model::Manifest& manifest, const Imag
   const Graph rounded_graph = graph;
   std::ranges::for_each(graph.nodes, [](GraphNode& node) { node.is_rounded = false; });
   std::vector<double> errors(images.calibration.size());
+  Eigen::ArrayXd map_miss_rates = Eigen::ArrayXd::Zero(std::ssize(errors));
   run_evaluations(graph, 1, errors.size(), [&](size_t index) {
     const Matrix input = create_graph_input(manifest, images.calibration[index]);
-    const auto score_input = [&](const Graph& variant) -> Eigen::ArrayXd {
-      const auto scores =
-          compute_scores(variant, manifest.outputs, collect_logits(variant, evaluate_graph(variant, input)));
-      return Eigen::ArrayXd::Map(scores.data(), std::ssize(scores));
+    const auto compute_values = [&](const Graph& variant) {
+      return apply_outputs(variant, manifest.outputs, collect_logits(variant, evaluate_graph(variant, input)));
     };
-    errors[index] = (score_input(graph) - score_input(rounded_graph)).abs().maxCoeff();
+    const std::vector<double> expected = compute_values(rounded_graph);
+    std::vector<double> values = compute_values(graph);
+    for (size_t element = 0; element < values.size(); ++element) {
+      const double error = values[element] - expected[element];
+      errors[index] = std::max(errors[index], element < manifest.labels.size() ? std::abs(error) : 0);
+      values[element] = expected[element] + kMapRoundingMargin * error;
+    }
+    for (const auto& [output_index, offset] : list_map_offsets(graph)) {
+      map_miss_rates[index] += compute_map_miss_rate(
+          graph, graph.outputs[output_index], std::span(values).subspan(offset), std::span(expected).subspan(offset));
+    }
   });
   if (const double error = std::ranges::max(errors); error * kRoundingMargin > tolerance) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -108,6 +119,14 @@ Status remove_rounding(Graph& graph, const model::Manifest& manifest, const Imag
                       "score by {:.3g}, above 1/{} of the tolerance {}. Compile the model from before its "
                       "quantization, or raise the tolerance",
                       error, kRoundingMargin, tolerance);
+  }
+  if (map_miss_rates.mean() > kMaxMissRate) {
+    return make_error(
+        ErrorCode::kFailedPrecondition,
+        "the rounding of the model's QuantizeLinear nodes, which the integer program omits, changes cells of a "
+        "heat map by more than {:.2g} standard deviations. Compile the model from before its quantization, or "
+        "without that map",
+        kHeatMapTolerance / kMapRoundingMargin);
   }
   return {};
 }

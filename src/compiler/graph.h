@@ -71,6 +71,8 @@ struct GraphOutput {
   std::optional<size_t> first_label_index;
   // Of a map: the score error that an error of one standard deviation of the map counts as.
   double relative_error_weight = 0;
+  // If the ONNX output is a flattened image: the channels-last index of each of its elements.
+  std::vector<Eigen::Index> flattened_indices;
   // Of a map: its root mean square over the calibration scans.
   double typical_magnitude = 0;
 };

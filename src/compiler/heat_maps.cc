@@ -97,6 +97,24 @@ void add_class_activation_maps(Graph& graph) {
   }
 }
 
+// Makes each flattened image, such as one value per lung zone, an output of scores.
+void convert_flattened_outputs(Graph& graph) {
+  for (GraphOutput& output : graph.outputs) {
+    const auto count = static_cast<uint32_t>(output.flattened_indices.size());
+    if (count == 0 || output.activation == model::OutputActivation::kSoftmax) {
+      continue;
+    }
+    const ring::Shape shape = graph.nodes[output.node].shape;
+    output.node = graph.add_node({.name = output.name + "/flatten",
+                                  .kind = NodeKind::kConvolution,
+                                  .inputs = {output.node},
+                                  .shape = {1, 1, count},
+                                  .window = {{.size = shape.height}, {.size = shape.width}},
+                                  .weights = Matrix::Identity(count, count)(Eigen::all, output.flattened_indices),
+                                  .bias = Matrix::Zero(1, count)});
+  }
+}
+
 MapValues center_channels(const GraphNode& node, std::span<const double> values) {
   const auto channels = MapValues::Map(values.data(), node.get_position_count(), node.shape.channel_count);
   const MapValues differences = channels.rowwise() - channels.row(0);  // Exactly 0 in a constant channel.
@@ -154,6 +172,11 @@ ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, ring::
 }  // namespace
 
 Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) {
+  // Beside other scores, --heat-maps asks for a flattened image as a map.
+  if (!is_enabled ||
+      std::ranges::all_of(graph.outputs, [&](const GraphOutput& output) { return graph.is_map(output); })) {
+    convert_flattened_outputs(graph);
+  }
   std::stable_partition(graph.outputs.begin(), graph.outputs.end(),
                         [&](const GraphOutput& output) { return !graph.is_map(output); });
   const size_t score_output_count = graph.get_score_outputs().size();

@@ -19,6 +19,8 @@ constexpr int64_t kMinOpset = 7;
 // A later opset may change an operator. Compare their schemas before raising this.
 constexpr int64_t kMaxOpset = 29;
 constexpr int kMaxOnnxNodeCount = 1 << 16;
+// A flattened image becomes scores through a square matrix.
+constexpr size_t kMaxZoneScoreCount = 1024;
 constexpr size_t kMaxListedProblemCount = 200;
 // Computed constants and weights may have this many elements per stored element, plus a fixed number. That keeps the
 // memory proportional to the model's files.
@@ -248,6 +250,11 @@ class Importer {
     }
     if (graph_.is_map(output) && !output.score_functions.empty()) {
       return make_model_error("output '{}' is an image, so it may have no arithmetic after its activation", name);
+    }
+    if (const ring::Shape& shape = graph_.nodes[output.node].shape;
+        graph_.is_map(output) && tensor->dimensions.size() <= 2 && shape.get_element_count() <= kMaxZoneScoreCount &&
+        std::cmp_equal(tensor->dimensions.back(), shape.get_element_count())) {
+      output.flattened_indices = list_element_indices(*tensor, shape);
     }
     // A result has both the logits and the scores, so a graph's pair of them is one output, at the scores' position.
     const auto same_node = std::ranges::find(graph_.outputs, output.node, &GraphOutput::node);

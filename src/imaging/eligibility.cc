@@ -112,18 +112,24 @@ std::vector<ViewStatement> list_view_statements(const DicomAttributes& attribute
 }
 
 // The attributes that describe a whole protocol, or that have an unknown code, decide only if no other does.
-std::optional<ViewStatement> find_weak_view_statement(const DicomAttributes& attributes) {
-  if (!attributes.view_code.empty()) {
-    return ViewStatement{"ViewCodeSequence", {{attributes.view_code.substr(attributes.view_code.rfind('\\') + 1)}}};
-  }
-  for (const auto& [name, value] :
-       {std::pair("AcquisitionDeviceProcessingDescription", attributes.processing_description),
-        {"ProtocolName", attributes.protocol_name}}) {
-    if (std::vector<TermSet> views = list_views(value); views.size() == 1) {
-      return ViewStatement{name, std::move(views)};
+std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attributes) {
+  std::vector<ViewStatement> statements;
+  const auto add_single_view = [&](const char* name, const std::string& value) {
+    std::vector<TermSet> views = list_views(value);
+    if (views.size() != 1) {
+      return false;
     }
+    statements.push_back({name, std::move(views)});
+    return true;
+  };
+  if (!attributes.view_code.empty()) {
+    statements.push_back({"ViewCodeSequence", {{attributes.view_code.substr(attributes.view_code.rfind('\\') + 1)}}});
+  } else if (!add_single_view("AcquisitionDeviceProcessingDescription", attributes.processing_description)) {
+    add_single_view("ProtocolName", attributes.protocol_name);
   }
-  return std::nullopt;
+  // As a body part, FACE is not the French word for "frontal".
+  add_single_view("BodyPartExamined", attributes.body_part == "FACE" ? "" : attributes.body_part);
+  return statements;
 }
 
 // The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
@@ -147,11 +153,18 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
   const bool is_plain_view = std::ranges::all_of(statements, [](const ViewStatement& statement) {
     return contains_any_term({"FRONTAL", "LATERAL"}, statement.views[0]);
   });
-  if (auto views = list_views_of_orientation(attributes.patient_orientation); is_plain_view && !views.empty()) {
-    statements.push_back({"PatientOrientation", std::move(views)});
+  const std::vector<TermSet> oriented_views =
+      is_plain_view ? list_views_of_orientation(attributes.patient_orientation) : std::vector<TermSet>();
+  if (statements.empty()) {
+    statements = list_weak_view_statements(attributes);
+    // The orientation overrides these only if it contradicts them. It cannot tell AP from PA.
+    std::erase_if(statements, [&](const ViewStatement& statement) {
+      return !oriented_views.empty() && !contains_any_term(oriented_views[0], statement.views[0]) &&
+             !contains_any_term({"DECUBITUS", "OBLIQUE"}, statement.views[0]);
+    });
   }
-  if (auto statement = find_weak_view_statement(attributes); statement && statements.empty()) {
-    statements.push_back(std::move(*statement));
+  if (!oriented_views.empty()) {
+    statements.push_back({"PatientOrientation", oriented_views});
   }
   if (statements.empty()) {
     return list.allows_absence ? Status()

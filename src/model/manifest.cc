@@ -390,12 +390,12 @@ Prediction compute_prediction(const Manifest& manifest, std::span<const int64_t>
 }
 
 std::vector<size_t> rank_labels(const Manifest& manifest, const Prediction& prediction) {
-  std::vector<std::pair<bool, double>> keys;
+  std::vector<std::tuple<bool, bool, double>> keys;
   for (size_t index = 0; keys.size() < manifest.labels.size(); ++index) {
     const bool has_probabilities = manifest.outputs[index].activation != OutputActivation::kNone;
     for (size_t count = get_output_shape(manifest, index).get_element_count(); count > 0; --count) {
-      keys.emplace_back(prediction.findings[keys.size()].value_or(false),
-                        has_probabilities ? prediction.scores[keys.size()] : -INFINITY);
+      keys.emplace_back(prediction.findings[keys.size()].value_or(false), has_probabilities,
+                        prediction.scores[keys.size()]);
     }
   }
   std::vector<size_t> indices(keys.size());

@@ -51,6 +51,15 @@ std::string compute_checksum(const std::vector<std::string>& values) {
   return fmt::format("c{:02x}", fmt::join(std::span(digest).first(kChecksumBytes), ""));
 }
 
+// Whether an interruption may have cut `line`, rather than someone having edited it.
+bool is_row_prefix(std::string_view line, size_t column_count) {
+  std::vector<std::string> values = split_line(line);
+  const std::string checksum = std::move(values.back());
+  values.pop_back();
+  return values.size() + 1 < column_count ||
+         (values.size() + 1 == column_count && compute_checksum(values).starts_with(checksum));
+}
+
 Error make_write_error(const std::filesystem::path& path) {
   return make_error(ErrorCode::kIoFailure, "cannot write {}: {}", path.string(),
                     std::generic_category().message(errno));
@@ -112,7 +121,9 @@ Status StudyFile::parse_lines(std::string_view contents) {
       }
     } else if (!parse_row(split_line(line))) {
       // A power loss may also leave zeros in the last line.
-      if (has_line_end && (!rest.empty() || line.find('\0') == std::string_view::npos)) {
+      const bool is_incomplete =
+          line.find('\0') != std::string_view::npos || (!has_line_end && is_row_prefix(line, columns_.size()));
+      if (!rest.empty() || !is_incomplete) {
         return make_change_error(fmt::format("line {} does not match its {}", line_number, kChecksumColumn));
       }
       intact_byte_count_ = size_t(line.data() - contents.data());

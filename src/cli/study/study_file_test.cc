@@ -48,6 +48,17 @@ TEST_F(StudyFileTest, OtherFileIsRefusedAndUnchanged) {
   }
 }
 
+TEST_F(StudyFileTest, EditedLastLineWithoutLineEndIsKept) {
+  ASSERT_TRUE(complete_file().is_ok());
+  const std::string original = *read_file(path_, 1024);
+  for (const char* note : {",reader disagrees", " checked"}) {
+    const std::string contents = original.substr(0, original.size() - 2) + note;
+    ASSERT_TRUE(write_file_durably(path_, contents).is_ok());
+    EXPECT_FALSE(complete_file().is_ok());
+    EXPECT_EQ(*read_file(path_, 1024), contents);
+  }
+}
+
 TEST_F(StudyFileTest, SecondWriterIsRefused) {
   const Result<StudyFile> first = StudyFile::open_file(path_);
   EXPECT_THAT(complete_file().get_error().message, ::testing::HasSubstr("another study is writing"));

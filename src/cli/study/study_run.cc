@@ -21,6 +21,7 @@ using imaging::DicomAttributes;
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kStudyResponseTimeout = 120s;
+constexpr Duration kMinStudyResponseTimeout = 30s;
 constexpr Duration kStudyRetryDelay = 500ms;
 constexpr int kPollSeconds = 10;
 constexpr size_t kDecoderProcessCount = 2;
@@ -230,8 +231,11 @@ class StudyRun {
   // Any error but `scan_error_code` concerns every scan, and ends the run.
   Result<Json> send_with_retries(const std::string& target, const transport::HttpUpload& upload,
                                  ErrorCode scan_error_code) {
+    const Duration timeout =
+        std::clamp(from_seconds(options_.outage_timeout_s), kMinStudyResponseTimeout, kStudyResponseTimeout);
     for (;; std::this_thread::sleep_for(kStudyRetryDelay)) {
-      Result<Json> response = gateway_.send_request(target, "request_id", kStudyResponseTimeout, upload);
+      const TimePoint start_time = std::chrono::steady_clock::now();
+      Result<Json> response = gateway_.send_request(target, "request_id", timeout, upload);
       const std::lock_guard lock(mutex_);
       TWINFER_RETURN_IF_ERROR(fatal_status_);
       const TimePoint now = std::chrono::steady_clock::now();
@@ -239,7 +243,8 @@ class StudyRun {
         outage_start_time_ = TimePoint::max();
         return response;
       }
-      outage_start_time_ = std::min(outage_start_time_, now);
+      // A gateway that does not answer has been unavailable for the whole timeout.
+      outage_start_time_ = std::min(outage_start_time_, now - start_time >= timeout ? now - timeout : now);
       if (response.get_error().code != ErrorCode::kUnavailable ||
           now >= outage_start_time_ + from_seconds(options_.outage_timeout_s)) {
         fatal_status_ = response.get_error();

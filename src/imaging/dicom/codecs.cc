@@ -11,6 +11,8 @@
 #include <memory>
 #include <set>
 
+#include "imaging/dicom/native_frame.h"
+
 namespace twinfer::imaging {
 namespace {
 
@@ -188,6 +190,11 @@ Result<RawImage> decode_rle(std::string_view stream, uint32_t height, uint32_t w
       return corrupt;
     }
     const auto* bytes = static_cast<const uint8_t*>(decoder.getOutputBuffer());
+    const bool is_high_half = (segment - 1) % sample_size + 2 < sample_size;
+    if (is_high_half &&
+        std::any_of(bytes, bytes + pixel_count, [](uint8_t byte) { return byte != 0 && byte != UINT8_MAX; })) {
+      return make_wide_value_error();
+    }
     for (uint16_t& sample : std::span(image.samples).subspan((segment - 1) / sample_size * pixel_count, pixel_count)) {
       sample = sample << 8 | *bytes++;
     }

@@ -40,6 +40,9 @@ Result<std::vector<uint16_t>> read_samples(DcmPixelData& element, uint32_t bits_
   }
   std::vector<uint16_t> samples(sample_count);
   for (size_t index = 0; index < sample_count; ++index) {
+    if (const uint16_t high_word = words[2 * index + 1]; high_word != 0 && high_word != UINT16_MAX) {
+      return make_wide_value_error();
+    }
     samples[index] = words[2 * index];
   }
   return samples;
@@ -121,6 +124,10 @@ bool has_wrapped_values(const RawImage& image, const SampleFormat& format, uint3
 }
 
 }  // namespace
+
+Error make_wide_value_error() {
+  return make_attribute_error(DCM_BitsStored, "is at most 16, but the pixel values have more bits");
+}
 
 Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout) {
   if (layout.is_subsampled && layout.width % 2 != 0) {

@@ -16,6 +16,9 @@ struct FrameLayout {
   bool is_subsampled = false;  // YBR_FULL_422: two luminances, then the chrominances of both.
 };
 
+// For a sample of 32 bits whose high half is neither 0 nor a sign.
+Error make_wide_value_error();
+
 // Of 32 allocated bits, reads the low 16. Ignores padding after the frame, but refuses further pixels.
 Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout);
 

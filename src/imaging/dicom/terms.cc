@@ -43,6 +43,40 @@ const Synonyms kBodyPartSynonyms = {{"TD3000", "CHEST THORAX"},
                                     {"TORAX", "THORAX"},
                                     {"TORACE", "THORAX"}};
 
+// The codes of the other common parts.
+const std::map<std::string, TermSet> kBodyPartCodes = {
+    {"ABDOMEN", {"818981001", "TD4000", "113345001"}},
+    {"ABDOMEN PELVIS", {"818982008"}},
+    {"ANKLE", {"70258002", "T15750"}},
+    {"ARM", {"40983000", "TD8200", "53120007", "TD8000"}},
+    {"BREAST", {"76752008", "T04000"}},
+    {"CLAVICLE", {"51299004", "T12310"}},
+    {"CSPINE", {"122494005", "T11501"}},
+    {"ELBOW", {"16953009", "T15430"}},
+    {"EXTREMITY", {"66019005", "TD0300"}},
+    {"FEMUR", {"71341001", "T12710"}},
+    {"FINGER", {"7569003", "TD8800"}},
+    {"FOOT", {"56459004", "TD9700"}},
+    {"FOREARM", {"14975008", "TD8500"}},
+    {"HAND", {"85562004", "TD8700"}},
+    {"HEAD", {"69536005", "TD1100"}},
+    {"HEAD NECK", {"774007", "TD1000"}},
+    {"HIP", {"29836001", "TD2500", "24136001", "T15710"}},
+    {"HUMERUS", {"85050009", "T12410"}},
+    {"JAW", {"661005", "TD1213"}},
+    {"KNEE", {"72696002", "TD9200"}},
+    {"LEG", {"30021000", "TD9400", "61685007", "TD9000"}},
+    {"LSPINE", {"122496007", "T11503"}},
+    {"NECK", {"45048000", "TD1600"}},
+    {"PELVIS", {"816092008", "TD6000", "12921003"}},
+    {"SHOULDER", {"16982005", "TD2220"}},
+    {"SKULL", {"89546000", "T11100"}},
+    {"SPINE", {"421060004", "TD04FF", "1217257000", "1217256009", "1217253001"}},
+    {"THIGH", {"68367000", "TD9100"}},
+    {"TOE", {"29707007", "TD9800"}},
+    {"TSPINE", {"122495006", "T11502"}},
+    {"WRIST", {"74670003", "T15460"}}};
+
 const TermSet kKnownBodyParts = {
     "ABDOMEN", "ANKLE", "ARM",     "BRAIN",    "BREAST", "CHEST", "CLAVICLE", "CSPINE", "ELBOW", "EXTREMITY", "FEMUR",
     "FINGER",  "FOOT",  "FOREARM", "HAND",     "HEAD",   "HIP",   "HUMERUS",  "JAW",    "KNEE",  "LEG",       "LSPINE",
@@ -209,7 +243,10 @@ bool contains_any_term(const TermSet& allowed, const TermSet& terms) {
 TermSet list_body_parts(std::string_view value) {
   TermSet terms;
   std::ranges::transform(split_text(std::string(value), '\\'), std::inserter(terms, terms.end()), remove_punctuation);
-  const std::string words = expand_synonyms(value, kBodyPartSynonyms);
+  std::string words = expand_synonyms(value, kBodyPartSynonyms);
+  for (const auto& [body_parts, codes] : kBodyPartCodes) {
+    words += contains_any_term(codes, terms) ? body_parts + ' ' : "";
+  }
   // In "THORAX SPINE", the other word only locates the spine.
   if (contains_phrase(words, {"SPINE"})) {
     terms.insert("SPINE");

@@ -20,7 +20,7 @@ struct TextRow {
   Colour colour = kTextColour;
   int font_size = 16;  // In pixels.
   bool is_bold = false;
-  int max_line_count = 2;  // A longer text ends in an ellipsis.
+  int max_line_count = 8;  // A longer text ends in an ellipsis.
   bool starts_section = false;
 };
 
