@@ -9,6 +9,8 @@ nothing, and no alert fired. The node lacked the file's revocation.
 
 **Fix.** It sends the signal in either case. That alone was not enough: the node read only the reloadable keys, so it would
 have applied a node file that the command had called invalid. The node now runs the command's own check, `load_node_file()`.
+An independent tester of the fix (a model) found that a misspelt path then failed the command and reloaded the node. A missing
+file now sends no signal, and so raises no alert. Any other error says that the signal was sent.
 
 **Cost.** A reload parses the files twice. A misspelt key in the node file now blocks a reload by SIGHUP too, with an alert.
 

@@ -146,3 +146,12 @@ def test_bad_arguments_name_their_cause(get_refusal, tmp_path):
     assert "notes.txt" in get_refusal(path, calibration=tmp_path / "scans")
     path.write_bytes(path.read_bytes()[:200])
     assert "not an ONNX model" in get_refusal(path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the capacity model is too optimistic without dealers")
+def test_the_plan_without_dealers_is_within_the_measured_capacity(shared_data, compile_model, run_twinfer, tmp_path):
+    """Pairs of these machines saturated near 1.5 scans/s; see docs/performance.md."""
+    compile_model(shared_data / "models/chest_resnet18.onnx", calibration=shared_data / "scans/calibration")
+    flags = ["--peak-rate", 20, "--server-cores", 4, "--core-speed", 1.3, "--json"]
+    plan = json.loads(run_twinfer("plan", tmp_path / "model.twm", *flags).stdout)
+    assert plan["two_party"]["pair_rate_scans_per_s"] <= 1.5

@@ -188,6 +188,9 @@ def test_config_reload_reports_a_refusal_that_config_check_cannot_predict(cluste
 def test_a_node_shows_each_reload_that_config_reload_refuses(cluster, run_twinfer):
     node_file = cluster.directory / "nodes/dealer0/node.toml"
     reload_command = ["config", "reload", "dealer", node_file, "--pid", cluster.get_node("dealer0")["pid"]]
+    assert run_twinfer(*reload_command[:3], f"{node_file}.absent", *reload_command[4:], check=False).returncode != 0
+    run_twinfer(*reload_command)
+    assert cluster.get_metric("dealer0", "twinfer_reloads_total") == 1
     for path, pattern, replacement, expected in [
         (cluster.file, "name = 'hospital0'", r"\g<0>\nrevoked_serial_numbers = [X]", "cluster.toml:"),
         (cluster.file, "name = 'hospital0'", r"\g<0>\nrevokd_serial_numbers = ['12']", "meant as a revocation"),

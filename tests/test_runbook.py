@@ -528,7 +528,7 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     assert list(data_directory.glob("*.sqlite*")) == []
     fleet.start_nodes(name)
     clients.check_results()
-    for source, expected_count in ((fleet.root / name / f"{name}-abandoned.export", 5), (data_directory, 10)):
+    for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
         assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
 
 

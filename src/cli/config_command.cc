@@ -67,8 +67,9 @@ Status run_reload(const ConfigOptions& options) {
   const Result<config::NodeConfig> node = kNodeFileLoaders.at(options.kind)(options.path);
   if (!node.is_ok()) {
     // The node repeats the check, and shows its refusal in its log, its status and its metrics.
-    kill(options.pid, SIGHUP);
-    return node.get_error();
+    return kill(options.pid, SIGHUP) == 0
+               ? add_context(node.get_error(), "sent SIGHUP, whose outcome is in the node's log, but the check fails")
+               : node.get_error();
   }
   return node::reload_node(node->identity.name, options.pid, node->metrics_address);
 }
@@ -103,7 +104,7 @@ void add_config_command(CLI::App& parent) {
 
   CLI::App& reload = *group.add_subcommand("reload", "Check a running node's file, send SIGHUP, and await the outcome");
   reload.add_option("kind", options->kind, "The kind of node")->required()->check(CLI::IsMember(kNodeFileLoaders));
-  reload.add_option("file", options->path, "The node's TOML file")->required();
+  reload.add_option("file", options->path, "The node's TOML file")->required()->check(CLI::ExistingFile);
   reload.add_option("--pid", options->pid, "The node's process id")->required()->check(CLI::PositiveNumber);
   reload.footer("Example:\n  twinfer config reload server /etc/twinfer/server.toml --pid 4211");
   set_action(reload, [options] { return run_reload(*options); });
