@@ -471,7 +471,7 @@ def report_late_after_takeover(failover, scans):
 
 def delay_report_until_its_correction(failover, scans):
     scan = scans[CORRECTED_INDEX]
-    scans[:] = [scan]
+    scans[:] = [scan, scan.correction]
     failover.gateway_fault_times_s = [fault_time_s := scan.list_acknowledgements()[0]["end_time_s"] + 0.01]
     scan.reports.clear()
     scan.correction.arrival_time_s = fault_time_s + RECOVERY_TIMEOUT_S + 0.1
