@@ -99,7 +99,8 @@ add_mutant(no_memory_reservation MemoryLimitHolds "bounded memory" server/sessio
            "{session_.server.get_session_memory_bytes(), follower_memory_bytes}" "{SIZE_MAX / 2, SIZE_MAX / 2}")
 add_mutant(tiles_in_arrival_order ShortPause "exact|isolation" pipeline/flow.cc
            "tiles->second[header.tile_index]"
-           "std::find(is_message_received_.begin() + tiles->second[0], is_message_received_.end(), false) \
+           "!std::holds_alternative<ScanId>(header.flow) ? tiles->second.at(header.tile_index) : \
+std::find(is_message_received_.begin() + tiles->second[0], is_message_received_.end(), false) \
 - is_message_received_.begin()")
 
 # A server crashes.

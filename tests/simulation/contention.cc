@@ -25,6 +25,9 @@ void run_flood(EventLoop& loop, Hospital& hospital, admission::Priority priority
 }  // namespace
 
 bool Simulation::wait_for_publication(const std::function<void(Callback<void(bool)>)>& start_publication) {
+  if (environment_.checker.get_violation()) {  // An earlier publication may still be running.
+    return false;
+  }
   const auto is_stored = std::make_shared<std::optional<bool>>();
   start_publication([is_stored](bool value) { *is_stored = value; });
   if (!run_until([&] { return is_stored->has_value(); }, kPublicationTimeout)) {

@@ -167,7 +167,7 @@ void BundleInventory::update_fixed_bytes() {
 }
 
 Party BundleInventory::get_fullest_party() const {
-  return std::ranges::min({Party::kLeader, Party::kFollower}, {}, [this](Party party) {
+  return std::ranges::min(std::array{Party::kLeader, Party::kFollower}, {}, [this](Party party) {
     return static_cast<double>(memory_.get_limit_bytes(party)) -
            static_cast<double>(fixed_bytes_[get_party_index(party)]);
   });
