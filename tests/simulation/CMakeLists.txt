@@ -49,9 +49,8 @@ add_test(NAME known_failure_fast_link COMMAND simulated_load_test --gtest_also_r
          --gtest_filter=*WithScaledMemory/Mask4096Seed0)
 set_tests_properties(known_failure_fast_link PROPERTIES WILL_FAIL TRUE)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
-add_test(NAME simulated_lifecycle_known_issue COMMAND simulated_lifecycle_test --gtest_also_run_disabled_tests
-         --gtest_filter=*DISABLED_*)
-set_tests_properties(simulated_lifecycle_known_issue PROPERTIES WILL_FAIL TRUE)
+twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
+twinfer_add_expected_failure(simulation_test AFlippedBitInAScansMessagesGivesNoWrongResult)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
