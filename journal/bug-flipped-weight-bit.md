@@ -18,9 +18,14 @@ periodic check would let results through between two passes.
 **Not fixable.** A fault that does not last, or one in a scan's own random values, leaves nothing to compare. That needs
 authenticated shares.
 
-**Cost.** One pass over the prepared weights per batch, and a SHA-256 of `F` and a pass over the share per weight mask.
+**Cost.** For the 11.2 million weights of ResNet-18, each server spends 9 ms of one core per batch, which adds to the scan's
+latency. A weight mask costs the same pass over the share, and 48 ms for the SHA-256 of `F`. These are the medians of 21 runs of
+each function alone on an array of that size, on a busy machine. The effect on a loaded pair was not measured.
 
 **Test.** `test_a_pair_with_a_flipped_bit_in_its_masked_weights_returns_no_result` in `tests/faults/test_canaries.py`, and
 `AFlippedBitInMaskedWeightsOrInALoadedShare…` in `tests/simulation/wrong_result_test.cc`, both with and without dealers. The
 canaries' tests used this fault. They now flip a bit of each scan's messages, which no server can notice, and keep their
 assertions.
+
+In one trial per mode, a bit of a running follower's loaded share was flipped through `/proc`. The server logged it, and `infer`
+returned 40 of 40 right results.
