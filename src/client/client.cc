@@ -98,9 +98,21 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   } else {
     pool_.set_routed_version(pending.request.version->id);
     router_.add_request(index, pending.request.version->id, pending.request.priority,
-                        pending.submission_time - pending.request.age);
+                        pending.submission_time - pending.request.age, pending.deadline);
     request_routing();
   }
+}
+
+bool Client::withdraw_request(RequestId id, const Error& cause) {
+  const auto position = std::ranges::find(requests_, id, [](const auto& entry) { return entry.second.id; });
+  if (position == requests_.end() || std::ranges::any_of(position->second.attempts, [&](const auto& entry) {
+        return entry.second->is_accepted() &&
+               get_health(position->first, entry.first) != admission::AttemptHealth::kStalled;
+      })) {
+    return false;
+  }
+  finish_request(position->second, cause);
+  return true;
 }
 
 void Client::handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response, Buffer payload) {

@@ -50,13 +50,16 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
       const std::vector<ReportSummary> reports,
       context.service.get_report_queue().list_reports(min_refusal_count, after_id, kMaxListedReportCount));
   Json descriptions = Json::array();
+  AccessEvent event = {"list_reports"};
   for (const ReportSummary& report : reports) {
+    event.request_ids.push_back(report.request_id);
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
                             {"priority", get_name(report.priority)},
                             {"refusal_count", report.refusal_count},
                             {"last_error", report.last_error.empty() ? Json() : Json(report.last_error)},
                             {"retry_delay_s", report.retry_delay ? Json(to_seconds(*report.retry_delay)) : Json()}});
   }
+  context.service.get_access_log().record_event(request.caller, event);
   return make_page_response(std::move(descriptions));
 }
 
@@ -81,6 +84,7 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
 }
 
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "release_reports"));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_holds(id));
   record_action(context, request, "release_reports", id);
@@ -95,6 +99,7 @@ Result<HttpResponse> retry_reports(const RouteContext& context, HttpRequest& req
 }
 
 Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "drop_report"));
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const RequestId id, RequestId::parse_hex(request.path_groups[0]));
   TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().drop_report(id));

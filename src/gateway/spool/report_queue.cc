@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/restored_reports.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -87,12 +89,16 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   if (rows.empty()) {
     return false;
   }
+  if (outcome == wire::REPORT_OUTCOME_DROPPED) {  // So that the watermark shows a restore that revives the report.
+    transaction.allocate_event_number();
+  }
   subtract_from_counters(transaction, rows[0]);
   transaction.add_used_bytes(-int64_t(rows[0][3].integer + rows[0][5].integer));
   transaction.execute_statement("DELETE FROM previews WHERE request_id = ?1", {id});
   start_retention(transaction, id);
   if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
+    stored->set_retention_start_us(get_retention_start_us(transaction));
     stored->set_report_outcome(outcome);
     stored->set_report_end_time_us(transaction.get_state().database_time_us());
     stored->set_report_refusal_count(uint32_t(rows[0][1].integer));
@@ -120,10 +126,11 @@ void record_refusals(Transaction& transaction, const std::string& id, uint64_t p
 }
 
 void store_reference(Transaction& transaction, const std::string& id, wire::SpooledRequest stored,
-                     std::string_view reference) {
-  if (stored.report_reference() != reference) {
+                     std::string_view reference, bool is_report_stored) {
+  if (stored.report_reference() != reference || stored.is_report_stored() != is_report_stored) {
     const size_t previous_size = stored.ByteSizeLong();
     stored.set_report_reference(std::string(reference));
+    stored.set_is_report_stored(is_report_stored);
     update_request(transaction, id, stored, previous_size);
   }
 }
@@ -150,8 +157,10 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
   if (row[5].integer != 0) {
     report.preview = ReportQueue::load_preview(transaction, id);
   }
+  // After a hold, which resets the count, a person may have deleted the report in the PACS.
+  report.is_report_stored = stored->is_report_stored() && report.refusal_count > 0;
   if (create_reference) {
-    store_reference(transaction, id, *stored, create_reference(report));
+    store_reference(transaction, id, *stored, create_reference(report), report.is_report_stored);
   }
   return report;
 }
@@ -198,7 +207,7 @@ Result<bool> ReportQueue::start_delivery(const LeasedReport& report, std::string
       return false;
     }
     TWINFER_ASSIGN_OR_RETURN(wire::SpooledRequest stored, open_request(transaction, report.lease->id, *record));
-    store_reference(transaction, report.lease->id, std::move(stored), reference);
+    store_reference(transaction, report.lease->id, std::move(stored), reference, report.is_report_stored);
     return true;
   });
 }
@@ -316,6 +325,24 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
   return total_count;
 }
 
+Status ReportQueue::hold_study(std::string_view study_instance_uid) {
+  return database_.run_write([&](Transaction& transaction) {
+    for (const std::string& id :
+         list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
+      hold_report(transaction, id, HoldCause::kPossibleCorrection);
+    }
+    return Status();
+  });
+}
+
+void ReportQueue::repair_schedules(Transaction& transaction) {
+  transaction.execute_statement(
+      "UPDATE reports SET lane = ?1, lease_token = 0, due_us = 0 WHERE lane < 0 OR lane > 5 OR "
+      "(lane IN (0, 1, 2, 3, 4, 5) AND due_us > ?2 AND refusal_count < ?3)",
+      {get_lane(Priority::kLive, true), transaction.get_clock_us() + to_microseconds(kMaxRetryDelay),
+       kMaxRefusalCount});
+}
+
 void ReportQueue::notify_waiters() {
   const std::lock_guard lock(mutex_);
   ++change_count_;
@@ -384,6 +411,12 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
 }
 
 bool ReportQueue::erase_report(Transaction& transaction, const std::string& id, wire::ReportOutcome outcome) {
+  if (transaction.get_state().uncertain_event_count() > 0) {
+    if (const Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
+      store_reference(transaction, id, *stored, find_report_reference(transaction, id, *stored),
+                      stored->is_report_stored());
+    }
+  }
   return record_erasure(transaction, id, outcome, transaction.update_rows(fmt::format(kEraseStatement, ""), {id}));
 }
 
