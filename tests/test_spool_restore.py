@@ -13,7 +13,6 @@ from spool_operations import (
     deliver_reports,
     list_hold_causes,
     read_start_error,
-    refuse_all_reports,
     run_spool_command,
     set_database_url,
 )
