@@ -32,7 +32,7 @@ def pytest_collection_modifyitems(items):
 
     The slowest files move to the front, so that a parallel run does not end with one busy worker.
     """
-    divided_files = re.compile("faults|shared_spool|model_owners|random_graphs|runbook")
+    divided_files = re.compile("known_issues|faults|shared_spool|model_owners|random_graphs|runbook")
     other_slow_files = re.compile("inference|compiler|promise_check|contract|mixed_builds")
     for item in items:
         if not divided_files.search(item.path.name):

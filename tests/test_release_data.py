@@ -95,3 +95,9 @@ def test_the_audit_reads_old_ledgers_and_exports(run_twinfer, tmp_path):
     for pattern in ("cluster/nodes/pair*/data", "*.export"):
         report = json.loads(run_twinfer("audit", *(tmp_path / "old").glob(pattern), "--json").stdout)
         assert report == EXPECTED["audit"] | {"repeated_seed_count": 0, "unmatched_record_count": 0}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export of 0.1.0 does not show its party")
+def test_the_audit_fails_for_a_copy_of_an_old_export(run_twinfer, tmp_path):
+    copies = [shutil.copy(DATA_DIRECTORY / "operator0.export", tmp_path / name) for name in ("first", "second")]
+    assert run_twinfer("audit", *copies, check=False).returncode == 1

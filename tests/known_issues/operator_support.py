@@ -1,0 +1,104 @@
+"""Shared code of the scripts about backups and the runbook."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import time
+
+from harness.polling import wait_until
+from operations_support import (
+    PROGRAM,
+    Gateway,
+    reserve_pacs,
+    run_twinfer,
+    start_cluster,
+    stop_node,
+    upgrade_nodes,
+)
+from small_models import compile_linear_model
+
+
+@contextlib.contextmanager
+def start_hospital(directory, *flags, settings=()):
+    """Yields a cluster with the model `chest`, its gateway, and a stopped PACS."""
+    with reserve_pacs() as pacs:
+        settings = [*pacs.get_gateway_settings(), *settings]
+        with start_cluster(directory, "--dealers", 1, "--gateways", 1, *flags, gateway_settings=settings) as cluster:
+            cluster.active_version = cluster.publish_model(compile_linear_model(run_twinfer, directory, "chest"))
+            yield cluster, Gateway(cluster), pacs
+
+
+def back_up_spool(gateway, backup_directory, restarts_gateway=True):
+    """docs/spool.md: "stop the gateway and copy the whole directory"."""
+    stop_node(gateway.cluster, gateway.name)
+    shutil.copytree(gateway.data_directory, backup_directory)
+    if restarts_gateway:
+        gateway.cluster.restart_node(gateway.name)
+
+
+def restore_spool(gateway, backup_directory):
+    """Steps 1 to 3 of "Restore a backup". The gateway stays stopped."""
+    stop_node(gateway.cluster, gateway.name)
+    shutil.rmtree(gateway.data_directory)
+    shutil.copytree(backup_directory, gateway.data_directory)
+    run_twinfer("spool", "mark-restored", "--config", gateway.config_file)
+
+
+def restore_or_stop(gateway, backup_directory, is_control):
+    stop_node(gateway.cluster, gateway.name) if is_control else restore_spool(gateway, backup_directory)
+
+
+def wait_for_reports(gateway, timeout_s=40):
+    time.sleep(1)
+    gateway.wait_for_outcomes()
+    gateway.wait_for_deliveries(timeout_s)
+
+
+@contextlib.contextmanager
+def run_gateway_process(gateway, environment=None):
+    """Runs a stopped gateway without waiting for its readiness, unlike `cluster restart`."""
+    command = PROGRAM.build_command("gateway", "--config", gateway.config_file)
+    with (gateway.config_file.parent / "log").open("a") as log:
+        with subprocess.Popen(command, stderr=log, env={**os.environ, **(environment or {})}) as process:
+            try:
+                yield process
+            finally:
+                process.kill()
+
+
+def wait_for_listener(gateway):
+    def is_listening():
+        with contextlib.suppress(OSError):
+            return gateway.send_request("/v2/health/live")[0] == 200
+
+    wait_until(is_listening, 30, "the gateway listens")
+
+
+SLOW_READ_SOURCE = r"""
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int descriptor, void* buffer, size_t size, off64_t offset) {
+  usleep(atoi(getenv("READ_DELAY_US")));
+  return syscall(SYS_pread64, descriptor, buffer, size, offset);
+}
+"""
+
+
+def create_slow_disk_environment(directory, read_delay_us):
+    """Returns environment variables that delay each pread() of a process by `read_delay_us`."""
+    source, library = directory / "slow_read.c", directory / "slow_read.so"
+    source.write_text(SLOW_READ_SOURCE)
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return {"LD_PRELOAD": str(library), "READ_DELAY_US": str(read_delay_us)}
+
+
+def upgrade_with_administrator(gateway):
+    """Upgrades every node of 0.1.0, and allows `twinfer requests`, as CHANGELOG.md describes."""
+    text = gateway.config_file.read_text()
+    setting = "administrators = ['anonymous']\n"
+    text = text.replace("[http]\n", f"[http]\n{setting}") if "[http]\n" in text else f"http.{setting}{text}"
+    gateway.config_file.write_text(text)
+    upgrade_nodes(gateway.cluster)
