@@ -86,8 +86,8 @@ def main():
     print(*[request for request in history if request["status"] != "succeeded"][:1])
     is_broken = len(latencies_s) < len(history) or timely_count < 0.9 * len(history)
     print(
-        f"{'BROKEN' if is_broken else 'held'}: of {len(history)} live requests, {timely_count} succeeded within 3 s and "
-        f"{len(history) - len(latencies_s)} got no result, while {backfill_count} backfill scans succeeded"
+        f"{'BROKEN' if is_broken else 'held'}: of {len(history)} live requests, {timely_count} succeeded within 3 s "
+        f"and {len(history) - len(latencies_s)} got no result, while {backfill_count} backfill scans succeeded"
     )
     return int(is_broken)
 

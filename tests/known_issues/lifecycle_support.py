@@ -1,4 +1,4 @@
-"""Set-up and commands that the scripts of this directory share. Run them from the project's root."""
+"""Set-up and commands that the scripts about models share. Run them from the project's root."""
 
 import contextlib
 import http.client

@@ -59,12 +59,14 @@ def wait_for_reports(gateway, timeout_s=40):
 def run_gateway_process(gateway, environment=None):
     """Runs a stopped gateway without waiting for its readiness, unlike `cluster restart`."""
     command = PROGRAM.build_command("gateway", "--config", gateway.config_file)
-    with (gateway.config_file.parent / "log").open("a") as log:
-        with subprocess.Popen(command, stderr=log, env={**os.environ, **(environment or {})}) as process:
-            try:
-                yield process
-            finally:
-                process.kill()
+    with (
+        (gateway.config_file.parent / "log").open("a") as log,
+        subprocess.Popen(command, stderr=log, env={**os.environ, **(environment or {})}) as process,
+    ):
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
 def wait_for_listener(gateway):

@@ -55,7 +55,8 @@ def check_promise(directory, is_control):
         with ThreadPoolExecutor(32) as executor:
             wrong_count = sum(executor.map(is_result_wrong, range(REQUEST_COUNT)))
         return bool(verdicts) and wrong_count == 0, (
-            f"verdicts at the start: {verdicts}; {wrong_count} of {REQUEST_COUNT} results are wrong; afterwards: {list_verdicts()}"
+            f"verdicts at the start: {verdicts}; {wrong_count} of {REQUEST_COUNT} results are wrong; "
+            f"afterwards: {list_verdicts()}"
         )
 
 

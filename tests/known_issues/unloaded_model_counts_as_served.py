@@ -30,7 +30,8 @@ def check_promise(directory):
         result = cluster.infer_scan(create_scan(directory))
         require("logits" not in result, "the model is served")
         return guard.returncode != 0, (
-            f"model_servable is {metric:.0f}, the guard exits with {guard.returncode}, and a scan gets: {result['error']}"
+            f"model_servable is {metric:.0f}, the guard exits with {guard.returncode}, "
+            f"and a scan gets: {result['error']}"
         )
 
 
