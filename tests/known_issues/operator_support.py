@@ -59,7 +59,9 @@ def wait_for_reports(gateway, timeout_s=40):
 def run_gateway_process(gateway, environment=None):
     """Runs a stopped gateway without waiting for its readiness, unlike `cluster restart`."""
     command = PROGRAM.build_command("gateway", "--config", gateway.config_file)
-    with (
+    variables = os.environ | (environment or {})
+    log_path = gateway.config_file.parent / "log"
+    with log_path.open("a") as log, subprocess.Popen(command, stderr=log, env=variables) as process:
         (gateway.config_file.parent / "log").open("a") as log,
         subprocess.Popen(command, stderr=log, env={**os.environ, **(environment or {})}) as process,
     ):
