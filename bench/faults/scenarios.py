@@ -208,7 +208,9 @@ def run_overload(settings: Settings) -> Json:
         "peaks_mib": peaks_mib,
         "targets": {
             "goodput": min(timely_goodputs) >= 0.9 * capacity,
-            "refusals_meet_deadline": refusal_p90_s <= settings.deadline_s + 0.2,
+            "refusals_meet_deadline": all(
+                -0.1 <= latency_s - settings.deadline_s <= 0.2 for latency_s in refusal_latencies_s
+            ),
             "errors_have_retry_delay": have_retry_delays(evidence.history),
             "memory_is_flat": max(peaks_mib[3:]) <= 1.1 * max(peaks_mib[:3]),
             "others_p99": others["p99_s"] is not None and others["p99_s"] <= LATENCY_TARGET_S,

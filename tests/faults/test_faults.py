@@ -37,17 +37,17 @@ def get_results(evidence):
 
 @pytest.mark.needs_free_cores
 @pytest.mark.parametrize(
-    ("dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
-    [(4, 15, 4096, 0), (4, 15, 1, 1), (0, 5, 4096, 1), (0, 5, 3, 0)],
+    ("pair_count", "dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
+    [(3, 4, 15, 4096, 0), (3, 4, 15, 1, 1), (3, 0, 5, 4096, 1), (3, 0, 5, 3, 0), (4, 0, 5, 3, 0)],
 )
 def test_every_kind_of_fault_keeps_the_promises(
-    twinfer_binary, inputs, tmp_path, dealer_count, scans_per_s, scans_per_weight_mask, first_party, request
+    twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party, request
 ):
-    """Two pairs have faults at the same time, and each must serve again after each. The third has none."""
+    """Two pairs have faults at the same time, and each must serve again after each. The others have none."""
     flags = ["--dealers", dealer_count, "--scans-per-weight-mask", scans_per_weight_mask]
     flags += ["--server-set", f"session_timeout_s={SESSION_TIMEOUT_S}"]
     kinds = sorted(FAULT_KINDS if dealer_count else PAIR_FAULT_KINDS, key=lambda kind: kind != "activation")
-    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 3, flags) as cluster:
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], pair_count, flags) as cluster:
         injector = Injector(cluster, inputs, SESSION_TIMEOUT_S)
         load = LoadRun(cluster, inputs, generate_trace(scans_per_s, 55, seed=1), deadline_s=30)
 
@@ -67,13 +67,14 @@ def test_every_kind_of_fault_keeps_the_promises(
     assert any(line["attempt_count"] > 1 for line in evidence.history)
     assert len({line["model_version"] for line in evidence.history}) == 2
     # A later trace has new clients, which would hide a client that never returns to a pair after an early crash.
-    assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
+    if pair_count == 3:  # With more pairs, the load does not need a recovered one.
+        assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
     misses = [line for line in evidence.history if line["status"] != "succeeded"]
     result_times_s = [line["completion_unix_time_s"] for line in get_results(evidence)]
     for miss in misses:  # The fleet was busy, and not stalled.
         assert miss["latency_s"] >= load.deadline_s - RETRY_DELAY_S
         assert any(0 <= miss["completion_unix_time_s"] - time_s <= load.deadline_s / 2 for time_s in result_times_s)
-    if scans_per_weight_mask == 3:
+    if (pair_count, scans_per_weight_mask) == (3, 3):
         reason = "on a slow host, the pair without faults generates too few bundles for any order of the requests"
         request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert misses == []

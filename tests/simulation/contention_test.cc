@@ -116,6 +116,12 @@ TEST_F(SupplyContentionTest, PairReplacesDealersThatOnlyTheFollowerCannotReach) 
   finish_simulation();
 }
 
+TEST_F(SimulationTest, SeedsWithLittleMemoryServeTheSecondVersion) {
+  for (const uint64_t seed : {75951, 87641}) {
+    EXPECT_EQ(run_scenario(generate_scenario(seed)).violation.value_or(""), "");
+  }
+}
+
 TEST_F(SimulationTest, UnequalSessionTimeoutsEndNoSession) {
   for (const size_t server_index : {0, 1}) {
     start_simulation();

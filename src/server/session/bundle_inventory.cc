@@ -58,6 +58,10 @@ void BundleInventory::record_waiting_requests(const admission::Demands& demands)
       Version& version = entry->second;
       (demand.priority == admission::Priority::kBackfill ? version.backfill_end_time : version.live_demand_end_time) =
           session_.server.loop.get_time() + admission::kDemandDecayTime;
+      // A request with a short deadline ends before its client sends a probe.
+      if (version.pool != nullptr && memory_.get_free_bytes() < version.pool->get_required_bytes()) {
+        version.unmet_demand_end_time = session_.server.loop.get_time() + 2 * admission::kProbeInterval;
+      }
     }
   }
 }

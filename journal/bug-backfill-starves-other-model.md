@@ -1,0 +1,14 @@
+# Backfill on a large model takes another model's supply
+
+**Found by** an independent tester of the secure computation (a model).
+
+**Symptom.** Without dealers, 18 to 24 of 78 live scans of a small model were refused during another hospital's backfill.
+
+**Cause.** The next order went to the emptiest pool, whatever its bundles cost and whoever waited.
+
+**Fix.** Orders go to the version that recently had the least of the supply's time, and to backfill last. The leader learns the
+priority from the clients' demands, since late scans are bulk too. That order alone served 73 of 80 live scans in the test,
+because backfill still filled a dealer's window. Backfill now also orders nothing while a live version has an unpaced order. The
+cost is slower backfill.
+
+**Test.** `BackfillOfAnotherModelGetsOnlyTheSpareSupply`.
