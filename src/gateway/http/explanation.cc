@@ -96,7 +96,7 @@ ReportStatus explain_absent_report(const wire::SpooledRequest& stored) {
     case wire::REPORT_OUTCOME_SUPERSEDED:
       return {"superseded", "a resend corrected or retried the request"};
     case wire::REPORT_OUTCOME_WITHDRAWN:
-      return {"withdrawn", "a correction of the image was refused"};
+      return {"withdrawn", "a correction of the image was refused, or had nearly the same picture"};
     case wire::REPORT_OUTCOME_CANCELLED:
       return {"cancelled", "a client cancelled it; see the access log"};
     default:
@@ -118,7 +118,7 @@ Json describe_report(const FoundRequest& request, const std::string& outage) {
   return {{"status", name},
           {"cause", cause},
           {"refusal_count", request.report ? request.report->refusal_count : stored.report_refusal_count()},
-          {"may_be_in_pacs", !stored.report_reference().empty()}};
+          {"may_be_in_pacs", !stored.report_reference().empty() || std::string_view(name) == "unknown"}};
 }
 
 std::string explain_wait(const FoundRequest& request, const Status& readiness) {
@@ -135,7 +135,7 @@ Json explain_request(const FoundRequest& request, const std::string& report_outa
     return {{"request_id", request.id.to_hex()}, {"status", "damaged"}};
   }
   Json explanation = {{"request_id", request.id.to_hex()},
-                      {"status", stored.is_outcome_lost() ? "unknown" : get_name(RequestState(stored.state()))},
+                      {"status", get_name(RequestState(stored.state()))},
                       {"model", request.model_name},
                       {"priority", get_name(Priority(stored.priority()))},
                       {"interface", get_name(Interface(stored.interface()))},

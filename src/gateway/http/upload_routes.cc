@@ -35,6 +35,7 @@ HttpResponse make_acceptance_response(const RequestRecord& record, int status, c
 
 Result<HttpResponse> submit_upload(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const Acceptance acceptance, accept_upload(context, request));
+  record_read(context.service.get_access_log(), request.caller, acceptance.record);
   return make_acceptance_response(acceptance.record, 202, get_location(request, acceptance), acceptance.is_duplicate);
 }
 
@@ -77,10 +78,13 @@ Result<HttpResponse> render_overlay(const RouteContext& context, HttpRequest& re
     return make_error(ErrorCode::kFailedPrecondition, "the status of request {} is {}, so it has no overlay",
                       id.to_hex(), get_name(record.state));
   }
-  TWINFER_ASSIGN_OR_RETURN(std::string picture,
-                           context.service.render_overlay(record, request.body.get_contents(), request.claimant));
+  Result<std::string> picture = context.service.render_overlay(record, request.body.get_contents(), request.claimant);
+  if (!picture.is_ok()) {
+    context.service.get_access_log().record_event(request.caller, {"read", {id}, "denied"});
+    return picture.get_error();
+  }
   record_read(context.service.get_access_log(), request.caller, record);
-  return HttpResponse{200, "image/png", std::move(picture)};
+  return HttpResponse{200, "image/png", *std::move(picture)};
 }
 
 }  // namespace

@@ -1,40 +1,24 @@
 #include "gateway/spool/spool.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <sstream>
-
-#include "base/file.h"
-#include "gateway/spool/heat_map_expiry.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
+#include "gateway/spool/log_origin.h"
 #include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCountPerPurge = 500;
-constexpr const char* kWatermarkFileName = "spool.watermark";
-constexpr size_t kMaxWatermarkFileBytes = 64;
 
-// The file only adds evidence of a restore, so a gateway works without it.
-Watermark load_watermark(const std::filesystem::path& data_directory) {
-  const Result<std::string> text = read_file(data_directory / kWatermarkFileName, kMaxWatermarkFileBytes);
-  Watermark watermark;
-  std::istringstream(text.is_ok() && !data_directory.empty() ? *text : "") >> watermark.spool_id >>
-      watermark.event_count;
-  return watermark;
-}
-
-// Needs no sync, since an older or missing value is still a lower bound.
-void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark) {
-  const std::string text = fmt::format("{:020} {:020}\n", watermark.spool_id, watermark.event_count);
-  const int descriptor = open((data_directory / kWatermarkFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
-  if (descriptor >= 0) {
-    std::ignore = write(descriptor, text.data(), text.size());
-    close(descriptor);
+// An empty spool in place of a lost one would hide the loss of confirmed scans.
+Status check_creation_permission(const SpoolOptions& options) {
+  if (load_watermark(options.data_directory).spool_id != 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "it is missing or empty, although this gateway has used a spool; restore it, or delete {} to "
+                      "start with an empty spool",
+                      (options.data_directory / kWatermarkFileName).string());
   }
+  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, "it is missing or empty"} : Status();
 }
 
 Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlConnection& connection) {
@@ -56,17 +40,22 @@ Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlCon
 }
 
 Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
+  const Status creation_permission = check_creation_permission(options);
+  if (options.database_url.empty() && !has_spool_file(options)) {
+    TWINFER_RETURN_IF_ERROR(creation_permission);
+  }
+  TWINFER_RETURN_IF_ERROR(check_log_origin(options));
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
-  auto spool =
-      std::make_shared<Spool>(options, std::move(connection), std::move(key), load_watermark(options.data_directory));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime));
+  auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
 }
 
-RequestContents create_contents(const NewRequest& request, std::span<const uint32_t> input) {
+RequestContents create_contents(const NewRequest& request, std::span<const uint32_t> input,
+                                const InputSummary& summary) {
   const RequestRecord& record = request.record;
   RequestContents contents = {.id = record.id.to_bytes(),
                               .version = record.version,
@@ -81,7 +70,10 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   stored.set_contents_digest(request.resend_key.contents_digest);
   stored.set_instance_digest(request.resend_key.instance_digest);
   stored.set_rendering(request.resend_key.rendering);
-  stored.set_input_digest(compute_input_digest(request.resend_key.instance_digest, input));
+  stored.set_input_digest(summary.digest);
+  stored.set_preview_digest(summary.preview_digest);
+  stored.set_picture_sketch(summary.sketch.serialize_signs());
+  stored.set_message_id(request.receipt ? request.receipt->message_id : 0);
   *stored.mutable_origin() = request.origin;
   stored.set_input_checksum(compute_input_checksum(input));
   stored.set_sender_digest(compute_short_digest({model::view_as_bytes(request.sender)}));
@@ -100,49 +92,51 @@ Result<std::shared_ptr<Spool>> Spool::open_spool(const SpoolOptions& options) {
   return spool;
 }
 
-Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key,
-             Watermark watermark)
-    : options_(std::move(options)),
-      database_(std::move(connection), std::move(key), watermark),
-      saved_watermark_(watermark) {}
+Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key)
+    : options_(std::move(options)), database_(std::move(connection), std::move(key), options_.data_directory) {}
 
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
-  RequestContents contents = create_contents(request, input);
+  InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
+  summary.preview_digest = preview.empty() ? "" : compute_short_digest({model::view_as_bytes(preview)});
+  RequestContents contents = create_contents(request, input, summary);
   contents.preview = std::move(preview);
-  InputDigests input_digests = {{contents.stored.version_id(), contents.stored.input_digest()}};
+  InputDigests input_digests = {{contents.stored.version_id(), summary}};
   std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
     ResendMatch match;
-    const bool has_related_request = may_be_resend(transaction, request.resend_key);
-    if (has_related_request) {
+    if (may_be_resend(transaction, request.resend_key)) {
       missing_versions = list_missing_versions(transaction, request.resend_key, input_digests);
       if (!missing_versions.empty()) {
         return std::optional<Acceptance>();
       }
       TWINFER_ASSIGN_OR_RETURN(match,
-                               match_resend(transaction, request.resend_key, input_digests, request.record.priority));
+                               match_resend(transaction, request.resend_key, input_digests, request.record.priority,
+                                            request.record.timeout, !request.delivery_context.empty()));
     }
+    const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt);
+    const auto invalidate_similar_reports = [&] {
+      for (const ResendMatch::SimilarRequest& similar : match.similar_requests) {
+        invalidate_report(transaction, similar, request.receipt);
+      }
+    };
     if (match.equal_request) {
-      // The sender has confirmed the report's attributes, unless this submission is stale.
-      if (transaction.get_state().held_count() > 0 &&
-          (!request.receipt || check_submission_order(transaction, match, *request.receipt).is_ok())) {
-        ReportQueue::release_hold(transaction, match.equal_request->id.to_bytes());
+      if (order.is_ok()) {
+        confirm_equal_request(transaction, match, input_digests, request.receipt);
+        invalidate_similar_reports();
+      } else if (!match.similar_requests.empty()) {  // A success would confirm a revert that has had no effect.
+        return order.get_error();
       }
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
-    if (request.receipt) {
-      TWINFER_RETURN_IF_ERROR(check_submission_order(transaction, match, *request.receipt));
-    }
+    TWINFER_RETURN_IF_ERROR(order);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
     contents.stored.mutable_origin()->set_intake_us(
         int64_t(to_microseconds(std::chrono::steady_clock::now() - request.submission_time)));
+    invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
-    if (has_related_request) {
-      hold_incomparable_reports(transaction, request.resend_key, input_digests);
-    }
     insert_request(transaction, contents, acceptor_token_);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
@@ -153,13 +147,12 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return *std::move(acceptance);
     }
     for (const auto& version : missing_versions) {
-      // An image that a version refuses is not the one that it has accepted.
       const Result<RingArray> other_input = request.create_input(version->manifest, nullptr);
       if (!other_input.is_ok() && other_input.get_error().code == ErrorCode::kUnavailable) {
         return other_input.get_error();
       }
       input_digests[version->id.to_bytes()] =
-          other_input.is_ok() ? compute_input_digest(request.resend_key.instance_digest, *other_input) : "";
+          other_input.is_ok() ? summarize_input(request.resend_key, version->manifest, *other_input) : InputSummary();
     }
   }
 }
@@ -181,7 +174,7 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
     for (const auto& version : missing_versions) {
       const ImageInspection inspection = image.inspect_image(version->manifest);
       input_digests[version->id.to_bytes()] =
-          inspection.input ? compute_input_digest(image.resend_key.instance_digest, *inspection.input) : "";
+          inspection.input ? summarize_input(image.resend_key, version->manifest, *inspection.input) : InputSummary();
       if (inspection.is_ineligible) {
         ineligible_version_ids.insert(version->id.to_bytes());
       }
@@ -189,9 +182,29 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
   }
 }
 
+Result<std::set<std::string>> Spool::list_models_of_instance(Interface interface, const ResendIdentity& identity,
+                                                             std::span<const std::string> excluded_names) {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::set<std::string>> {
+    std::set<std::string> names;
+    for (const SqlRow& row : transaction.query_rows("SELECT id FROM versions")) {
+      if (const auto version = transaction.read_version(row[0].bytes)) {
+        names.insert(version->manifest.name);
+      }
+    }
+    std::erase_if(names, [&](const std::string& name) {
+      return std::ranges::count(excluded_names, name) > 0 ||
+             !may_be_resend(transaction, compute_resend_key(interface, name, identity));
+    });
+    return names;
+  });
+}
+
 Status Spool::check_capacity(Transaction& transaction, const RequestContents& contents) const {
   const auto priority = Priority(contents.stored.priority());
-  const double limit_bytes = double(options_.limit_bytes) * kCapacityFractions[size_t(priority)];
+  const double volume_bytes = double(transaction.get_state().used_bytes()) +
+                              double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
+  const double limit_bytes =
+      std::min(double(options_.limit_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
   const int64_t free_bytes =
       int64_t(limit_bytes) - transaction.get_state().used_bytes() - kRowOverheadBytes -
       int64_t(contents.encoded_input.size() + contents.delivery_context.size() + contents.preview.size());
@@ -214,17 +227,33 @@ Status Spool::check_capacity(Transaction& transaction, const RequestContents& co
   if (!is_within_share(std::max(version_bytes / 2, sender_bytes), free_bytes)) {
     return make_error(
         ErrorCode::kResourceExhausted,
-        "the spool is full: {} requests may use {:.1f} MiB (spool_limit_mib = {}), and one sender or model "
+        "the spool is full: {} requests may use {:.1f} MiB ({}spool_limit_mib = {}), and one sender or model "
         "only a part of that; retry later",
-        get_name(priority), limit_bytes / (1 << 20), options_.limit_bytes >> 20);
+        get_name(priority), limit_bytes / (1 << 20),
+        volume_bytes < double(options_.limit_bytes) ? "the volume of data_directory lacks the space for " : "",
+        options_.limit_bytes >> 20);
   }
   return {};
 }
 
-Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& key, Priority priority) {
+Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& key, Priority priority,
+                                                               Duration timeout) {
   return database_.run_write([&](Transaction& transaction) -> Result<std::optional<RequestRecord>> {
-    TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority));
+    TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority, timeout));
     return std::move(match.equal_request);
+  });
+}
+
+Result<std::shared_ptr<const model::ModelVersion>> Spool::find_request_version(const ResendKey& key) {
+  return database_.run_read([&](Transaction& transaction) -> Result<std::shared_ptr<const model::ModelVersion>> {
+    for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM requests WHERE key_digest = ?1",
+                                                    {transaction.get_key().compute_keyed_digest(key.key_digest)})) {
+      const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+      if (stored.is_ok() && RequestState(stored->state()) != RequestState::kFailed) {
+        return transaction.read_version(stored->version_id());
+      }
+    }
+    return std::shared_ptr<const model::ModelVersion>();
   });
 }
 
@@ -264,29 +293,16 @@ Result<SpoolUsage> Spool::run_maintenance() {
   database_.check_recovery();
   Result<SpoolUsage> usage = database_.run_write([&](Transaction& transaction) -> Result<SpoolUsage> {
     transaction.renew_leases();
-    expire_heat_maps(transaction, options_.limit_bytes);
+    ReportQueue::repair_schedules(transaction);
     return delete_expired_requests(transaction);
   });
-  update_watermark_file();
+  database_.update_watermark_file();
   return usage;
-}
-
-void Spool::update_watermark_file() {
-  const Watermark watermark = database_.get_watermark();
-  if (watermark != std::exchange(saved_watermark_, watermark) && !options_.data_directory.empty()) {
-    save_watermark(options_.data_directory, watermark);
-  }
 }
 
 SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
   if (const uint64_t retention_us = to_microseconds(options_.retention); transaction.get_clock_us() > retention_us) {
-    std::vector<std::string> ids;
-    for (const SqlRow& row : transaction.query_rows(
-             "SELECT id FROM requests WHERE retention_start_us < ?1 ORDER BY retention_start_us LIMIT ?2",
-             {transaction.get_clock_us() - retention_us, kMaxExpiredCountPerPurge})) {
-      ids.push_back(row[0].bytes);
-    }
-    delete_requests(transaction, ids);
+    delete_requests(transaction, list_expired_requests(transaction, retention_us, kMaxExpiredCountPerPurge));
   }
   delete_expired_exclusions(transaction, options_.retention);
   const wire::SpoolState& state = transaction.get_state();
