@@ -17,3 +17,6 @@ passes would have covered many outputs too, at several times the compile time. A
 to the same program as before.
 
 **Test.** `test_sparse_map_is_precise`, `test_each_of_many_maps_is_precise` and `test_each_of_many_heads_is_precise`.
+
+**Open.** Such a nearly empty map can still miss 0.15 of its own standard deviation. An independent reviewer (a model) did not
+accept the minimum magnitude as a fix, so `test_barely_active_map_is_precise` keeps that bound, as an expected failure.

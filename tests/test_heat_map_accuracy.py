@@ -119,6 +119,17 @@ def test_sparse_map_is_precise(operator, compute_results, compute_expected_maps)
     assert errors[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nearly empty map is below the program's precision")
+def test_barely_active_map_is_precise(compute_results, compute_expected_maps):
+    builder = GraphBuilder()
+    stem = builder.add_stem()
+    logits = builder.add_convolution(stem, 1, 8, 3, 3)
+    peak = compute_expected_maps(builder, logits).max(axis=(2, 3)).min()
+    mask = builder.add_node("Relu", builder.add_node("Sub", logits, builder.add_constant(peak - 1e-5)))
+    results = compute_results(builder, add_scores(builder, stem), mask)
+    assert measure_relative_errors(results, compute_expected_maps(builder, mask)).max() <= MAP_TOLERANCE
+
+
 def test_coarsely_quantized_map_is_refused(get_refusal, tmp_path):
     builder = GraphBuilder()
     stem, parameters = builder.add_stem(), [builder.add_constant(0.1), builder.add_constant(0, np.int8)]
