@@ -29,3 +29,7 @@ assertions.
 
 In one trial per mode, a bit of a running follower's loaded share was flipped through `/proc`. The server logged it, and `infer`
 returned 40 of 40 right results.
+
+A reviewer (a model) found the canaries' new fault too easy to see, so the tap now flips one bit of each scan's first exchange. The
+simulator's test still flips one in every message: with one bit per scan, seed 2 gave no verdict. Whether that flip changed any
+result was not examined.

@@ -11,7 +11,8 @@ verdict. A single pair that became wrong during its gateway's restart was never 
 under a hash of the version and the canary's input, so a release with another input raises no false alarm.
 
 **Cost.** One small document per version. The tester's script flipped a bit of `F`, which [no longer gives a
-result](bug-flipped-weight-bit.md), so the first test replaces it.
+result](bug-flipped-weight-bit.md), so
+`test_a_gateway_drops_a_faulty_pair_during_the_backlog_of_a_retired_version` replaces it.
 
 **Test.** `ChecksTheBacklogOfARetiredVersion` in `src/client/canary_monitor_test.cc`;
 `test_a_gateway_finds_a_single_pair_that_changed_during_its_restart` in `tests/faults/test_canaries.py`.

@@ -111,3 +111,27 @@ def test_a_gateway_finds_a_single_pair_that_changed_during_its_restart(twinfer_b
         cluster.restart_nodes(names)
         assert classify_scan()
         wait_until(lambda: gateway.send_request("/v1/canaries").json["verdicts"])
+
+
+def test_a_gateway_drops_a_faulty_pair_during_the_backlog_of_a_retired_version(twinfer_binary, run_twinfer, tmp_path):
+    models = [compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (0, 1)]
+    scan = write_scans(tmp_path / "scans", 1) / "000.png"
+    flags = ["--dealers", 1, "--gateways", 1, "--round-trip-ms", 30]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", models[0], 3, flags, tap_arguments=None) as cluster:
+        gateway, (version,) = Gateway(cluster), cluster.model_files
+        assert gateway.send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+        server_names = [name for pair in range(3) for name in get_server_names(pair)]
+        cluster.stop_nodes(server_names, signal.SIGKILL)
+        for _ in range(100):
+            assert gateway.submit_scan(scan, model="linear").status == 202
+        cluster.kill_node("gateway0")
+        cluster.insert_tap(FAULTY_PAIR, ["--flip-scan-bits"])
+        cluster.restart_nodes(server_names)
+        run_twinfer("model", "publish", models[1], "--activate", "--cluster", cluster.file)
+        run_twinfer("model", "retire", version, "--cluster", cluster.file)
+        cluster.kill_node("dealer0")  # The backlog waits until the gateway has the retirement.
+        cluster.restart_node("gateway0")
+        wait_until(lambda: gateway.submit_scan(scan, f"?version={version}", model="linear").status == 404)
+        cluster.restart_node("dealer0")
+        verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
+        wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})

@@ -42,11 +42,12 @@ void flip_masked_weight_bit(transport::Message& message) {
   }
 }
 
-// Plants a fault that no server can detect: the lowest bit of each of a scan's exchanges is flipped.
+// Plants a fault that no server can detect: the lowest bit of each scan's first exchange is flipped.
 void flip_scan_bit(transport::Message& message) {
   const auto frame = parse_frame(message);
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage && !message.payload.empty() &&
-      std::holds_alternative<pipeline::ScanId>(frame->flow) && frame->tile_index == 0 && frame->fragment_index == 0) {
+      std::holds_alternative<pipeline::ScanId>(frame->flow) && frame->gate_index == 0 && frame->flight_index == 0 &&
+      frame->tile_index == 0 && frame->fragment_index == 0) {
     message.payload[0] ^= 1;
   }
 }
@@ -189,7 +190,8 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape)
   app.add_option("--log-prefix", options.log_prefix, "The path of the log files, without suffix")->required();
   app.add_option("--route", options.routes, "NODE_NAME:TARGET_PORT")->delimiter(':')->required();
   app.add_option("--replace-bundle", options.replaced_bundle_index, "Replace this bundle's contents with the first's");
-  app.add_flag("--flip-scan-bits", options.flips_scan_bits, "Flip one bit of the follower's messages of each scan");
+  app.add_flag("--flip-scan-bits", options.flips_scan_bits,
+               "Flip one bit of the follower's first message of each scan");
   app.add_flag("--flip-masked-weight-bit", options.flips_masked_weight_bit, "Flip one bit of the follower's F");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_default_logger(spdlog::stderr_logger_mt("wire_tap"));  // The harness reads only one line of stdout.
