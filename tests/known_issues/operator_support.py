@@ -62,9 +62,6 @@ def run_gateway_process(gateway, environment=None):
     variables = os.environ | (environment or {})
     log_path = gateway.config_file.parent / "log"
     with log_path.open("a") as log, subprocess.Popen(command, stderr=log, env=variables) as process:
-        (gateway.config_file.parent / "log").open("a") as log,
-        subprocess.Popen(command, stderr=log, env={**os.environ, **(environment or {})}) as process,
-    ):
         try:
             yield process
         finally:
