@@ -156,6 +156,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An activation ignored the outcome and the deadline of its preparation](bug-activation-without-bundles.md)
 - [Any client could drop or release reports](bug-any-client-drops-reports.md)
 - [The audit took a copy of one operator's export for the other's](bug-audit-accepts-copied-export.md)
+- [Backfill on a large model takes another model's supply](bug-backfill-starves-other-model.md)
 - [A backup was mixed with the write-ahead log of a later crash](bug-backup-beside-later-log.md)
 - [Values above Bits Stored and signed values were misread](bug-bits-stored.md)
 - [A gateway served cleartext DICOM that `config check` refused](bug-cleartext-dicom.md)
@@ -172,6 +173,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The daily audit read the first day's exports](bug-daily-audit-reads-first-export.md)
 - [A flipped bit in its schedule blocked a report](bug-damaged-report-schedule.md)
 - [A damaged write-ahead log undid confirmed commits](bug-damaged-write-ahead-log.md)
+- [A model that the dealers refuse stops all supply](bug-dealer-refusal-starves-other-models.md)
 - [A suspended process blamed a valid file](bug-decoder-timeout.md)
 - [Disabled overlays were still sent](bug-disabled-overlays.md)
 - [A drain failed an attempt whose other share was in transit](bug-drain-fails-accepted-attempt.md)
@@ -187,9 +189,12 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A failure in a restored spool became a 404](bug-failure-after-restore.md)
 - [Scores per zone were refused as an image](bug-flattened-scores.md)
 - [One flipped bit in the weights made every later result of a pair wrong](bug-flipped-weight-bit.md)
+- [A flood of one model starves another](bug-flood-starves-other-model.md)
+- [Reachable dealers stay unused](bug-follower-lacks-dealers.md)
 - [A former primary kept gateways from starting](bug-former-primary-blocks-start.md)
 - [A forwarded report got a failure status](bug-forwarded-report.md)
 - [A backlog filled its volume for good](bug-full-volume.md)
+- [The new view rules scored other views, and refused frontal images](bug-further-words-change-eligibility.md)
 - [The access log had gaps](bug-gaps-in-access-log.md)
 - [A gateway without the vendor's new CA kept a rolled-back version](bug-gateway-ignores-unverifiable-rollback.md)
 - [Sparse maps and many outputs missed their tolerance](bug-heat-map-precision.md)
@@ -204,7 +209,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [JPEG frames were read in the wrong colour space](bug-jpeg-colour-space.md)
 - [A logits output exchanged the labels of two heads](bug-label-order.md)
 - [A resend was refused for a former version's labels](bug-labels-of-former-version.md)
+- [Late requests expire while newer ones succeed](bug-late-requests-expire.md)
 - [A right-justified Patient ID misfiled the report](bug-leading-space-in-patient-id.md)
+- [Packets that the host drops disable the data connections](bug-local-drops-disable-connections.md)
 - [A long host name blocked every report](bug-long-host-name.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
@@ -214,6 +221,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Some character sets were not converted](bug-missing-character-sets.md)
 - [A frame with a missing column was scored sheared](bug-missing-column.md)
 - [A misspelt or misplaced revocation was ignored](bug-misspelt-revocation.md)
+- [A stored version that the pair cannot generate blocks every publication](bug-mode-change-blocks-publications.md)
 - [`spool move` delivered a report that had been corrected](bug-move-delivers-corrected-report.md)
 - [`spool move` discarded the newer pair update](bug-move-discards-pair-update.md)
 - [`spool move` dropped the mark of a restore](bug-move-drops-restore-mark.md)
@@ -233,6 +241,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Builds with different convolutions passed the comparison](bug-plan-digest-omits-convolutions.md)
 - [Two forms of a PNG file's orientation were ignored](bug-png-orientation.md)
 - [No report named the wrong one that was delivered](bug-predecessor-chain.md)
+- [A publication stops a ready pair](bug-publication-stops-pair.md)
 - [`publish` confirmed a share whose file was lost](bug-publish-confirms-lost-share.md)
 - [A quantised map missed its tolerance](bug-quantized-map.md)
 - [A confirmed rollback or restriction was lost](bug-quorums-do-not-overlap.md)
@@ -244,6 +253,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool recover` lost requests and exited with 0](bug-recovery-loses-requests.md)
 - [Padded frames and windows that are not finite were refused](bug-refused-frames.md)
 - [Long names and wide Concat nodes were refused, and JSON labels garbled](bug-refused-graphs.md)
+- [A publication that one server refuses stops the pair](bug-refused-publication-stops-pair.md)
 - [A refused upgrade left a spool that no release opened](bug-refused-upgrade.md)
 - [A rejection note left the wrong patient's report](bug-rejection-note.md)
 - [A reload kept the session with a former partner](bug-reload-keeps-former-partner.md)
@@ -276,9 +286,11 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A refused reload raised no alert](bug-silent-refused-reload.md)
 - [CI skipped the tests on real scans, and two checks had wide exemptions](bug-skipped-checks.md)
 - [Slow commits discarded every result](bug-slow-commits.md)
+- [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
 - [A failed scan kept an earlier overlay](bug-stale-overlay-file.md)
 - [A restarted pair served a replaced version or an excluded hospital](bug-stale-server-after-restart.md)
 - [A stalled DICOM peer outlasted the timeouts](bug-stalled-dicom-peer.md)
+- [A stalled disk blocks a node's exit](bug-stalled-disk-blocks-exit.md)
 - [A gateway with a stalled disk stayed ready](bug-stalled-spool-disk.md)
 - [systemd would kill a slow start each time](bug-start-timeout.md)
 - [A STAT order after a routine one was not urgent](bug-stat-in-second-order.md)
@@ -289,6 +301,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A UID that starts with "=" aborted every gateway](bug-uid-with-equals-sign.md)
 - [A correction that was refused early left the wrong report](bug-unavailable-correction.md)
 - [Refused tensors were not counted](bug-uncounted-tensor-refusals.md)
+- [Unequal session timeouts end every session](bug-unequal-session-timeouts.md)
 - [Another message's response counted as a delivery](bug-unmatched-response.md)
 - [Scores without an activation were not ranked](bug-unranked-scores.md)
 - [Two kinds of restore were not recognised](bug-unrecognised-restores.md)
@@ -303,6 +316,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Descriptions named the wrong view](bug-view-words.md)
 - [An upload kept waiting after its erasure](bug-wait-after-erasure.md)
 - [A WAL archiver counted as the standby](bug-wal-archiver.md)
+- [A wide padded kernel exceeds the memory limit](bug-wide-kernel-exceeds-memory.md)
 - [The high half of a 32-bit sample was dropped](bug-wide-samples.md)
 - [Models of 0.1.0 were served with misread windows](bug-windows-of-old-models.md)
 - [A wrong clock at a start deleted a retained share](bug-wrong-clock-ends-retention.md)

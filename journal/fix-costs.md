@@ -33,13 +33,23 @@ None of these was timed.
 
 ## Models
 
-- A retired version takes memory, disk space and one of 32 slots for 24 hours instead of 5 s.
+- After its upgrade, a gateway applies the records that 0.2.0 stored only once a server sends them too. If it first reaches only
+  a stale pair, it uses that pair's version.
+- A retired version takes memory, disk space and one of 32 slots for 24 hours. The promise of its deletion after 5 s is
+  withdrawn; `--force` deletes at once.
 - Weight checks, for ResNet-18 (measured on the functions alone): 9 ms of one core and of latency per batch, and 57 ms of one
   core per weight mask, at each server.
 - A vendor's change exits with 1 while more than half of the servers are down. A restricted model is out of service after a
   transfer until it is restricted again.
 - A server's start takes up to 1 s longer if another server of its operator is silent. An upload needs twice its size in free
   disk space.
+
+## Servers
+
+- While a backlog nears its deadline, its hospitals' new live scans wait. After a simulated cut of 20 s at 90% load, about 2 of
+  4.5 results per second are timely.
+- Models that do not fit together pay a drain and a new weight mask per switch. Backfill is slower beside live scans. Kernels
+  wider than 7x7 may be slower. These three were not measured.
 
 ## Operations
 

@@ -192,10 +192,13 @@ bool is_dose_screen(const DicomAttributes& attributes) {
                                     "DOSE SHEET", "DOSE SUMMARY", "DOSE RECORD", "DOSE PAGE"})) {
     return true;
   }
-  const bool describes_radiograph = !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
-                                    !names_dose(normalize_words(attributes.image_type)) &&
-                                    (!list_views(attributes.series_description).empty() ||
-                                     has_known_body_part(list_body_parts(attributes.series_description)));
+  const bool may_be_screen =
+      attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
+  const bool describes_radiograph =
+      !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
+      !names_dose(normalize_words(attributes.image_type)) &&
+      (!list_views(attributes.series_description).empty() ||
+       (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
   return names_dose(description) && !describes_radiograph &&
          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});
 }

@@ -101,6 +101,8 @@ const Synonyms kViewSynonyms = {
 // name only a lateral view. The languages without a frontal word here write PA or AP.
 constexpr const char* kFrontalPhrases =
     "FRONTAL,FRONTALE,FRONTAAL,FRONT,FACE,FRENTE,ПРЯМАЯ,ПРЯМОИ,ПРЯМ,ПРЯМА,ФАС,THANG,"
+    "ПЕРЕДНЯЯ,ЗАДНЯЯ,ZADOPREDNI,PREDOZADNI,TYLNO PRZEDNIE,PRZEDNIO TYLNE,ACHTER VOORWAARTS,VOOR ACHTERWAARTS,"
+    "ARKA ON,ON ARKA,后 前,後 前,前 后,前 後,후 전,전 후,"
     "正 面,正 位,正 側,正 侧,정 면";
 constexpr const char* kLateralPhrases =
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
@@ -185,11 +187,19 @@ std::u32string fold_characters(std::string_view text) {
   return characters;
 }
 
+bool contains_qualified_view(std::string_view text) {
+  return std::ranges::any_of(list_views(text), [](const TermSet& view) {
+    return contains_any_term({"DECUBITUS", "OBLIQUE"}, view);
+  });
+}
+
 // The frontal views in "PA and decubitus" or "AP and oblique", which are further images of the examination.
 std::vector<TermSet> append_frontal_views(std::string_view words, TermSet qualified_view) {
   std::vector<TermSet> views = {std::move(qualified_view)};
   for (const std::string view : {"AP", "PA"}) {
-    if (contains_phrase(words, {view + " AND"})) {
+    // In "decubitus AP and grid", the qualifier belongs to the frontal view.
+    const size_t offset = words.find(' ' + view + " AND ");
+    if (offset != std::string_view::npos && !contains_qualified_view(words.substr(0, offset))) {
       views.push_back({view, "FRONTAL"});
     }
   }
@@ -262,7 +272,7 @@ std::vector<TermSet> list_views(std::string_view text) {
   // The French "décubitus dorsal" means supine.
   const std::string words = absl::StrReplaceAll(
       expand_synonyms(absl::StrReplaceAll(std::string(text), {{"&", " AND "}, {"+", " AND "}}), kViewSynonyms),
-      {{" DECUBITUS DORSAL ", " "}, {" P A ", " PA "}, {" A P ", " AP "}, {" L L ", " LL "}});
+      {{" DECUBITUS DORSAL ", " "}, {" IN FRONT ", " "}, {" P A ", " PA "}, {" A P ", " AP "}, {" L L ", " LL "}});
   // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
   if (contains_phrase(words, {"DECUBITUS", "DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
     return append_frontal_views(words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
