@@ -26,6 +26,9 @@ a copy at JPEG quality 50 reached 0.34. So the sketch also marks the differences
 1.0 for those copies, and at most 0.55 for distinct radiographs. Above 0.9 it holds a report, and never withdraws one. A digest
 of the stored samples was not built: it decides only the window, and hashes every file.
 
+**Rejected.** Trusting a distinct sketch between two orientations. A reviewer (a model) objected that the sketch tolerates no crop,
+so another orientation still holds the report.
+
 **Cost.** 384 bytes per DICOM request. An image whose UID is known is compared with each undelivered report of that UID, so a
 device with one UID is accepted more slowly during an outage of the PACS. Undelivered reports of earlier releases have no
 sketch, so the next image under their UID holds them. A cropped or shifted copy is still another scan.

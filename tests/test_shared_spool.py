@@ -194,7 +194,8 @@ def test_submission_that_waited_in_a_paused_gateway_does_not_undo_a_correction(h
     assert ["superseded_by" in request for request in requests] == [False, True]
     wait_until(lambda: "RIGHT" in [report.PatientID for report in hospital.pacs.stored_reports], 60)
     # A sender that waits for the response may move the image back, 5 s after the pause at the latest.
-    if hospital.store_scan(hospital.gateways[0], original).status == 503:
+    if (response := hospital.store_scan(hospital.gateways[0], original)).status != 200:
+        assert (response.status, b"may be newer" in response.body) == (503, True)
         time.sleep(5)
     assert hospital.store_scan(hospital.gateways[0], original).status == 200
 

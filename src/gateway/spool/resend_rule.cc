@@ -152,7 +152,7 @@ InputSummary summarize_input(const ResendKey& key, const model::Manifest& manife
     return {};
   }
   const ring::Shape& shape = model::get_input_shape(manifest);
-  return {compute_input_digest(key.instance_digest, input), PictureSketch(shape, input), shape.height == shape.width};
+  return {compute_input_digest(key.instance_digest, input), PictureSketch(shape, input)};
 }
 
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
@@ -175,8 +175,8 @@ PictureRelation compare_pictures(const wire::SpooledRequest& stored, const Resen
     return has_same_rendering ? PictureRelation::kDistinct : PictureRelation::kUnknown;
   }
   const PictureRelation relation = input.sketch.compare_signs(stored.picture_sketch());
-  // An oblong input may show another part of a rotated picture.
-  return has_same_rendering || input.is_square ? relation : std::max(relation, PictureRelation::kUnknown);
+  // A rotated picture may be cropped differently, which the sketch does not recognise.
+  return has_same_rendering ? relation : std::max(relation, PictureRelation::kUnknown);
 }
 
 PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,

@@ -33,7 +33,6 @@ struct ResendKey {
 struct InputSummary {
   std::string digest;  // Empty if the image cannot be decoded for that version.
   PictureSketch sketch;
-  bool is_square = true;
   std::string preview_digest;  // Empty without an overlay. That also shows the pixels outside the input.
 };
 

@@ -105,11 +105,18 @@ TEST_F(ResendRuleTest, NearlyEqualPictureOfAnotherPatientHoldsTheReportAndItsRes
 }
 
 TEST_F(ResendRuleTest, DistinctPicturesUnderOneUidNeedNoPerson) {
-  for (const ImageVersion& image : {ImageVersion{"A", 1}, {"B", 2}, {"C", 3, 0, true}, {"A", 1}}) {
+  for (const ImageVersion& image : {ImageVersion{"A", 1}, {"B", 2}, {"C", 3}, {"A", 1}}) {
     send_version(image);
   }
-  refuse_version({"D", 4, 0, true}, /*is_decodable=*/true);
+  refuse_version({"D", 4}, /*is_decodable=*/true);
   EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "B", "C"));
+}
+
+TEST_F(ResendRuleTest, AnotherOrientationHoldsTheReportOfADistinctPicture) {
+  send_version({"A", 1});
+  send_version({"B", 2, 0, true});
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+  EXPECT_EQ(list_held_reports().size(), 1);
 }
 
 TEST_F(ResendRuleTest, RevertHoldsTheReportOfTheRevertedVersion) {
