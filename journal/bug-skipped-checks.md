@@ -12,6 +12,8 @@ corrected scan's report is due until its correction is first sent. Two exemption
 its result only at the final poll, because a correction [withdraws its report](../docs/dicom.md). `stable_outcome` accepts
 `pending` only from a poll that began before the first outcome arrived, so the two are concurrent. `test_pytorch_exporters`
 is still skipped without PyTorch.
+An independent tester (a model) agreed to both exemptions and to TSan's reasons, and noted that the first exemption also waives
+the result's deadline.
 
 **Cost.** CI takes longer.
 

@@ -31,6 +31,8 @@ DETERMINISTIC_SCRIPTS = [
     "upgrade_turns_scores_into_failure",
 ]
 TIMING_DEPENDENT_SCRIPTS = [
+    "usage_omits_unsigned_pair",
+    "expired_ca_keeps_connection",
     "abandoned_copy_restores_erased_identifiers",
     "new_leader_addresses_undo_rollback",
     "new_scan_blocks_release_after_outage",

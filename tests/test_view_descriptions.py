@@ -39,3 +39,10 @@ def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eli
         dataset = create_image_dataset(create_samples(12), 12, SpecificCharacterSet="ISO_IR 192", **attributes)
         result = model.classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
         assert (result["status"] == "succeeded") == is_eligible, attributes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROFILE is listed as a lateral view")
+def test_the_name_of_a_processing_profile_is_no_view(run_twinfer, tmp_path):
+    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription="Chest Default Profile")
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] == "succeeded"
