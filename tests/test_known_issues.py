@@ -1,4 +1,4 @@
-"""The README's known issues that a script of known_issues/ shows.
+"""The README's known issues that a script of known_issues/ shows, and the scripts of fixed ones.
 
 A script exits with 1 if the promise is broken, with 0 if it holds, and with 2 if its set-up has failed. With --control,
 it leaves the trigger out.
@@ -12,50 +12,50 @@ import sys
 import pytest
 from conftest import REPOSITORY
 
-DETERMINISTIC_SCRIPTS = [
-    "corrected_margin_after_new_version_is_ignored",
-    "move_ignores_correction_to_former_study_url",
-    "move_ignores_rejection_note",
-    "move_refuses_cloned_gateway",
-    "refused_start_deletes_write_ahead_log",
-    "upgrade_breaks_latin_patient_id",
-    "upgrade_during_outage_refuses_scans",
-    "upgrade_refuses_cancel_of_one_study",
-    "correction_with_new_uids_recreates_wrong_patient",
-    "flipped_usage_count_is_archived",
-    "restore_discards_pair_update",
-    "restore_replaces_access_log",
-    "restore_steps_undo_erasure",
-    "transfer_reveals_former_usage",
-    "unloaded_model_counts_as_served",
-    "upgrade_turns_scores_into_failure",
-]
-TIMING_DEPENDENT_SCRIPTS = [
-    "usage_omits_unsigned_pair",
-    "expired_ca_keeps_connection",
-    "abandoned_copy_restores_erased_identifiers",
-    "new_leader_addresses_undo_rollback",
-    "new_scan_blocks_release_after_outage",
-    "second_replica_counts_as_standby",
-    "slow_copy_undoes_cancellation",
-    "slow_copy_undoes_rejection_note",
-    "upgraded_gateway_forgets_rollback",
-    "watermark_misses_rejection_note",
-    "backfill_starves_other_model",
-    "export_blocks_server_start",
-    "resend_after_restore_delivers_withdrawn_report",
-    "restore_readmits_dropped_pair",
-]
+DETERMINISTIC = pytest.mark.xfail(strict=True, raises=AssertionError)
+TIMING_DEPENDENT = pytest.mark.xfail(strict=False)
+FIXED = ()
+
+SCRIPTS = {
+    # Patients and reports
+    "abandoned_copy_restores_erased_identifiers": TIMING_DEPENDENT,
+    "corrected_margin_after_new_version_is_ignored": DETERMINISTIC,
+    "correction_with_new_uids_recreates_wrong_patient": DETERMINISTIC,
+    "new_scan_blocks_release_after_outage": TIMING_DEPENDENT,
+    "slow_copy_undoes_cancellation": TIMING_DEPENDENT,
+    "slow_copy_undoes_rejection_note": TIMING_DEPENDENT,
+    "upgrade_breaks_latin_patient_id": DETERMINISTIC,
+    "upgrade_refuses_cancel_of_one_study": DETERMINISTIC,
+    "upgrade_turns_scores_into_failure": DETERMINISTIC,
+    # The spool
+    "move_ignores_correction_to_former_study_url": DETERMINISTIC,
+    "move_ignores_rejection_note": DETERMINISTIC,
+    "move_refuses_cloned_gateway": DETERMINISTIC,
+    "refused_start_deletes_write_ahead_log": DETERMINISTIC,
+    "resend_after_restore_delivers_withdrawn_report": TIMING_DEPENDENT,
+    "restore_discards_pair_update": DETERMINISTIC,
+    "restore_replaces_access_log": DETERMINISTIC,
+    "restore_steps_undo_erasure": DETERMINISTIC,
+    "second_replica_counts_as_standby": TIMING_DEPENDENT,
+    "watermark_misses_rejection_note": TIMING_DEPENDENT,
+    # Models
+    "new_leader_addresses_undo_rollback": TIMING_DEPENDENT,
+    "restore_readmits_dropped_pair": TIMING_DEPENDENT,
+    "upgrade_during_outage_refuses_scans": DETERMINISTIC,
+    "upgraded_gateway_forgets_rollback": TIMING_DEPENDENT,
+    # Servers
+    "backfill_starves_other_model": TIMING_DEPENDENT,
+    "unloaded_model_counts_as_served": DETERMINISTIC,
+    # Operations
+    "expired_ca_keeps_connection": TIMING_DEPENDENT,
+    "export_blocks_server_start": TIMING_DEPENDENT,
+    "flipped_usage_count_is_archived": DETERMINISTIC,
+    "transfer_reveals_former_usage": DETERMINISTIC,
+    "usage_omits_unsigned_pair": TIMING_DEPENDENT,
+}
 
 
-@pytest.mark.parametrize(
-    "name",
-    [pytest.param(name, marks=pytest.mark.xfail(strict=False)) for name in TIMING_DEPENDENT_SCRIPTS]
-    + [
-        pytest.param(name, marks=pytest.mark.xfail(strict=True, raises=AssertionError))
-        for name in DETERMINISTIC_SCRIPTS
-    ],
-)
+@pytest.mark.parametrize("name", [pytest.param(name, marks=marks) for name, marks in SCRIPTS.items()])
 def test_promise_holds(name):
     path = REPOSITORY / f"tests/known_issues/{name}.py"
     if "get_released_program" in path.read_text() and "TWINFER_RELEASED_BINARY" not in os.environ:
