@@ -6,7 +6,7 @@ from image_fixtures import IdentityModel, create_samples
 
 DOSE_SCREENS = [
     {"ViewPosition": "", "ImageType": ["DERIVED", "SECONDARY"], "SeriesDescription": text}
-    for text in ("Chest Radiation Dose", "Thorax Dosis", "Chest Dose Protocol")
+    for text in ("Chest Radiation Dose", "Thorax Dosis", "Chest Dose Protocol", "Dose Overview Profile")
 ]
 OTHER_VIEWS = [
     {"ViewPosition": "AP", "SeriesDescription": "Chest decubitus AP + grid"},
@@ -14,6 +14,16 @@ OTHER_VIEWS = [
     {"ViewPosition": "PA", "SeriesDescription": "Chest RAO PA & ribs"},
     {"ViewPosition": "", "ProtocolName": "Chest decubitus AP + grid"},
     {"ViewPosition": "", "ProtocolName": "Chest lateral arms in front"},
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": text}
+        for text in (
+            "CHEST,AP,DECUBITUS",
+            "CHEST,AP,LATERAL DECUBITUS",
+            "Chest and lateral ribs",
+            "Chest lateral + grid",
+        )
+    ],
+    *[{"ViewPosition": "", "SeriesDescription": text} for text in ("Torace față și profil", "CHEST PA/LAT/OBL")],
 ]
 FRONTAL_IMAGES = [
     {"ViewPosition": "PA", "SeriesDescription": text}
@@ -26,12 +36,48 @@ FRONTAL_IMAGES = [
         "Thorax achter-voorwaarts en dwars",
         "Akciğer arka-ön ve yan",
         "ОГК передняя и боковая",
+        "Torace postero-anteriore e laterale",
+        "Thorax postéro-antérieur et profil",
+        "Torace față și profil",
+        "Θώρακος κατά μέτωπο και πλάγια",
+        "Thorax etu ja sivu",
+        "Thorax d.v./seitl.",
+        "ОГК фронтальная и боковая",
+        "흉부 정측면",
+        "CHEST PA/LAT/OBL",
+        "CHEST PA, LATERAL, DECUBITUS",
+        "CHEST PA WITH DECUBITUS",
     )
+]
+AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES = [
+    *[
+        {"ViewPosition": "PA", "SeriesDescription": text}
+        for text in ("Chest Default Profile", "Chest Profile 2", "Torace profilo adulto", "Tórax SIDA", "Chest Dr Yan")
+    ],
+    {"ViewPosition": "", "SeriesDescription": "Chest Profile 2", "PatientOrientation": "L\\F"},
+    {"ViewPosition": "", "SeriesDescription": "Chest Default Profile"},
+    {"ViewPosition": "", "SeriesDescription": "Chest PA processing profile"},
+    {"ViewPosition": "", "AcquisitionDeviceProcessingDescription": "Adult profile"},
+]
+AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("Thorax profile", "Torace di profilo", "Lungor sida", "Thorax face + profile")
+    ],
+    {"ViewPosition": "", "SeriesDescription": "Thorax profile", "ProtocolName": "Thorax PA"},
+    {"ViewPosition": "PROFILE"},
 ]
 
 
 @pytest.mark.parametrize(
-    ("cases", "is_eligible"), [(DOSE_SCREENS, False), (OTHER_VIEWS, False), (FRONTAL_IMAGES, True)]
+    ("cases", "is_eligible"),
+    [
+        (DOSE_SCREENS, False),
+        (OTHER_VIEWS, False),
+        (FRONTAL_IMAGES, True),
+        (AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES, True),
+        (AMBIGUOUS_WORDS_OF_LATERAL_IMAGES, False),
+    ],
 )
 def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eligible):
     model = IdentityModel(run_twinfer, tmp_path)
@@ -39,10 +85,3 @@ def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eli
         dataset = create_image_dataset(create_samples(12), 12, SpecificCharacterSet="ISO_IR 192", **attributes)
         result = model.classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
         assert (result["status"] == "succeeded") == is_eligible, attributes
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PROFILE is listed as a lateral view")
-def test_the_name_of_a_processing_profile_is_no_view(run_twinfer, tmp_path):
-    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription="Chest Default Profile")
-    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
-    assert result["status"] == "succeeded"

@@ -99,9 +99,10 @@ std::vector<TermSet> list_views_of_orientation(std::string_view patient_orientat
 }
 
 std::vector<ViewStatement> list_view_statements(const DicomAttributes& attributes) {
-  std::vector<ViewStatement> statements = {{"ViewPosition", list_views(attributes.view_position)},
-                                           {"ViewCodeSequence", list_views(attributes.view_code)},
-                                           {"SeriesDescription", list_views(attributes.series_description)}};
+  std::vector<ViewStatement> statements = {
+      {"ViewPosition", list_views(attributes.view_position)},
+      {"ViewCodeSequence", list_views(attributes.view_code)},
+      {"SeriesDescription", list_views(attributes.series_description, /*accepts_ambiguous_word=*/false)}};
   // A view that list_views() does not know, such as MLO, matches its own term.
   if (std::vector<TermSet>& views = statements[0].views; !attributes.view_position.empty() && views.size() <= 1) {
     views.resize(1);
@@ -111,7 +112,8 @@ std::vector<ViewStatement> list_view_statements(const DicomAttributes& attribute
   return statements;
 }
 
-// The attributes that describe a whole protocol, or that have an unknown code, decide only if no other does.
+// The attributes that describe a whole protocol, or that have an unknown code or an ambiguous word, decide only if no
+// other does.
 std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attributes) {
   std::vector<ViewStatement> statements;
   const auto add_single_view = [&](const char* name, const std::string& value) {
@@ -127,6 +129,7 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
   } else if (!add_single_view("AcquisitionDeviceProcessingDescription", attributes.processing_description)) {
     add_single_view("ProtocolName", attributes.protocol_name);
   }
+  add_single_view("SeriesDescription", attributes.series_description);
   // As a body part, FACE is not the French word for "frontal".
   add_single_view("BodyPartExamined", attributes.body_part == "FACE" ? "" : attributes.body_part);
   return statements;
@@ -197,7 +200,7 @@ bool is_dose_screen(const DicomAttributes& attributes) {
   const bool describes_radiograph =
       !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
       !names_dose(normalize_words(attributes.image_type)) &&
-      (!list_views(attributes.series_description).empty() ||
+      (!list_views(attributes.series_description, /*accepts_ambiguous_word=*/false).empty() ||
        (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
   return names_dose(description) && !describes_radiograph &&
          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <span>
 #include <utility>
 
 namespace twinfer::imaging {
@@ -97,18 +98,25 @@ const Synonyms kViewSynonyms = {
     {"R40985", "RAO"},     {"399356000", "RAO"},     {"R10220", "LAO"},     {"399135007", "LAO"},
     {"R10234", "RLO"},     {"399236003", "RLO"},     {"R10238", "LLO"},     {"399184004", "LLO"}};
 
-// As normalize_words() gives them. A language needs its words in both lists: otherwise its "frontal and lateral" would
-// name only a lateral view. The languages without a frontal word here write PA or AP.
+// As normalize_words() gives them. A language needs its frontal word or its conjunction too: otherwise its "frontal and
+// lateral" would name only a lateral view.
 constexpr const char* kFrontalPhrases =
     "FRONTAL,FRONTALE,FRONTAAL,FRONT,FACE,FRENTE,ПРЯМАЯ,ПРЯМОИ,ПРЯМ,ПРЯМА,ФАС,THANG,"
     "ПЕРЕДНЯЯ,ЗАДНЯЯ,ZADOPREDNI,PREDOZADNI,TYLNO PRZEDNIE,PRZEDNIO TYLNE,ACHTER VOORWAARTS,VOOR ACHTERWAARTS,"
     "ARKA ON,ON ARKA,后 前,後 前,前 后,前 後,후 전,전 후,"
-    "正 面,正 位,正 側,正 侧,정 면";
+    "POSTERO ANTERIORE,ANTERO POSTERIORE,POSTERO ANTERIEUR,ANTERO POSTERIEUR,DV,VD,ФРОНТАЛЬНАЯ,"
+    "正 面,正 位,正 側,正 侧,정 면,정 측";
+constexpr const char* kConjunctions = "AND,UND,ET,E,Y,I,SI,ES,JA,OG,OCH,IR,VE,VA,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
-    "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PROFILE,PROFILO,PROFIEL,PERFIL,DWARS,ZIJDELINGS,SIDA,SIVU,YAN,"
-    "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ПРОФИЛ,ΠΛΑΓΙΑ,NGHIENG,"
+    "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PERFIL,DWARS,ZIJDELINGS,"
+    "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ΠΛΑΓΙΑ,NGHIENG,"
     "側 面,側 位,侧 面,侧 位,正 側,正 侧,측 면";
+// These also mean a device's settings, AIDS, a page or a name.
+constexpr const char* kAmbiguousLateralPhrases = "PROFILE,PROFILO,PROFIEL,ПРОФИЛ,SIDA,SIVU,YAN";
+// After one of these, PROFILE means a device's settings.
+constexpr const char* kProfileQualifiers =
+    "DEFAULT,STANDARD,CUSTOM,USER,PROCESSING,IMAGE,IMAGING,DISPLAY,EXPOSURE,DOSE,ADULT,PEDIATRIC,PAEDIATRIC";
 
 std::string remove_punctuation(std::string_view text) {
   std::string compact = absl::AsciiStrToUpper(std::string(text));
@@ -193,9 +201,39 @@ bool contains_qualified_view(std::string_view text) {
   });
 }
 
+// Whether `words` have "X and lateral", where X is no body part, and so presumably the frontal view.
+bool has_view_before_lateral(const std::string& words) {
+  const std::vector<std::string> list = split_text(words, ' ');
+  for (size_t index = 2; index < list.size(); ++index) {
+    const std::string word = ' ' + list[index] + ' ';
+    if ((contains_listed_phrase(word, kLateralPhrases) || contains_listed_phrase(word, kAmbiguousLateralPhrases)) &&
+        contains_listed_phrase(' ' + list[index - 1] + ' ', kConjunctions)) {
+      return !has_known_body_part(list_body_parts(list[index - 2]));
+    }
+  }
+  return false;
+}
+
+// The frontal and lateral views in "PA/LAT/OBL". Empty without both: "CHEST,AP,DECUBITUS" is one view.
+std::vector<TermSet> list_enumerated_views(std::string_view text) {
+  const std::vector<std::string> items = absl::StrSplit(std::string(text), absl::ByAnyChar(",;/"));
+  std::vector<TermSet> views;
+  for (const std::string& item : std::span(items).first(items.size() - 1)) {
+    if (contains_qualified_view(item)) {
+      break;
+    }
+    std::ranges::move(list_views(item), std::back_inserter(views));
+  }
+  const auto has_view = [&](const char* term) {
+    return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
+  };
+  return has_view("FRONTAL") && has_view("LATERAL") ? views : std::vector<TermSet>();
+}
+
 // The frontal views in "PA and decubitus" or "AP and oblique", which are further images of the examination.
-std::vector<TermSet> append_frontal_views(std::string_view words, TermSet qualified_view) {
+std::vector<TermSet> append_frontal_views(std::string_view text, std::string_view words, TermSet qualified_view) {
   std::vector<TermSet> views = {std::move(qualified_view)};
+  std::ranges::move(list_enumerated_views(text), std::back_inserter(views));
   for (const std::string view : {"AP", "PA"}) {
     // In "decubitus AP and grid", the qualifier belongs to the frontal view.
     const size_t offset = words.find(' ' + view + " AND ");
@@ -268,18 +306,27 @@ TermSet list_body_parts(std::string_view value) {
 
 bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnownBodyParts, terms); }
 
-std::vector<TermSet> list_views(std::string_view text) {
+std::vector<TermSet> list_views(std::string_view text, bool accepts_ambiguous_word) {
   // The French "décubitus dorsal" means supine.
-  const std::string words = absl::StrReplaceAll(
+  std::string words = absl::StrReplaceAll(
       expand_synonyms(absl::StrReplaceAll(std::string(text), {{"&", " AND "}, {"+", " AND "}}), kViewSynonyms),
-      {{" DECUBITUS DORSAL ", " "}, {" IN FRONT ", " "}, {" P A ", " PA "}, {" A P ", " AP "}, {" L L ", " LL "}});
+      {{" DECUBITUS DORSAL ", " "},
+       {" IN FRONT ", " "},
+       {" P A ", " PA "},
+       {" A P ", " AP "},
+       {" L L ", " LL "},
+       {" WITH DECUB", " AND DECUB"},
+       {" WITH OBL", " AND OBL"}});
+  for (const std::string& setting : split_text(kProfileQualifiers, ',')) {
+    absl::StrReplaceAll({{' ' + setting + " PROFILE ", " "}}, &words);
+  }
   // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
   if (contains_phrase(words, {"DECUBITUS", "DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
-    return append_frontal_views(words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
+    return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
   }
   if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
                               "SCHRAG", "SCHRAEG", "КОСАЯ", "斜 位"})) {
-    return append_frontal_views(words,
+    return append_frontal_views(text, words,
                                 select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"}));
   }
   std::vector<TermSet> views;
@@ -289,10 +336,11 @@ std::vector<TermSet> list_views(std::string_view text) {
   if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
     views.push_back({"PA", "FRONTAL"});
   }
-  if (views.empty() && contains_listed_phrase(words, kFrontalPhrases)) {
+  if (views.empty() && (contains_listed_phrase(words, kFrontalPhrases) || has_view_before_lateral(words))) {
     views.push_back({"AP", "PA", "FRONTAL"});
   }
-  if (contains_listed_phrase(words, kLateralPhrases)) {
+  if (contains_listed_phrase(words, kLateralPhrases) ||
+      ((accepts_ambiguous_word || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
     views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
   }
   return views;

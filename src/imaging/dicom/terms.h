@@ -25,8 +25,9 @@ TermSet list_body_parts(std::string_view value);
 // Whether one of `terms` is a common body part, rather than a site's own word.
 bool has_known_body_part(const TermSet& terms);
 
-// One element for each view that `text` names, with every term that may stand for that view.
-std::vector<TermSet> list_views(std::string_view text);
+// One element for each view that `text` names, with every term that may stand for that view. Without
+// `accepts_ambiguous_word`, a word with a further meaning, such as PROFILE, counts only beside a frontal view.
+std::vector<TermSet> list_views(std::string_view text, bool accepts_ambiguous_word = true);
 
 // Whether a value of ViewPosition has only words such as UNKNOWN or SUPINE, which say nothing about the view.
 bool is_unspecified_view(std::string_view view_position);
