@@ -102,7 +102,7 @@ def scale_samples(samples, source_bits, target_bits):
 
 @pytest.mark.parametrize("divisor", [1, 40])
 @pytest.mark.parametrize("storage", ["multiplied", "shifted", "unscaled"])
-@pytest.mark.parametrize("bit_depth", [10, 12, 14, 16])
+@pytest.mark.parametrize("bit_depth", [10, 12, 14, 15, 16])
 def test_16_bit_png_honours_sbit(assert_same_pixels, tmp_path, bit_depth, storage, divisor):
     pixels = np.asarray(generate_image(75, 50)) // divisor
     samples = scale_samples(pixels, 8, bit_depth)

@@ -50,7 +50,9 @@ bool is_scaled_up(const RawImage& image, uint32_t source_bits) {
   return std::ranges::all_of(image.samples, [&](uint16_t sample) {
     const int64_t source = sample >> shift;
     const int64_t multiplied = source * get_max_value(image.bit_depth) / get_max_value(source_bits);
-    return sample == source << shift || std::abs(sample - multiplied) <= 1;
+    // With one added bit, every value is within 1 of a scaled one, but only those of the upper half can be odd.
+    const bool may_be_rounded = shift > 1 || sample >> source_bits != 0;
+    return sample == source << shift || (may_be_rounded && std::abs(sample - multiplied) <= 1);
   });
 }
 
