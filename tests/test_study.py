@@ -220,6 +220,37 @@ def test_changed_scan_gets_no_second_row(run_twinfer, gateway, tmp_path):
     assert [row["patient_id"] for row in read_rows(output)] == ["RIGHT"]
 
 
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_changed_scan_is_found_under_another_path(is_moved, run_twinfer, gateway, tmp_path):
+    directory, output, scan = tmp_path / "scans", tmp_path / "study.csv", create_scan(PatientID="WRONG")
+    directory.mkdir()
+    write_dataset(scan, directory / "scan.dcm")
+    run_twinfer(*list_arguments(gateway, directory, output))
+    scan.PatientID = "RIGHT"
+    write_dataset(scan, directory / "scan.dcm")
+    other_path = directory.rename(tmp_path / "moved") if is_moved else f"{directory}/../scans"
+    result = run_twinfer(*list_arguments(gateway, other_path, output), check=False)
+    assert (result.returncode, len(read_rows(output))) == (1, 1)
+    assert "scan.dcm: the file has changed" in result.stderr
+
+
+def test_repaired_file_gets_a_row_instead_of_its_exclusion(run_twinfer, gateway, tmp_path):
+    scans, output = [tmp_path / f"scans/{name}.dcm" for name in ("broken", "repaired", "valid")], tmp_path / "link.csv"
+    output.symlink_to(tmp_path / "study.csv")
+    scans[0].parent.mkdir()
+    contents = write_dataset(create_scan(), scans[2]).read_bytes()
+    for scan in scans[:2]:
+        scan.write_bytes(contents[:-100])
+    arguments = list_arguments(gateway, scans[0].parent, output)
+    run_twinfer(*arguments)
+    unchanged_rows = [row for row in read_rows(output) if row["scan"] != str(scans[1])]
+    write_dataset(create_scan(PatientID="REPAIRED"), scans[1])
+    assert "2 already in" in run_twinfer(*arguments).stdout
+    *rows, last_row = read_rows(tmp_path / "study.csv")
+    assert (rows, last_row["status"], last_row["patient_id"]) == (unchanged_rows, "succeeded", "REPAIRED")
+    assert "3 already in" in run_twinfer(*arguments).stdout
+
+
 class MetadataHandler(http.server.BaseHTTPRequestHandler):
     def send_json(self, status, document):
         body = json.dumps(document).encode()

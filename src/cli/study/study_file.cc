@@ -84,16 +84,7 @@ std::string format_text_cell(std::string_view text) {
 Result<StudyFile> StudyFile::open_file(const std::filesystem::path& path) {
   StudyFile study;
   study.path_ = path;
-  const int descriptor = open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
-  study.file_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "a"));
-  if (study.file_ == nullptr) {
-    return make_write_error(path);
-  }
-  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-    return errno == EWOULDBLOCK
-               ? make_error(ErrorCode::kFailedPrecondition, "another study is writing {}", path.string())
-               : make_write_error(path);
-  }
+  TWINFER_RETURN_IF_ERROR(study.lock_file());
   TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, kMaxFileBytes));
   if (contents.find_first_of("\r\n") == std::string::npos) {
     study.incomplete_header_ = contents.substr(0, contents.find_last_not_of('\0') + 1);
@@ -101,6 +92,20 @@ Result<StudyFile> StudyFile::open_file(const std::filesystem::path& path) {
     TWINFER_RETURN_IF_ERROR(study.parse_lines(contents));
   }
   return study;
+}
+
+Status StudyFile::lock_file() {
+  const int descriptor = open(path_.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+  file_.reset(descriptor < 0 ? nullptr : fdopen(descriptor, "a"));
+  if (file_ == nullptr) {
+    return make_write_error(path_);
+  }
+  if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    return errno == EWOULDBLOCK
+               ? make_error(ErrorCode::kFailedPrecondition, "another study is writing {}", path_.string())
+               : make_write_error(path_);
+  }
+  return {};
 }
 
 Status StudyFile::parse_lines(std::string_view contents) {
@@ -170,12 +175,27 @@ Status StudyFile::start_appending(std::vector<std::string> columns) {
   return sync_directory(std::filesystem::absolute(path_).parent_path());
 }
 
-Status StudyFile::append_row(StudyRow row) {
+std::string StudyFile::format_row(StudyRow row) const {
   std::vector<std::string> values;
   std::transform(columns_.begin(), columns_.end() - 1, std::back_inserter(values),
                  [&](const std::string& column) { return row[column]; });
   values.push_back(compute_checksum(values));
-  return append_text(format_line(values));
+  return format_line(values);
+}
+
+Status StudyFile::append_row(StudyRow row) { return append_text(format_row(std::move(row))); }
+
+Status StudyFile::replace_rows(std::vector<StudyRow> rows) {
+  rows_ = std::move(rows);
+  std::string contents = std::string(kByteOrderMark) + format_line(columns_);
+  for (const StudyRow& row : rows_) {
+    contents += format_row(row);
+  }
+  std::error_code error;
+  const std::filesystem::path target_path = std::filesystem::canonical(path_, error);
+  TWINFER_RETURN_IF_ERROR(write_file_durably(error ? path_ : target_path, contents));
+  replaced_file_ = std::move(file_);
+  return lock_file();
 }
 
 Status StudyFile::append_text(std::string_view text) {

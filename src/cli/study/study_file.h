@@ -24,21 +24,29 @@ class StudyFile {
   // Creates the file if it is absent, locks it, and checks its rows. Changes no existing file.
   static Result<StudyFile> open_file(const std::filesystem::path& path);
 
-  // Those that the file had when it was opened.
+  // Those that the file had when it was opened, or those of replace_rows().
   const std::vector<StudyRow>& get_rows() const { return rows_; }
   // Writes the header or checks it, and removes a last line that an interruption has cut.
   Status start_appending(std::vector<std::string> columns);
   // The row is durable after a success. Its values have no line break.
   Status append_row(StudyRow row);
+  // Replaces the file atomically. Requires start_appending().
+  Status replace_rows(std::vector<StudyRow> rows);
 
  private:
+  using FilePointer = std::unique_ptr<FILE, int (*)(FILE*)>;
+
+  Status lock_file();
+  std::string format_row(StudyRow row) const;
   Status parse_lines(std::string_view contents);
   bool parse_row(std::vector<std::string> values);
   Error make_change_error(std::string_view problem) const;
   Status append_text(std::string_view text);
 
   std::filesystem::path path_;
-  std::unique_ptr<FILE, int (*)(FILE*)> file_{nullptr, std::fclose};
+  FilePointer file_{nullptr, std::fclose};
+  // Stays locked, since another study may have opened it before replace_rows().
+  FilePointer replaced_file_{nullptr, std::fclose};
   std::vector<std::string> columns_;
   std::vector<StudyRow> rows_;
   size_t intact_byte_count_ = 0;

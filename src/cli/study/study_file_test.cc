@@ -64,6 +64,18 @@ TEST_F(StudyFileTest, SecondWriterIsRefused) {
   EXPECT_THAT(complete_file().get_error().message, ::testing::HasSubstr("another study is writing"));
 }
 
+TEST_F(StudyFileTest, ReplacedFileStaysLockedAndTakesFurtherRows) {
+  ASSERT_TRUE(complete_file().is_ok());
+  {
+    Result<StudyFile> file = StudyFile::open_file(path_);
+    ASSERT_TRUE(file->start_appending({"name", "score"}).is_ok());
+    ASSERT_TRUE(file->replace_rows({rows_[1]}).is_ok());
+    EXPECT_THAT(complete_file().get_error().message, ::testing::HasSubstr("another study is writing"));
+    ASSERT_TRUE(file->append_row(rows_[0]).is_ok());
+  }
+  EXPECT_THAT(StudyFile::open_file(path_)->get_rows(), ::testing::ElementsAre(rows_[1], rows_[0]));
+}
+
 TEST(TextCellTest, StartsNoFormulaAndIsOneLineOfUtf8) {
   EXPECT_EQ(format_text_cell("O'Neil-Müller=1"), "O'Neil-Müller=1");
   EXPECT_EQ(format_text_cell(" =1+1"), " '=1+1");

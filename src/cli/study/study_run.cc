@@ -73,6 +73,47 @@ void add_exclusion(const Error& cause, StudyRow& row) {
   row["error"] = format_text_cell(cause.message);
 }
 
+// Empty for a file that is too large to read.
+Result<std::string> format_file_digest(const Result<std::string>& contents) {
+  if (contents.is_ok()) {
+    return fmt::format("{:02x}", fmt::join(model::compute_digest({model::view_as_bytes(*contents)}), ""));
+  }
+  if (contents.get_error().code != ErrorCode::kInvalidArgument) {
+    return contents.get_error();
+  }
+  return std::string();
+}
+
+// The same for every spelling of one path. `name` is a value of the column "scan".
+std::filesystem::path resolve_scan_name(const std::string& name) {
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
+  return error ? std::filesystem::path(name) : path;
+}
+
+// Identifies a DICOM file after a move of its directory.
+std::string format_instance_name(StudyRow row) {
+  return fmt::format("{} {}", row["sop_instance_uid"], std::filesystem::path(row["scan"]).filename().string());
+}
+
+// The row of an excluded file has no result, so a file that was repaired since gets a new row instead.
+Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
+  std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
+  for (const std::filesystem::path& scan : scans) {
+    scans_by_name.emplace(resolve_scan_name(format_text_cell(scan.string())), scan);
+  }
+  std::vector<StudyRow> rows = file.get_rows();
+  const size_t removed_count = std::erase_if(rows, [&](const StudyRow& row) {
+    const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
+    if (row.at("status") != "excluded" || scan == scans_by_name.end()) {
+      return false;
+    }
+    const Result<std::string> digest = format_file_digest(read_file(scan->second, imaging::kMaxFileByteCount));
+    return digest.is_ok() && *digest != row.at("file_sha256");
+  });
+  return removed_count > 0 ? file.replace_rows(std::move(rows)) : Status();
+}
+
 // The path of the model's metadata.
 Result<std::string> select_version(const StudyOptions& options, const std::vector<StudyRow>& rows) {
   TWINFER_RETURN_IF_ERROR(model::validate_model_name(options.model_name));
@@ -105,7 +146,12 @@ class StudyRun {
     }
     for (const StudyRow& row : file.get_rows()) {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
-      digests_by_name_.emplace(row.at("scan"), row.at("file_sha256"));
+      const std::filesystem::path path = resolve_scan_name(row.at("scan"));
+      digests_by_name_.emplace(path, row.at("file_sha256"));
+      if (std::error_code ignored; row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty() &&
+                                   !names.contains(row.at("scan")) && !std::filesystem::exists(path, ignored)) {
+        digests_by_name_.emplace(format_instance_name(row), row.at("file_sha256"));
+      }
     }
   }
 
@@ -154,18 +200,8 @@ class StudyRun {
                     {"model", format_text_cell(options_.model_name)},
                     {"model_version", version_}};
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
-    if (contents.is_ok()) {
-      row["file_sha256"] =
-          fmt::format("{:02x}", fmt::join(model::compute_digest({model::view_as_bytes(*contents)}), ""));
-    } else if (contents.get_error().code != ErrorCode::kInvalidArgument) {
-      return contents.get_error();
-    }
-    if (has_outdated_row(row["file_sha256"], row["scan"])) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "the file has changed since it got its row in {}; delete its rows there with a text editor, or "
-                        "name a new --output",
-                        options_.output_path.string());
-    }
+    TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
@@ -174,6 +210,7 @@ class StudyRun {
     if (!attribute_status.is_ok() && attribute_status.get_error().code != ErrorCode::kInvalidArgument) {
       return attribute_status.get_error();
     }
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_name(row)));
     Result<Json> request =
         contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();
     if (!request.is_ok() && request.get_error().code == ErrorCode::kInvalidArgument) {
@@ -187,9 +224,15 @@ class StudyRun {
     return row;
   }
 
-  bool has_outdated_row(const std::string& digest, const std::string& name) const {
+  Status check_earlier_rows(const std::string& digest, const std::string& name) const {
     const auto [begin, end] = digests_by_name_.equal_range(name);
-    return std::any_of(begin, end, [&](const auto& entry) { return entry.second != digest; });
+    if (std::any_of(begin, end, [&](const auto& entry) { return entry.second != digest; })) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "the file has changed since it got its row in {}; delete its rows there with a text editor, or "
+                        "name a new --output",
+                        options_.output_path.string());
+    }
+    return {};
   }
 
   // A row also matches under another path if its own is not listed, as after a move of the directory.
@@ -258,7 +301,8 @@ class StudyRun {
   StudyFile& file_;
   const std::string version_;
   const std::set<std::filesystem::path>& scans_;
-  std::multimap<std::string, std::string> digests_by_name_;  // Of the rows that the file had at the start.
+  // Of the rows that the file had at the start: by resolve_scan_name(), and by format_instance_name() if that is gone.
+  std::multimap<std::string, std::string> digests_by_name_;
   imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
 
   std::mutex mutex_;  // Also guards `file_`.
@@ -286,6 +330,7 @@ Status run_study(const StudyOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
   TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
   TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
+  TWINFER_RETURN_IF_ERROR(remove_outdated_exclusions(scans, file));
   return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
 }
 
