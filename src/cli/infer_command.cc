@@ -20,6 +20,9 @@ namespace {
 constexpr size_t kScansPerPair = 16;
 constexpr size_t kMaxDefaultConcurrency = 256;
 constexpr size_t kMaxDecoderThreadCount = 8;
+// A longer gap between two checks is a pause of this process: it was suspended, or the reader of stdout blocked it.
+constexpr Duration kMinPauseDuration = std::chrono::seconds(1);
+constexpr Duration kPauseCheckPeriod = std::chrono::milliseconds(100);
 
 const std::map<std::string, admission::Priority> kPriorities = {{"urgent", admission::Priority::kUrgent},
                                                                 {"live", admission::Priority::kLive},
@@ -77,6 +80,7 @@ class InferRun {
 
   Status classify_scans(std::optional<ModelVersionId> version_id) {
     Status status;
+    check_for_pauses();
     client_.resolve_model(options_.model_name, version_id, [&](client::VersionResult version) {
       if (version.is_ok()) {
         version_ = *version;
@@ -102,6 +106,17 @@ class InferRun {
     nlohmann::ordered_json result;
     std::optional<Error> outage;  // If no pair was ready for it.
   };
+
+  size_t count_pauses() {
+    const TimePoint now = loop_.get_time();
+    pause_count_ += now - std::exchange(pause_check_time_, now) > kMinPauseDuration ? 1 : 0;
+    return pause_count_;
+  }
+
+  void check_for_pauses() {
+    count_pauses();
+    loop_.post_after(kPauseCheckPeriod, lifetime_.bind_callback([this] { check_for_pauses(); }));
+  }
 
   void start_scans() {
     progress_.show_progress(finished_count_, error_count_);
@@ -143,9 +158,14 @@ class InferRun {
          .input = *std::move(input),
          .deadline = deadline,
          .priority = kPriorities.at(options_.priority)},
-        [this, index, scan, checksum, start_time = loop_.get_time() - age,
-         earlier_success_count = success_count_](const client::Response& response) {
+        [this, index, scan, checksum, start_time = loop_.get_time() - age, earlier_success_count = success_count_,
+         earlier_pause_count = count_pauses()](const client::Response& response) {
           --submitted_count_;
+          // A pause uses up the deadline, and looks like the servers' silence.
+          if (!response.result.is_ok() && count_pauses() > earlier_pause_count) {
+            decode_scan(index, loop_.get_time() - start_time);
+            return;
+          }
           success_count_ += response.result.is_ok() ? 1 : 0;
           auto result = describe_response(scan, version_->manifest, response, loop_.get_time() - start_time);
           if (response.status == client::RequestStatus::kRefused) {
@@ -248,6 +268,9 @@ class InferRun {
   size_t success_count_ = 0;
   size_t printed_count_ = 0;
   size_t error_count_ = 0;
+  size_t pause_count_ = 0;
+  TimePoint pause_check_time_ = loop_.get_time();
+  Lifetime lifetime_;
   std::string first_error_message_;
   std::map<size_t, nlohmann::ordered_json> unprinted_results_;
   ProgressBar progress_;
