@@ -20,3 +20,4 @@ to the same program as before.
 
 **Open.** Such a nearly empty map can still miss 0.15 of its own standard deviation. An independent reviewer (a model) did not
 accept the minimum magnitude as a fix, so `test_barely_active_map_is_precise` keeps that bound, as an expected failure.
+[A later attempt](bug-empty-heat-maps.md) fixed a part of it.

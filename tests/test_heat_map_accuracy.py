@@ -5,6 +5,7 @@ import pytest
 from compiler_fixtures import SIZE, GraphBuilder, create_session
 from harness.json_lines import parse_json_lines
 from PIL import Image
+from test_accuracy import write_images
 
 pytest_plugins = ["compiler_fixtures"]
 
@@ -117,6 +118,48 @@ def test_sparse_map_is_precise(operator, compute_results, compute_expected_maps)
     expected = compute_expected_maps(builder, mask)
     errors = measure_relative_errors(compute_results(builder, add_scores(builder, stem), mask), expected)
     assert errors[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
+
+
+def test_empty_relu_map_is_exactly_zero(compute_results, compute_expected_maps):
+    builder = GraphBuilder()
+    stem = builder.add_stem()
+    logits = builder.add_convolution(stem, 1, 8, 3, 3)
+    peaks = compute_expected_maps(builder, logits).max(axis=(1, 2, 3))
+    mask = builder.add_node("Relu", builder.add_node("Sub", logits, builder.add_constant(np.median(peaks))))
+    maps = stack_maps(compute_results(builder, add_scores(builder, stem), mask))
+    assert (maps.min(), maps[peaks.argmin()].max()) == (0, 0)
+
+
+def save_brightness_map(path, bright_gain):
+    """The map's logit is 21 * pixel - 10, and rises by a further `bright_gain` per unit above the pixel value 0.5."""
+    builder = GraphBuilder()
+    weights, biases = builder.add_constant(np.full((2, 1, 1, 1), 0.7)), builder.add_constant([0, -0.35])
+    hidden = builder.add_node("Relu", builder.add_node("Conv", "image", weights, biases))
+    gains = builder.add_constant(np.reshape([30, bright_gain / 0.7], (1, 2, 1, 1)))
+    logits = builder.add_node("Conv", hidden, gains, builder.add_constant([-10]))
+    return builder.save_model(path, add_scores(builder, builder.add_stem()), builder.add_node("Sigmoid", logits))
+
+
+STEEP_GAIN = 1e6
+NARROW_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such steep logits need wider rings")
+
+
+@pytest.mark.parametrize("bright_gain", [0, pytest.param(STEEP_GAIN, marks=NARROW_RINGS)])
+def test_nearly_empty_sigmoid_map_is_precise(bright_gain, compile_model, run_twinfer, tmp_path):
+    """Every calibration image has bright pixels. The scans are black, with two dim pixels."""
+    compile_model(save_brightness_map(tmp_path / "model.onnx", bright_gain), "--heat-maps", activation=None)
+    images = np.zeros((40, SIZE, SIZE))
+    images[:, 4, 4:6] = np.arange(20, 60)[:, None]
+    scans = write_images(tmp_path / "scans", images)
+    results = parse_json_lines(run_twinfer("reference", tmp_path / "model.twm", *scans, "--json").stdout)
+    expected = 1 / (1 + np.exp(10 - 21 * images[:, None] / 255))
+    assert measure_relative_errors(results, expected).max() <= MAP_TOLERANCE
+
+
+@pytest.mark.parametrize("bright_gain", [0, STEEP_GAIN])
+def test_compiler_reports_imprecise_empty_maps(bright_gain, compile_model, tmp_path):
+    path = save_brightness_map(tmp_path / "model.onnx", bright_gain)
+    assert ("nearly empty" in compile_model(path, "--heat-maps", activation=None).stdout) == (bright_gain > 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nearly empty map is below the program's precision")

@@ -75,6 +75,8 @@ struct GraphOutput {
   std::vector<Eigen::Index> flattened_indices;
   // Of a map: its root mean square over the calibration scans.
   double typical_magnitude = 0;
+  // Of a Sigmoid map, whose errors shrink with its cells: the tolerance also holds far below `typical_magnitude`.
+  bool is_precise_when_empty = false;
 };
 
 // Node 0 is the only input.

@@ -14,6 +14,8 @@ using MapValues = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::Ro
 constexpr double kMinDeviationFraction = 0.1;
 // So would a nearly empty map behind a ReLU or a Sigmoid. Its RMS value counts as this fraction of the typical one.
 constexpr double kMinMagnitudeFraction = 0.1;
+// Low enough that a Sigmoid is proportional to the exponential of its logit.
+constexpr double kEmptyMapPeak = 1e-3;
 
 bool has_one_position(const GraphNode& node) { return node.get_position_count() == 1; }
 
@@ -125,8 +127,15 @@ MapValues center_channels(const GraphNode& node, std::span<const double> values)
 ChannelVector compute_map_deviations(const GraphNode& node, const GraphOutput& map, std::span<const double> values) {
   const MapValues centered = center_channels(node, values);
   const double magnitude = std::max(std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean()),
-                                    kMinMagnitudeFraction * map.typical_magnitude);
+                                    map.is_precise_when_empty ? 0 : kMinMagnitudeFraction * map.typical_magnitude);
   return centered.square().colwise().mean().sqrt().max(magnitude > 0 ? kMinDeviationFraction * magnitude : 1);
+}
+
+// Lowers each channel's logits by a constant, so that its largest probability is about kEmptyMapPeak.
+MapValues lower_sigmoid_map(const MapValues& cells) {
+  const MapValues odds =
+      cells.max(std::numeric_limits<float>::min()) / (1 - cells).max(std::numeric_limits<double>::epsilon());
+  return kEmptyMapPeak * (odds.rowwise() / odds.colwise().maxCoeff());
 }
 
 // The derivatives of each cell of `channel` by the logits at its position. `cells` has the activation applied.
@@ -258,7 +267,11 @@ std::vector<std::pair<size_t, size_t>> list_map_offsets(const Graph& graph) {
 Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, Eigen::Index channel,
                                    std::span<const double> values, std::mt19937& generator) {
   const GraphNode& node = graph.nodes[map.node];
-  const MapValues cells = MapValues::Map(values.data(), node.get_position_count(), node.shape.channel_count);
+  MapValues cells = MapValues::Map(values.data(), node.get_position_count(), node.shape.channel_count);
+  // A nearly empty map needs the most precise logits, and calibration may have none.
+  if (map.is_precise_when_empty && generator() % 2 == 0) {
+    cells = lower_sigmoid_map(cells);
+  }
   MapValues direction = compute_cell_gradients(map, cells, channel);
   const double max_slope = direction.col(channel).maxCoeff();
   // The cells that a ReLU or a clip holds at one value have no error, and together count as one cell.
@@ -267,7 +280,7 @@ Eigen::VectorXd draw_map_direction(const Graph& graph, const GraphOutput& map, E
     direction.colwise() *= is_at_limit.select(1 / std::sqrt(is_at_limit.count()), Eigen::ArrayXd::Ones(cells.rows()));
   }
   const double norm = direction.col(channel).matrix().norm();
-  const double deviation = compute_map_deviations(node, map, values)[channel];
+  const double deviation = compute_map_deviations(node, map, {cells.data(), cells.data() + cells.size()})[channel];
   const double weight = norm > 0 ? map.relative_error_weight / deviation * max_slope / norm : 0;
   for (auto cell : direction.rowwise()) {
     cell *= generator() % 2 == 0 ? weight : -weight;

@@ -125,13 +125,24 @@ class Quantizer {
     return add_node(index, requantize, {graph_.nodes[node.inputs[0]].is_linear() ? input : lower_sum(index)});
   }
 
+  // Whether a convolution only scales each channel of a heat map. Its bias then gets no correction, so that a cell
+  // which a ReLU holds at 0 is exactly 0.
+  bool is_map_scaling(NodeIndex index) const {
+    const GraphNode& node = graph_.nodes[index];
+    return node.weights.rows() == 1 && node.bias.isZero(0) &&
+           std::ranges::any_of(graph_.outputs, [&](const GraphOutput& output) {
+             return output.node == index && graph_.is_map(output);
+           });
+  }
+
   TensorIndex lower_convolution(NodeIndex index, TensorIndex input) {
     const GraphNode& node = graph_.nodes[index];
     const NodeIndex root = roots_[index];
     const ChannelVector scales = get_accumulator_scales(root);
     const SplitWeights split = split_weights(index, input);
-    const ChannelVector bias =
-        node.bias.row(0).cast<double>().array() / scales + split.bias_correction + get_rounding_offset(index);
+    const double correction_factor = is_map_scaling(index) ? 0 : 1;
+    const ChannelVector bias = node.bias.row(0).cast<double>().array() / scales +
+                               correction_factor * split.bias_correction + get_rounding_offset(index);
     TensorIndex product = add_node(index, model::Convolution{node.window, node.group_count}, {input},
                                    {encode_parameters(split.weights, root), encode_parameters(bias.rint(), root)});
     if (split.residual_bits > 0) {

@@ -301,8 +301,25 @@ class Tuner {
 Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
                                std::vector<imaging::PixelTensor> calibration,
                                std::vector<imaging::PixelTensor> held_out, double tolerance) {
-  return Tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance)
-      .compile_graph(imported, std::move(held_out));
+  const auto is_sigmoid_map = [&](const GraphOutput& output) {
+    return graph.is_map(output) && output.activation == model::OutputActivation::kSigmoid;
+  };
+  const bool has_sigmoid_map = std::ranges::any_of(graph.outputs, is_sigmoid_map);
+  if (has_sigmoid_map) {
+    Graph precise_graph = graph;
+    for (GraphOutput& output : precise_graph.outputs) {
+      output.is_precise_when_empty = is_sigmoid_map(output);
+    }
+    if (auto compilation =
+            Tuner(std::move(precise_graph), manifest, calibration, tolerance).compile_graph(imported, held_out);
+        compilation.is_ok()) {
+      return compilation;
+    }
+  }
+  Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance);
+  TWINFER_ASSIGN_OR_RETURN(Compilation compilation, tuner.compile_graph(imported, std::move(held_out)));
+  compilation.accuracy.has_imprecise_empty_maps = has_sigmoid_map;
+  return compilation;
 }
 
 }  // namespace twinfer::compiler
