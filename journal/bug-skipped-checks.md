@@ -11,7 +11,8 @@ promise checker exempted corrected scans from `takeover`.
 corrected scan's report is due until its correction is first sent. Two exemptions stay. `answered` lets a corrected scan show
 its result only at the final poll, because a correction [withdraws its report](../docs/dicom.md). `stable_outcome` accepts
 `pending` only from a poll that began before the first outcome arrived, so the two are concurrent. `test_pytorch_exporters`
-is still skipped without PyTorch.
+needed PyTorch, whose installation takes 6 GB. It now compiles the two files that the exporters of PyTorch 2.16 wrote for its
+network, and `tests/write_pytorch_exports.py` writes them again.
 An independent tester (a model) agreed to both exemptions and to TSan's reasons, and noted that the first exemption also waives
 the result's deadline.
 

@@ -5,7 +5,15 @@ import json
 import numpy as np
 import onnx
 import pytest
-from compiler_fixtures import SIZE, TOLERANCE, GraphBuilder, compute_float_logits, compute_softmax, create_session
+from compiler_fixtures import (
+    REPOSITORY,
+    SIZE,
+    TOLERANCE,
+    GraphBuilder,
+    compute_float_logits,
+    compute_softmax,
+    create_session,
+)
 from onnx import TensorProto
 
 pytest_plugins = ["compiler_fixtures"]
@@ -282,39 +290,10 @@ def test_oversized_file_is_refused(get_refusal, tmp_path):
     assert "model.onnx" in get_refusal(tmp_path / "model.onnx")
 
 
-@pytest.mark.parametrize("uses_dynamo", [False, True])
-def test_pytorch_exporters(uses_dynamo, compile_model, compute_logits, unseen_scans, tmp_path):
-    torch = pytest.importorskip("torch")
-    pytest.importorskip("onnxscript")
-    nn, functional = torch.nn, torch.nn.functional
-
-    class Network(nn.Module):
-        def __init__(self):
-            super().__init__()
-            self.stem = nn.Sequential(nn.Conv2d(3, 6, 3, padding=1), nn.BatchNorm2d(6), nn.ReLU6())
-            self.branch = nn.Sequential(nn.Conv2d(6, 6, 3, groups=6), nn.LeakyReLU(0.1))
-            self.transition = nn.Sequential(
-                nn.BatchNorm2d(12), nn.ReLU(), nn.MaxPool2d(3, 2, ceil_mode=True), nn.AvgPool2d(3, 2, 1, True, False)
-            )
-            self.head = nn.Sequential(nn.Dropout(), nn.Linear(12 * 5 * 5, 3))
-            self.pooled_head = nn.Linear(12, 3, bias=False)
-
-        def forward(self, image):
-            stem = self.stem((image - torch.tensor([0.4, 0.5, 0.6]).view(1, 3, 1, 1)) / 0.25)
-            features = self.transition(torch.cat([stem, self.branch(functional.pad(stem, (2, 0, 1, 1)))], 1))
-            pooled = functional.adaptive_avg_pool2d(features, 1).flatten(1) + features.mean((2, 3))
-            return (self.head(features.view(features.size(0), -1)) + self.pooled_head(pooled)).softmax(1)
-
-    torch.manual_seed(0)
-    network = Network()
-    for _ in range(20):
-        network(torch.rand(4, 3, SIZE, SIZE))
-    path = tmp_path / "model.onnx"
-    if uses_dynamo:
-        options = {"dynamic_shapes": ({0: "batch"},)}
-    else:
-        options = {"input_names": ["image"], "dynamic_axes": {"image": {0: "batch"}}}
-    torch.onnx.export(network.eval(), (torch.rand(2, 3, SIZE, SIZE),), path, dynamo=uses_dynamo, **options)
+@pytest.mark.parametrize("exporter", ["torchscript", "dynamo"])
+def test_pytorch_exporters(exporter, compile_model, compute_logits, unseen_scans):
+    """write_pytorch_exports.py wrote these files."""
+    path = REPOSITORY / f"tests/data/pytorch_exports/{exporter}.onnx"
     compile_model(path)
     assert abs(compute_logits(unseen_scans, "scores") - compute_float_logits(path, unseen_scans)).max() <= TOLERANCE
 
