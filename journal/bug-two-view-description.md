@@ -11,6 +11,8 @@ oblique one.
 a frontal word need not be listed. A list that has a frontal and a lateral item before the oblique or decubitus one names all
 three, and `with decubitus` equals `and decubitus`. Another attribute must still tell which image this is.
 
+The same tester noted that `LTLAT`, `CXRLAT` and `LLATERAL` were scored. They are now lateral.
+
 **Rejected options and cost.** If View Position always won, the lateral images of devices that write a fixed `AP` would be scored.
 A comma alone separates no views, since some devices write `CHEST,AP,DECUBITUS` for one.
 

@@ -205,7 +205,8 @@ def test_full_size_radiographs(assert_same_pixels, shared_data):
 
 def test_a_bad_file_fails_alone(run_reference, tmp_path):
     (tmp_path / "nested").mkdir()
-    for name in ["nested/valid.png", "nested/valid.jpg", ".hidden.png"]:
+    (tmp_path / "lost+found").mkdir()
+    for name in ["nested/valid.png", "nested/valid.jpg", ".hidden.png", "valid.png.overlay.png", "lost+found/1.png"]:
         generate_image(200, 200).save(tmp_path / name)
     for name in ["Thumbs.db", "desktop.ini", "nested/DICOMDIR"]:
         (tmp_path / name).write_text("metadata")

@@ -84,6 +84,40 @@ def test_signed_values_are_found_in_their_bits(model, write_scan, high_bit, stor
     )
 
 
+@pytest.mark.parametrize("bits_stored", [10, 12])
+@pytest.mark.parametrize(("minimum", "data_type"), [(0, np.uint16), (-32768, np.int16)])
+def test_16_bit_values_whose_stored_bits_are_noise_are_refused(model, write_scan, bits_stored, minimum, data_type):
+    noise = np.random.default_rng(0).normal(0, 2000, BRIGHTNESS.shape)
+    samples = np.clip(minimum + 65535 * BRIGHTNESS + noise, minimum, minimum + 65535).astype(data_type)
+    assert "pixel values have more bits" in model.read_error(write_scan(samples, bits_stored))
+
+
+def test_a_marker_does_not_confirm_a_wrong_high_bit(model, write_scan):
+    samples = scale_brightness(0, 4095, np.uint16)
+    samples[4, 4:8] |= 1 << 15
+    assert_picture(model, write_scan(samples, 12, HighBit=15, **create_window(0, 4095)))
+
+
+@pytest.mark.parametrize(("minimum", "data_type"), [(0, np.uint16), (-32768, np.int16)])
+def test_wrong_pixel_representation_is_refused(model, write_scan, minimum, data_type):
+    samples, window = scale_brightness(minimum, minimum + 65535, data_type), create_window(minimum, minimum + 65535)
+    assert_picture(model, write_scan(samples, 16, **window))
+    assert "wrap around" in model.read_error(write_scan(samples, 16, PixelRepresentation=int(minimum == 0)))
+
+
+@pytest.mark.parametrize("shape", [(96, 72), (72, 96)])
+def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
+    samples = GRAY[: shape[0], : shape[1]].copy()
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+    assert "contradicts the pixels" in model.read_error(write_scan(samples, 8, Rows=shape[1], Columns=shape[0]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides a shear of one pixel per row")
+def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
+    samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(200, size=(95, 96))
+    assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
+
+
 def test_signed_image_in_a_narrower_codestream_does_not_wrap(model, write_scan):
     def write_frame(minimum, data_type):
         samples = scale_brightness(minimum, minimum + 4095, data_type)

@@ -23,6 +23,7 @@ OTHER_VIEWS = [
             "Chest lateral + grid",
         )
     ],
+    *[{"ViewPosition": "", "SeriesDescription": text} for text in ("CHEST LTLAT", "CXRLAT", "CHEST LLATERAL")],
     *[{"ViewPosition": "", "SeriesDescription": text} for text in ("Torace față și profil", "CHEST PA/LAT/OBL")],
 ]
 FRONTAL_IMAGES = [

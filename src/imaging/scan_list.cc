@@ -9,10 +9,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// What Windows and macOS archives add to a directory, and the index of a DICOM export.
+// What Windows, macOS and ext4 add to a directory, the index of a DICOM export, and the overlays of `twinfer infer`.
 bool is_metadata_name(std::string_view name) {
   return name.starts_with("._") || name == ".DS_Store" || name == "Thumbs.db" || name == "desktop.ini" ||
-         name == "__MACOSX" || name == "DICOMDIR";
+         name == "__MACOSX" || name == "lost+found" || name == "DICOMDIR" || name.ends_with(".overlay.png");
 }
 
 Result<std::vector<fs::path>> list_directory(const fs::path& directory) {

@@ -17,6 +17,11 @@ constexpr double kMaxRoughnessRatio = 0.8;
 constexpr double kMaxOvershoot = 1.0 / 32;
 constexpr double kMaxEdgeFraction = 0.01;
 
+// Above this fraction of the pixels, carries show a wrong bit count, or a wrong sign. A wrong sign has fewer, but a
+// white label with smooth edges on black has some too.
+constexpr double kMaxCarryFraction = 0.0002;
+constexpr double kMaxSignCarryFraction = 0.002;
+
 // The mean difference between samples that are `distance` apart, in the bits of `mask`.
 double measure_roughness(std::span<const uint16_t> samples, size_t distance, uint16_t mask = UINT16_MAX) {
   uint64_t sum = 0;
@@ -63,6 +68,17 @@ bool is_excess_padding(std::span<const uint16_t> samples, size_t height, size_t 
          measure_roughness(frame, samples.size() / height) >= kMaxRoughnessRatio * measure_roughness(frame, row_size);
 }
 
+// Whether the rows continue each other far better at the length of a column. Only a few rows are compared.
+bool has_swapped_dimensions(std::span<const uint16_t> frame, const FrameLayout& layout) {
+  constexpr size_t kRowCount = 64;
+  if (layout.channel_count > 1 || layout.height < kRowCount || layout.height >= 2 * layout.width ||
+      layout.width >= 2 * layout.height) {
+    return false;
+  }
+  const std::span rows = frame.subspan((layout.height - kRowCount) / 2 * layout.width, kRowCount * layout.width);
+  return 2 * measure_roughness(rows, layout.height) < measure_roughness(rows, layout.width);
+}
+
 std::vector<uint16_t> repeat_chrominances(const std::vector<uint16_t>& samples) {
   std::vector<uint16_t> pixels;
   for (size_t index = 0; index < samples.size(); index += 4) {
@@ -99,8 +115,15 @@ bool exceeds_overshoot(const RawImage& image, const SampleFormat& format) {
          histogram.get_quantile(1 - kMaxEdgeFraction) > minimum + (1 + kMaxOvershoot) * value_count;
 }
 
-// Whether signed values jump between the ends of their range, and do not if they are read with `whole_bit_count` bits.
-bool has_wrapped_values(const RawImage& image, const SampleFormat& format, uint32_t whole_bit_count) {
+// Compares vertical neighbours in the declared reading of their bits with another reading.
+struct JumpFractions {
+  double declared = 0;  // Of the pairs that jump between the ends of the declared range.
+  double other = 0;     // Likewise in the other reading.
+  double carries = 0;   // Of those that jump only as declared, and are close in the other reading.
+};
+
+JumpFractions measure_jumps(const RawImage& image, const SampleFormat& format, const std::vector<int32_t>& other,
+                            int32_t max_carry_difference) {
   const size_t row_size = size_t{image.width} * image.channel_count;
   const size_t stride = select_pixel_stride(image.height, image.width);
   const std::vector<int32_t> declared = list_unclamped_values(format, format.bit_count);
@@ -110,17 +133,46 @@ bool has_wrapped_values(const RawImage& image, const SampleFormat& format, uint3
     return declared[sample] == histogram.get_bins().front().value ||
            declared[sample] == histogram.get_bins().back().value;
   };
-  const auto count_jumps = [&](const std::vector<int32_t>& values) {
-    size_t jump_count = 0;
-    for (size_t index = row_size; index < image.samples.size(); index += stride) {
-      const uint16_t upper = image.samples[index - row_size];
-      const uint16_t lower = image.samples[index];
-      const bool is_jump = 4 * std::abs(values[upper] - values[lower]) > 3 << format.bit_count;
-      jump_count += is_jump && !is_extreme(upper) && !is_extreme(lower) ? 1 : 0;
+  const double weight = static_cast<double>(stride) / static_cast<double>(image.samples.size());
+  JumpFractions fractions;
+  for (size_t index = row_size; index < image.samples.size(); index += stride) {
+    const uint16_t upper = image.samples[index - row_size];
+    const uint16_t lower = image.samples[index];
+    if (!is_extreme(upper) && !is_extreme(lower)) {
+      const bool is_jump = 4 * std::abs(declared[upper] - declared[lower]) > 3 << format.bit_count;
+      const int32_t other_difference = std::abs(other[upper] - other[lower]);
+      fractions.declared += is_jump ? weight : 0;
+      fractions.other += 4 * other_difference > 3 << format.bit_count ? weight : 0;
+      fractions.carries += is_jump && other_difference <= max_carry_difference ? weight : 0;
     }
-    return jump_count;
-  };
-  return count_jumps(declared) > 2 * count_jumps(list_unclamped_values(format, whole_bit_count));
+  }
+  return fractions;
+}
+
+// Whether the values continue smoothly across the ends of their range if they have the other PixelRepresentation.
+bool has_other_sign(const RawImage& image, const SampleFormat& format) {
+  SampleFormat other_format = format;
+  other_format.is_signed = !format.is_signed;
+  const JumpFractions jumps =
+      measure_jumps(image, format, list_unclamped_values(other_format, format.bit_count), (1 << format.bit_count) / 32);
+  return jumps.carries > kMaxSignCarryFraction && jumps.declared > 2 * jumps.other;
+}
+
+// Whether the values are in the low bits, apart from black, and from markers or an overlay in the high bits.
+bool is_mostly_low_aligned(const RawImage& image, const SampleFormat& format) {
+  const int32_t value_count = 1 << format.bit_count;
+  size_t nonzero_count = 0;
+  size_t fitting_count = 0;
+  size_t unaligned_count = 0;
+  const size_t stride = select_pixel_stride(image.height, image.width);
+  for (size_t index = 0; index < image.samples.size(); index += stride) {
+    const uint16_t sample = image.samples[index];
+    const bool is_extended = format.is_signed && sample >= (1 << image.bit_depth) - value_count / 2;
+    nonzero_count += sample != 0 ? 1 : 0;
+    fitting_count += sample != 0 && (sample < value_count || is_extended) ? 1 : 0;
+    unaligned_count += sample % (1 << format.low_bit) != 0 ? 1 : 0;
+  }
+  return 10 * fitting_count > 9 * nonzero_count && 4 * unaligned_count > nonzero_count;
 }
 
 }  // namespace
@@ -147,6 +199,9 @@ Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& lay
     return make_length_error("too long");
   }
   samples.resize(layout.height * row_size);
+  if (has_swapped_dimensions(samples, layout)) {
+    return make_attribute_error(DCM_Columns, "contradicts the pixels, whose rows have the length that Rows gives");
+  }
   RawImage image = {layout.height, layout.width, layout.channel_count, std::min<uint32_t>(layout.bits_allocated, 16),
                     layout.is_subsampled ? repeat_chrominances(samples) : std::move(samples)};
   return layout.is_planar && !layout.is_subsampled ? interleave_planes(std::move(image)) : std::move(image);
@@ -164,6 +219,9 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
     return make_bit_count_error();
   }
   if (format.bit_count >= whole_bit_count) {
+    if (format.bits_stored == 16 && has_other_sign(image, format)) {
+      return make_attribute_error(DCM_PixelRepresentation, "contradicts the pixel values, which wrap around");
+    }
     return {};
   }
   const auto fits_mask = [&](uint16_t offset) {
@@ -171,17 +229,28 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
                                  [=](uint16_t sample) -> uint16_t { return sample + offset; }) <= mask;
   };
   // A signed value may be extended into the unused bits.
-  if (fits_mask(0) || (format.is_signed && fits_mask(mask / 2 + 1))) {
+  const bool has_excess_bits = !fits_mask(0) && !(format.is_signed && fits_mask(mask / 2 + 1));
+  if (!has_excess_bits || (format.low_bit > 0 && is_mostly_low_aligned(image, format))) {
     format.low_bit = 0;
   }
-  if (format.low_bit > 0) {
+  if (format.low_bit > 0 || (!has_excess_bits && !format.is_signed)) {
     return {};
   }
   const size_t row_size = size_t{image.width} * image.channel_count;
-  // The unused bits may hold an overlay, which makes the image rougher. The high bits of the value make it smoother.
-  if (format.is_signed
-          ? !has_wrapped_values(image, format, whole_bit_count)
-          : measure_roughness(image.samples, row_size) >= measure_roughness(image.samples, row_size, mask)) {
+  const JumpFractions jumps = measure_jumps(image, format, list_unclamped_values(format, whole_bit_count), mask / 4);
+  // The unused bits may hold an overlay, which makes the image rougher. The high bits of the value make it smoother,
+  // unless the low bits are mere noise. They then still carry into the high bits, which an overlay never does.
+  const bool is_smoother_as_whole =
+      format.is_signed ? jumps.declared > 2 * jumps.other
+                       : measure_roughness(image.samples, row_size) < measure_roughness(image.samples, row_size, mask);
+  // A white label on black looks like carries between signed values, but not between their bits.
+  SampleFormat unsigned_format = format;
+  unsigned_format.is_signed = false;
+  const bool has_carries =
+      has_excess_bits && jumps.carries > kMaxCarryFraction &&
+      measure_jumps(image, unsigned_format, list_unclamped_values(unsigned_format, whole_bit_count), mask / 4).carries >
+          kMaxCarryFraction;
+  if (!is_smoother_as_whole && !has_carries) {
     return {};
   }
   return format.bit_count < format.bits_stored

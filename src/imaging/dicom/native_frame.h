@@ -23,7 +23,7 @@ Error make_wide_value_error();
 Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout);
 
 // Corrects a HighBit that the samples contradict. Refuses samples that continue in the bits above BitsStored,
-// beyond the overshoot of a lossy codec.
+// beyond the overshoot of a lossy codec, and 16-bit samples that contradict PixelRepresentation.
 Status reconcile_sample_format(const RawImage& image, SampleFormat& format);
 
 }  // namespace twinfer::imaging

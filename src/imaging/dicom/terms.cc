@@ -84,8 +84,8 @@ const TermSet kKnownBodyParts = {
     "LUNG",    "NECK",  "PELVIS",  "SHOULDER", "SKULL",  "SPINE", "THIGH",    "THORAX", "TOE",   "TSPINE",    "WRIST"};
 
 // The other words that devices join to a body part without a separator.
-const TermSet kQualifiers = {"ABD", "AP",      "DECUB", "FRONTAL", "LAT",      "LATERAL", "LEFT", "MOBILE",
-                             "OBL", "OBLIQUE", "PA",    "PORT",    "PORTABLE", "RIGHT",   "XR"};
+const TermSet kQualifiers = {"ABD",    "AP",  "CXR",     "DECUB", "FRONTAL", "LAT",      "LATERAL", "LEFT",
+                             "MOBILE", "OBL", "OBLIQUE", "PA",    "PORT",    "PORTABLE", "RIGHT",   "XR"};
 
 const Synonyms kViewSynonyms = {
     {"R10206", "AP"},      {"399348003", "AP"},      {"R40888", "PA"},      {"272479007", "PA"},
@@ -108,6 +108,7 @@ constexpr const char* kFrontalPhrases =
     "正 面,正 位,正 側,正 侧,정 면,정 측";
 constexpr const char* kConjunctions = "AND,UND,ET,E,Y,I,SI,ES,JA,OG,OCH,IR,VE,VA,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
+    "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,"
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
     "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PERFIL,DWARS,ZIJDELINGS,"
     "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ΠΛΑΓΙΑ,NGHIENG,"
