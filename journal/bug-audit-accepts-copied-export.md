@@ -7,9 +7,7 @@
 **Cause.** It counted the sources of a record, whoever wrote them.
 
 **Fix.** A server records only its own seeds, so those show a source's party. Sources of one party count as one. Files of
-0.1.0 have no seeds, and still count separately. An export that lacks less than `--max-unmatched-fraction` still passes: it
-has no times, so a lost end looks like an earlier export. The check for reuse covers the union, so it misses only a record
-that both exports lack.
+0.1.0 have no seeds, and still count separately. [Incomplete exports](bug-audit-accepts-incomplete-export.md) have their own entry.
 
 **Cost.** None. The format is unchanged.
 

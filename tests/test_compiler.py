@@ -148,10 +148,11 @@ def test_bad_arguments_name_their_cause(get_refusal, tmp_path):
     assert "not an ONNX model" in get_refusal(path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the capacity model is too optimistic without dealers")
 def test_the_plan_without_dealers_is_within_the_measured_capacity(shared_data, compile_model, run_twinfer, tmp_path):
-    """Pairs of these machines saturated near 1.5 scans/s; see docs/performance.md."""
+    """The capacities of docs/performance.md. 16 such pairs have missed 3 s at 16 scans/s."""
     compile_model(shared_data / "models/chest_resnet18.onnx", calibration=shared_data / "scans/calibration")
-    flags = ["--peak-rate", 20, "--server-cores", 4, "--core-speed", 1.3, "--json"]
-    plan = json.loads(run_twinfer("plan", tmp_path / "model.twm", *flags).stdout)
-    assert plan["two_party"]["pair_rate_scans_per_s"] <= 1.5
+    for core_count, measured_capacity in ((4, 1.5), (8, 1.9)):
+        flags = ["--peak-rate", 20, "--server-cores", core_count, "--core-speed", 1.3, "--json"]
+        plan = json.loads(run_twinfer("plan", tmp_path / "model.twm", *flags).stdout)["two_party"]
+        assert 0.7 * measured_capacity < plan["pair_capacity_scans_per_s"] <= measured_capacity
+        assert 0.8 < plan["pair_rate_scans_per_s"] < 1

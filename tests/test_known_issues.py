@@ -46,12 +46,6 @@ SCRIPTS = {
     # Servers
     "backfill_starves_other_model": TIMING_DEPENDENT,
     "unloaded_model_counts_as_served": DETERMINISTIC,
-    # Operations
-    "expired_ca_keeps_connection": TIMING_DEPENDENT,
-    "export_blocks_server_start": TIMING_DEPENDENT,
-    "flipped_usage_count_is_archived": DETERMINISTIC,
-    "transfer_reveals_former_usage": DETERMINISTIC,
-    "usage_omits_unsigned_pair": TIMING_DEPENDENT,
 }
 
 

@@ -214,18 +214,35 @@ def test_the_audit_fails_if_an_export_lacks_the_other_operators_records(start_cl
     assert "18 of 21 records are in only one source" in run_twinfer("audit", *exports, copy, check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export does not show where its ledger ended")
-def test_the_audit_fails_if_an_export_of_a_stopped_server_lacks_one_record(start_cluster, run_twinfer, tmp_path):
+def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(start_cluster, run_twinfer, tmp_path):
     model, scans = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 10)
-    exports = [tmp_path / f"operator{party}.export" for party in (0, 1)]
+
+    def export_ledger(party, name):
+        data_directory = cluster.directory / f"nodes/pair0-party{party}/data"
+        run_twinfer("ledger", "export", data_directory, "--output", tmp_path / name)
+        return tmp_path / name
+
     with start_cluster(dealers=2, round_trip_ms=0) as cluster:
         cluster.publish_model(model)
-        run_twinfer("infer", *[scans] * 11, "--cluster", cluster.file, "--model", "linear")
-    for party, path in enumerate(exports):
-        run_twinfer("ledger", "export", cluster.directory / f"nodes/pair0-party{party}/data", "--output", path)
+        flags = ["--cluster", cluster.file, "--model", "linear"]
+        run_twinfer("infer", *[scans] * 60, *flags)
+        earlier_export = export_ledger(1, "earlier")
+        run_twinfer("infer", scans / "000.png", *flags)
+        run_twinfer("audit", export_ledger(0, "later"), earlier_export)
+        cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
+        cluster.restart_nodes(get_server_names(0))
+        run_twinfer("infer", scans / "000.png", *flags)
+    exports = [export_ledger(party, f"operator{party}") for party in (0, 1)]
+    run_twinfer("audit", *exports)
+    assert "1 sessions are in only one source" in run_twinfer("audit", exports[0], earlier_export, check=False).stderr
+    run_twinfer("audit", exports[0], earlier_export, "--max-unmatched-fraction", 0.01)
+
     with sqlite3.connect(exports[1]) as database:
-        database.execute("DELETE FROM bundle_uses WHERE id = (SELECT min(id) FROM bundle_uses)")
-    assert run_twinfer("audit", *exports, check=False).returncode == 1
+        database.execute(
+            "DELETE FROM bundle_uses WHERE id = (SELECT id FROM bundle_uses ORDER BY sequence_number LIMIT 1 OFFSET 300)"
+        )
+    for flags in ([], ["--max-unmatched-fraction", 1]):
+        assert "a source lacks 1 records" in run_twinfer("audit", *exports, *flags, check=False).stderr
 
 
 def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_cluster, run_twinfer, tmp_path):

@@ -2,12 +2,14 @@
 
 import json
 import os
+import re
+import shutil
 import signal
 import sqlite3
 from collections import Counter
 
 import pytest
-from conftest import parse_json_lines, wait_until
+from conftest import REPOSITORY, edit_file, parse_json_lines, wait_until
 from gateway_client import Gateway
 from harness.cluster import get_server_names
 from local_organisations import add_vendor, grant_monitor_role, issue_certificate, revoke_certificate
@@ -90,6 +92,49 @@ def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model
                 path.unlink()
             cluster.restart_node(name)
         assert read_usage(cluster, key="attempt_count") == expected
+
+
+def test_usage_fails_with_a_cluster_file_that_lacks_an_unsigned_pair(start_cluster, run_twinfer):
+    with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
+        former_file = cluster.directory / "former.toml"
+        tables = re.split(r"(?m)^(?=\[\[(?!pairs\.))", cluster.file.read_text())
+        former_file.write_text("".join(table for table in tables if "pair1-party0" not in table))
+        assert read_usage(cluster) == {}
+        assert "lists pair1-party0" in run_twinfer("usage", "--cluster", former_file, check=False).stderr
+
+
+def test_a_transfer_of_a_name_leaves_its_former_usage_with_the_former_vendor(start_cluster, model, scans):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        rival_flags = add_vendor(cluster, "rival")
+        monitor_flags = [grant_monitor_role(cluster, name) for name in ("vendor", "rival")]
+        infer_scans(cluster, scans, "hospital1")
+        expected = [{("hospital1", "linear"): len(scans)}, {}]
+        assert [read_usage(cluster, *flags) for flags in monitor_flags] == expected
+
+        edit_file(cluster.file, "\nname = ['\"]rival['\"]", r"\g<0>\nmodel_names = ['linear']")
+        cluster.run_command("reload")
+        run_command(cluster, "model", "publish", model, "--activate", *rival_flags)
+        infer_scans(cluster, scans[:2], "hospital2")
+        assert read_usage(cluster, *monitor_flags[0]) == expected[0]
+        assert ("hospital1", "linear") not in read_usage(cluster, *monitor_flags[1])
+        assert read_usage(cluster) == {**expected[0], ("hospital2", "linear"): 2}
+
+
+def test_the_usage_files_of_the_previous_release_open_whole(start_cluster, run_twinfer, tmp_path):
+    """Release 0.2.0 wrote both files, after 6 scans of hospital1 on model linear."""
+    data_directory = REPOSITORY / "tests/data/usage_format1"
+    expected = {("hospital1", "linear"): 6}
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        archive = shutil.copy(data_directory / "archive.sqlite", tmp_path)
+        assert read_usage(cluster, "--archive", archive) == expected
+        cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "linear"))
+        cluster.stop_nodes(["pair0-party0"], signal.SIGTERM)
+        shutil.copy(data_directory / "usage.sqlite", cluster.get_node_directory("pair0-party0") / "data")
+        cluster.restart_node("pair0-party0")
+        monitor_flags = grant_monitor_role(cluster, "vendor")
+        for key in ("request_count", "attempt_count"):
+            assert read_usage(cluster, *monitor_flags, key=key) == expected
 
 
 def test_a_request_that_two_pairs_evaluate_counts_once(start_cluster, run_twinfer, scans, tmp_path):

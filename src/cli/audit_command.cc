@@ -7,11 +7,13 @@
 namespace twinfer::cli {
 namespace {
 
+constexpr double kDefaultUnmatchedFraction = 0.01;
+
 struct AuditOptions {
   std::vector<std::filesystem::path> sources;
   std::string cluster_directory;
   std::filesystem::path export_path;
-  double max_unmatched_fraction = 0.01;
+  std::optional<double> max_unmatched_fraction;
   bool prints_json = false;
 };
 
@@ -37,6 +39,30 @@ Status print_report(const ledger::AuditReport& report, size_t source_count, bool
   return {};
 }
 
+Status check_completeness(const ledger::AuditReport& report, std::optional<double> max_unmatched_fraction) {
+  const uint64_t record_count = report.consumed_bundle_count + report.opened_weight_mask_count;
+  const double max_fraction = max_unmatched_fraction.value_or(kDefaultUnmatchedFraction);
+  if (static_cast<double>(report.unmatched_record_count) > max_fraction * static_cast<double>(record_count)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} of {} records are in only one source, above --max-unmatched-fraction {}; an operator's "
+                      "export is missing, incomplete or old",
+                      report.unmatched_record_count, record_count, max_fraction);
+  }
+  if (report.skipped_record_count > 0) {
+    return make_error(
+        ErrorCode::kDataLoss,
+        "a source lacks {} records although it has later ones of their sessions, so it is damaged or edited",
+        report.skipped_record_count);
+  }
+  if (report.unmatched_session_count > 0 && !max_unmatched_fraction) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} sessions are in only one source; an operator's export lacks a server, or is older than these "
+                      "sessions. Export again, or accept them with --max-unmatched-fraction",
+                      report.unmatched_session_count);
+  }
+  return {};
+}
+
 Status run_audit(const AuditOptions& options) {
   std::vector<std::filesystem::path> sources = options.sources;
   if (!options.cluster_directory.empty()) {
@@ -58,15 +84,7 @@ Status run_audit(const AuditOptions& options) {
         std::error_code ignored;  // The audit has read each source.
         return std::filesystem::is_regular_file(source, ignored);
       });
-  const uint64_t record_count = report.consumed_bundle_count + report.opened_weight_mask_count;
-  if (compares_exports && static_cast<double>(report.unmatched_record_count) >
-                              options.max_unmatched_fraction * static_cast<double>(record_count)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} of {} records are in only one source, above --max-unmatched-fraction {}; an operator's "
-                      "export is missing, incomplete or old",
-                      report.unmatched_record_count, record_count, options.max_unmatched_fraction);
-  }
-  return {};
+  return compares_exports ? check_completeness(report, options.max_unmatched_fraction) : Status();
 }
 
 Status run_export(const AuditOptions& options) {
@@ -86,9 +104,10 @@ void add_audit_command(CLI::App& parent) {
   audit.add_option("--directory", options->cluster_directory, "The directory given to `cluster up`");
   audit
       .add_option("--max-unmatched-fraction", options->max_unmatched_fraction,
-                  "The records that may be in only one export, such as those between the two exports' times")
-      ->check(CLI::Range(0.0, 1.0))
-      ->capture_default_str();
+                  fmt::format("The records that may be in only one export, such as those between the two exports' "
+                              "times. Default: {}, and no whole session",
+                              kDefaultUnmatchedFraction))
+      ->check(CLI::Range(0.0, 1.0));
   set_action(audit, [options] { return run_audit(*options); });
 
   const char* example = "Example:\n  twinfer ledger export /var/lib/twinfer/server --output pair0-party0.export";

@@ -36,6 +36,10 @@ constexpr size_t kMaxCoresPerScan = 4;
 constexpr double kSlotUtilisation = 0.8;
 // The queueing model alone would run a fast model at 99% of a capacity that is itself an estimate.
 constexpr double kMaxPairUtilisation = 0.85;
+// Without dealers, as measured on separate machines (journal/bug-plan-without-dealers.md): the share of its cores' and
+// link's limit at which a pair saturates, and the share of that capacity at which fleets held the latency target.
+constexpr double kGenerationEfficiency = 0.6;
+constexpr double kMaxGeneratingPairUtilisation = 0.65;
 // Near the capacity, the rest of the pool's slots are being refilled.
 constexpr double kUsablePoolShare = 0.5;
 
@@ -133,12 +137,16 @@ double predict_idle_latency_s(const ScanCost& cost, const Hardware& hardware) {
   return predict_evaluation_s(cost, hardware) + 2 * hardware.round_trip_ms / 1e3;
 }
 
-double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware) {
+double compute_pair_capacity_bound(const ScanCost& cost, const Hardware& hardware) {
   const double peer_bytes = get_peer_bytes_per_scan(cost, hardware);
   return 1 / std::max({get_transfer_s(peer_bytes, hardware.bandwidth_mbit_s),
                        get_transfer_s(peer_bytes + cost.dealer_bytes / 2.0, hardware.server_bandwidth_mbit_s),
                        get_transfer_s(cost.dealer_bytes / 2.0, hardware.dealer_bandwidth_mbit_s),
                        predict_server_cpu_s(cost, hardware) / hardware.server_core_count});
+}
+
+double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware) {
+  return (cost.generation_bytes == 0 ? 1 : kGenerationEfficiency) * compute_pair_capacity_bound(cost, hardware);
 }
 
 double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware) {
@@ -158,7 +166,8 @@ double predict_pair_rate(const ScanCost& cost, const Hardware& hardware) {
   online_cost.dealer_bytes = 0;
   const double capacity = predict_pair_capacity(cost, hardware);
   return std::min(
-      {kMaxPairUtilisation * capacity, get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
+      {(cost.generation_bytes == 0 ? kMaxPairUtilisation : kMaxGeneratingPairUtilisation) * capacity,
+       get_max_arrival_rate(predict_pair_capacity(online_cost, hardware), max_wait_s),
        get_max_arrival_rate(capacity, max_wait_s + kUsablePoolShare * defaults.pool_bundle_count / capacity),
        // Each running scan holds a slot for at least the idle latency.
        kSlotUtilisation * defaults.max_running_scan_count / predict_idle_latency_s(cost, hardware)});

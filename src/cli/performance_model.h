@@ -45,6 +45,8 @@ double predict_evaluation_s(const ScanCost& cost, const Hardware& hardware);
 // From the submission to the scores.
 double predict_idle_latency_s(const ScanCost& cost, const Hardware& hardware);
 
+// Scans per second that fill a pair's cores or one of its links.
+double compute_pair_capacity_bound(const ScanCost& cost, const Hardware& hardware);
 // Scans per second at saturation, whatever the latency.
 double predict_pair_capacity(const ScanCost& cost, const Hardware& hardware);
 double predict_dealer_capacity(const ScanCost& cost, const Hardware& hardware);

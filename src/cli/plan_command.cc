@@ -41,7 +41,7 @@ size_t round_up_to_mib(double byte_count) { return static_cast<size_t>(std::ceil
 double predict_server_memory_bytes(const supply::SuppliedModel& model, const PlanOptions& options) {
   const ScanCost cost(model);
   const config::ServerConfig defaults;
-  const double capacity = predict_pair_capacity(cost, options.hardware);
+  const double capacity = compute_pair_capacity_bound(cost, options.hardware);
   const double running_count =
       std::clamp<double>(std::ceil(capacity * options.hardware.latency_target_s), 1, defaults.max_running_scan_count);
   const auto mask_bytes = static_cast<double>(model.get_mask_memory_bytes());

@@ -118,6 +118,14 @@ Status run_usage(const UsageOptions& options) {
                         "current cluster file",
                         answer.status->pairs_serial_number(), cluster.pair_update.serial_number);
     }
+    for (const std::string& name : answer.status->cluster_server_names()) {
+      if (std::ranges::none_of(servers, [&](const config::Endpoint& server) { return server.identity.name == name; })) {
+        return make_error(ErrorCode::kFailedPrecondition,
+                          "a server's cluster file lists {} and --cluster does not, so the totals may omit pairs; use "
+                          "the current cluster file, and apply it to every server",
+                          name);
+      }
+    }
   }
   return {};
 }
@@ -133,7 +141,7 @@ void add_usage_command(CLI::App& parent) {
   command.add_option("--archive", options->archive_path,
                      "A file that keeps the counts, also those of pairs that are later removed");
   command.footer(
-      "The exit code is 1 if a server gave no counts, or has a later list of pairs.\n\n"
+      "The exit code is 1 if a server gave no counts, or knows a pair that --cluster lacks.\n\n"
       "Example:\n  twinfer usage --cluster cluster.toml --from 2027-01-01 --to 2027-01-31");
   set_action(command, [options] { return run_usage(*options); });
 }

@@ -101,6 +101,7 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
                             organisation.name);
         }
       }
+      store.first_authority_expiry_time_ = std::min(store.first_authority_expiry_time_, get_expiry_time(certificate));
       store.authorities_.push_back(
           {certificate, organisation.name, organisation.roles, organisation.revoked_serial_numbers});
     }
@@ -219,6 +220,10 @@ std::map<std::string, std::chrono::sys_seconds> TrustStore::get_authority_expiry
     }
   }
   return expiry_times;
+}
+
+std::chrono::sys_seconds TrustStore::get_revalidation_time(const CertificateChain& chain) const {
+  return std::min(get_expiry_time(chain), first_authority_expiry_time_);
 }
 
 Result<RecordSigner> TrustStore::identify_signer(std::string_view record, std::string_view signature) const {

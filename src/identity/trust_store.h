@@ -47,6 +47,8 @@ class TrustStore final : public SignatureVerifier {
   // By organisation: the expiry of its last CA. The earliest among the hospitals has the key "(hospitals)", since their
   // names are not public.
   std::map<std::string, std::chrono::sys_seconds> get_authority_expiry_times() const;
+  // Until this time, no validity period ends on which authenticate_chain() can have relied for `chain`.
+  std::chrono::sys_seconds get_revalidation_time(const CertificateChain& chain) const;
 
  private:
   struct Authority {
@@ -62,6 +64,7 @@ class TrustStore final : public SignatureVerifier {
   Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
 
   std::vector<Authority> authorities_;
+  std::chrono::sys_seconds first_authority_expiry_time_ = std::chrono::sys_seconds::max();
   std::set<Identity> nodes_;
   std::set<std::string> revoked_unique_serial_numbers_;
   std::map<std::string, std::string> model_owners_;

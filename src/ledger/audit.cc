@@ -93,6 +93,19 @@ Result<AuditReport> count_uses(SqliteDatabase& database) {
   TWINFER_ASSIGN_OR_RETURN(report.unmatched_record_count,
                            database.query_integer("SELECT (SELECT count(*) FROM bundle_uses WHERE source_count = 1) + "
                                                   "(SELECT count(*) FROM mask_uses WHERE source_count = 1)"));
+  const auto query_sessions = [&](std::string_view query) {
+    return database.query_integer(fmt::format(R"(
+      WITH uses AS (SELECT session_id, sequence_number, source_count FROM bundle_uses
+                    UNION ALL SELECT session_id, sequence_number, source_count FROM mask_uses),
+           sessions AS (SELECT session_id, max(sequence_number) FILTER (WHERE source_count > 1) AS last_matched_number
+                        FROM uses GROUP BY session_id) {})",
+                                              query));
+  };
+  TWINFER_ASSIGN_OR_RETURN(report.skipped_record_count,
+                           query_sessions("SELECT count(*) FROM uses JOIN sessions USING (session_id) "
+                                          "WHERE source_count = 1 AND sequence_number <= last_matched_number"));
+  TWINFER_ASSIGN_OR_RETURN(report.unmatched_session_count,
+                           query_sessions("SELECT count(*) FROM sessions WHERE last_matched_number IS NULL"));
   return report;
 }
 

@@ -19,6 +19,10 @@ struct AuditReport {
   uint64_t repeated_seed_count = 0;       // Seeds with more than one use, whatever the ids of their bundles or masks.
   // The bundle uses and mask openings that only one source holds. Sources of the same party count as one.
   uint64_t unmatched_record_count = 0;
+  // Those of them that precede a matched record of their session. A ledger holds a prefix of each session, so the
+  // other source has lost them.
+  uint64_t skipped_record_count = 0;
+  uint64_t unmatched_session_count = 0;  // Sessions without any matched record.
 
   bool operator==(const AuditReport&) const = default;
 };

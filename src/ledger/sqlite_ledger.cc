@@ -202,6 +202,7 @@ Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory
   const std::string schema = fmt::format("{}{}", kVersion1Schema, kSeedSchema);
   SqliteFormat format = kFormat;
   format.schema = schema;
+  format.has_slow_readers = true;  // Exports and audits.
   return storage::open_durable_database(get_ledger_path(data_directory), format, "PRAGMA journal_size_limit = 8388608");
 }
 

@@ -31,6 +31,7 @@ class LogMonitor {
   }
 
   size_t sync_count = 0;
+  size_t written_byte_count = 0;
   bool has_unsynced_writes = false;
   bool is_sync_failing = false;
 
@@ -48,6 +49,7 @@ class LogMonitor {
   }
   static int write_file(sqlite3_file* file, const void* data, int byte_count, sqlite3_int64 offset) {
     instance_->has_unsynced_writes = true;
+    instance_->written_byte_count += byte_count;
     return instance_->original_methods_->xWrite(file, data, byte_count, offset);
   }
   static int sync_file(sqlite3_file* file, int flags) {
@@ -154,6 +156,24 @@ TEST_F(SqliteLedgerTest, CommitsAfterARestartDoNotDependOnFramesWhoseSyncFailed)
   EXPECT_EQ(*(*open_sqlite_ledger(root_ / "power_loss"))->read_records({session_id_, 0}, 10), records_);
 }
 
+TEST_F(SqliteLedgerTest, OpensBesideAReaderAndWritesEveryFrameOfTheLogAgain) {
+  ASSERT_TRUE(ledger_->append_records({records_[0]}).is_ok());
+  SqliteDatabase reader = *SqliteDatabase::open_file(get_ledger_path(directory_), SQLITE_OPEN_READONLY);
+  ASSERT_TRUE(reader.run_script("BEGIN; SELECT * FROM records").is_ok());
+  ASSERT_TRUE(ledger_->append_records({records_[1]}).is_ok());
+  ledger_.reset();
+
+  log_.written_byte_count = 0;
+  auto restarted = open_sqlite_ledger(directory_);
+  ASSERT_TRUE(restarted.is_ok()) << restarted.get_error().message;
+  EXPECT_GE(log_.written_byte_count, std::filesystem::file_size(directory_ / "ledger.sqlite-wal"));
+  EXPECT_FALSE(log_.has_unsynced_writes);
+  ASSERT_TRUE((*restarted)->append_records({records_[2]}).is_ok());
+  EXPECT_EQ(*reader.query_integer("SELECT count(*) FROM records"), 1);
+  std::filesystem::copy(directory_, root_ / "copy");
+  EXPECT_EQ(*(*open_sqlite_ledger(root_ / "copy"))->read_records({session_id_, 0}, 10), records_);
+}
+
 TEST_F(SqliteLedgerTest, FailsAfterItsFileIsDeleted) {
   std::filesystem::remove_all(directory_);
   EXPECT_EQ(ledger_->append_records(records_).get_error().code, ErrorCode::kIoFailure);
@@ -178,7 +198,8 @@ TEST_F(SqliteLedgerTest, RefusesReuseAfterARestartAndReportsItToTheAudit) {
   EXPECT_EQ(*audit_ledgers({directory_}), (AuditReport{.consumed_bundle_count = 4,
                                                        .opened_weight_mask_count = 1,
                                                        .refused_reuse_count = 3,
-                                                       .unmatched_record_count = 5}));
+                                                       .unmatched_record_count = 5,
+                                                       .unmatched_session_count = 1}));
 }
 
 TEST_F(SqliteLedgerTest, AuditMergesPartnersAndFindsReuseAcrossLedgers) {

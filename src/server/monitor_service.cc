@@ -64,8 +64,9 @@ void MonitorService::send_usage(uint64_t monitor_id, const Result<wire::UsagePag
     wire::MonitorResponse response;
     response.mutable_usage()->set_next_cursor(page->next_cursor());
     for (const wire::UsageCounter& counter : page->counters()) {
-      if (is_visible(monitor_id, counter.hospital_name(), counter.model_name())) {
-        *response.mutable_usage()->add_counters() = counter;
+      if (is_visible(monitor_id, counter.hospital_name(), counter.vendor_name())) {
+        wire::UsageCounter& visible = *response.mutable_usage()->add_counters() = counter;
+        visible.clear_vendor_name();
       }
     }
     connection.send_message(response);
@@ -84,10 +85,10 @@ void MonitorService::await_request(uint64_t monitor_id) {
 }
 
 bool MonitorService::is_visible(uint64_t monitor_id, const std::string& hospital_name,
-                                const std::string& model_name) const {
+                                const std::string& vendor_name) const {
   const Monitor& monitor = monitors_.at(monitor_id);
   const std::string& organisation = monitor.connection->get_peer().organisation;
-  if (organisation == hospital_name || organisation == server_.catalog.get_records().find_owner(model_name)) {
+  if (organisation == hospital_name || organisation == vendor_name) {
     return true;
   }
   const std::set<identity::Role> roles = server_.config.node.cluster.trust_store.get_roles(organisation);

@@ -91,6 +91,9 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  }
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  const auto update_model_owners = [this] { usage_recorder_.set_model_owners(catalog_.get_records().get_owners()); };
+  update_model_owners();
+  catalog_.add_change_listener(update_model_owners);
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {
       session_->handle_join(join, std::move(connection));
@@ -201,6 +204,11 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
     status.set_pairs_serial_number(update.serial_number);
   } else if (!update.cluster_id.empty()) {
     status.set_pair_update_error(update.validity.get_error().message);
+  }
+  for (const config::PairEntry& pair : config_.node.cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      status.add_cluster_server_names(server.identity.name);
+    }
   }
   for (const auto& [name, is_servable] : client_service_.get_model_states()) {
     if (!is_servable) {

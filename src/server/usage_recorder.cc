@@ -13,8 +13,16 @@ UsageRecorder::UsageRecorder(EventLoop& loop, Executor& executor, std::shared_pt
                         pair_id) {}
 
 UsageRecorder::~UsageRecorder() {
-  if (const Status status = store_ ? store_->merge_counters(list_unwritten_counters()) : Status(); !status.is_ok()) {
+  if (const Status status = store_ ? store_->merge_counters(list_unwritten_counters(), model_owners_) : Status();
+      !status.is_ok()) {
     spdlog::error("cannot write the last usage counts: {}", status.get_error().message);
+  }
+}
+
+void UsageRecorder::set_model_owners(const usage::ModelOwners& owners) {
+  if (store_ != nullptr && owners != model_owners_) {
+    model_owners_ = owners;
+    schedule_write();
   }
 }
 
@@ -41,11 +49,12 @@ Status UsageRecorder::add_client_counter(const std::string& hospital_name, wire:
 void UsageRecorder::read_page(const wire::UsageQuery& query, Callback<void(Result<wire::UsagePage>)> on_done) {
   run_in_background(
       executor_, 0, loop_,
-      [store = store_, counters = list_unwritten_counters(), query]() -> Result<wire::UsagePage> {
+      [store = store_, counters = list_unwritten_counters(), owners = model_owners_,
+       query]() -> Result<wire::UsagePage> {
         if (store == nullptr) {
           return wire::UsagePage();
         }
-        TWINFER_RETURN_IF_ERROR(store->merge_counters(counters));
+        TWINFER_RETURN_IF_ERROR(store->merge_counters(counters, owners));
         return store->read_page(query);
       },
       std::move(on_done));
@@ -76,8 +85,11 @@ void UsageRecorder::write_counters() {
   submitted_counters_ = list_unwritten_counters();
   queued_counters_.clear();
   run_in_background(
-      executor_, 0, loop_, [store = store_, counters = submitted_counters_] { return store->merge_counters(counters); },
-      lifetime_.bind_callback([this](const Status& status) {
+      executor_, 0, loop_,
+      [store = store_, counters = submitted_counters_, owners = model_owners_] {
+        return store->merge_counters(counters, owners);
+      },
+      lifetime_.bind_callback([this, owners = model_owners_](const Status& status) {
         const std::vector<wire::UsageCounter> counters = std::exchange(submitted_counters_, {});
         if (!status.is_ok()) {
           std::ranges::for_each(counters, [this](const wire::UsageCounter& counter) { add_counter(counter); });
@@ -86,7 +98,7 @@ void UsageRecorder::write_counters() {
           spdlog::error("cannot write the usage counts, retrying: {}", status.get_error().message);
         }
         is_write_scheduled_ = false;
-        if (!queued_counters_.empty()) {
+        if (!queued_counters_.empty() || owners != model_owners_) {
           schedule_write();
         }
       }));

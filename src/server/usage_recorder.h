@@ -19,6 +19,8 @@ class UsageRecorder {
   // Blocks for a last write.
   ~UsageRecorder();
 
+  // The counts from now on belong to `owners`.
+  void set_model_owners(const usage::ModelOwners& owners);
   // For an attempt whose output share is sent.
   void count_attempt(const std::string& hospital_name, const std::string& model_name, AttemptId attempt_id);
   // Fails for a malformed counter. Ignores one whose day is not recent.
@@ -36,6 +38,7 @@ class UsageRecorder {
   Executor& executor_;
   const std::shared_ptr<usage::CounterStore> store_;
   usage::LocalCounters attempt_counters_;
+  usage::ModelOwners model_owners_;
   std::map<std::string, usage::CounterSet> queued_counters_;  // By hospital.
   std::vector<wire::UsageCounter> submitted_counters_;        // Of the running write.
   bool is_write_scheduled_ = false;

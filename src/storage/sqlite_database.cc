@@ -5,6 +5,7 @@ namespace {
 
 constexpr int kLockTimeoutMs = 2000;
 constexpr int kCheckpointTimeoutMs = 60'000;
+constexpr int kLogBlockBytes = 64 << 10;  // SQLite's largest page, and so the most that its VFS must write at once.
 
 int bind_parameter(sqlite3_stmt* statement, int index, const SqliteDatabase::Parameter& parameter) {
   if (const auto* bytes = std::get_if<Bytes>(&parameter)) {
@@ -101,6 +102,31 @@ Status SqliteDatabase::truncate_log() {
   Status status = code == SQLITE_OK ? Status() : get_last_error();
   sqlite3_busy_timeout(connection_.get(), kLockTimeoutMs);
   return status;
+}
+
+Status SqliteDatabase::truncate_or_rewrite_log() {
+  sqlite3_busy_timeout(connection_.get(), 0);
+  int code = sqlite3_wal_checkpoint_v2(connection_.get(), "main", SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr);
+  Status status = code == SQLITE_OK ? Status() : get_last_error();
+  sqlite3_busy_timeout(connection_.get(), kLockTimeoutMs);
+  if (code != SQLITE_BUSY) {
+    return status;
+  }
+  // The transaction only excludes other writers.
+  return run_transaction([&]() -> Status {
+    sqlite3_file* file = nullptr;
+    TWINFER_CHECK(sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_JOURNAL_POINTER, &file) == SQLITE_OK);
+    sqlite3_int64 byte_count = 0;
+    code = file->pMethods->xFileSize(file, &byte_count);
+    std::vector<uint8_t> block(kLogBlockBytes);
+    for (int64_t offset = 0; offset < byte_count && code == SQLITE_OK; offset += kLogBlockBytes) {
+      const auto block_bytes = static_cast<int>(std::min<int64_t>(kLogBlockBytes, byte_count - offset));
+      code = file->pMethods->xRead(file, block.data(), block_bytes, offset);
+      code = code == SQLITE_OK ? file->pMethods->xWrite(file, block.data(), block_bytes, offset) : code;
+    }
+    code = code == SQLITE_OK ? file->pMethods->xSync(file, SQLITE_SYNC_NORMAL) : code;
+    return code == SQLITE_OK ? Status() : Error{ErrorCode::kIoFailure, sqlite3_errstr(code)};
+  });
 }
 
 // SQLite never reads these bytes, so the writes need no transaction.

@@ -62,6 +62,8 @@ class SqliteDatabase {
   Status run_transaction(const std::function<Status()>& body);
   // Syncs the write-ahead log into the main file and empties it. Waits for readers, such as an audit.
   Status truncate_log();
+  // As truncate_log(), but does not wait: beside a reader, it writes and syncs the whole log again in place.
+  Status truncate_or_rewrite_log();
   // secure_delete leaves the old copy of a cell that a rebalancing has moved. This zeroes the unallocated space of the
   // B-tree pages from `offset`, a multiple of 64 KiB, in a few MiB. Returns the next offset, or 0 at the file's end.
   // Requires the only connection to the file, no transaction, and no auto_vacuum.

@@ -65,7 +65,7 @@ Result<SqliteDatabase> open_durable_database(const std::filesystem::path& path, 
   TWINFER_RETURN_IF_ERROR(enable_write_ahead_log(database));
   // The log may end in a commit that is only in the page cache. If its sync has failed, no later sync writes it, and
   // a power loss would break the checksum chain of every commit after it. See journal/library-assumptions.md.
-  TWINFER_RETURN_IF_ERROR(database.truncate_log());
+  TWINFER_RETURN_IF_ERROR(format.has_slow_readers ? database.truncate_or_rewrite_log() : database.truncate_log());
   TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path()));
   TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path() / ".."));
   return database;

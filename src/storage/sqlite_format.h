@@ -14,7 +14,8 @@ struct SqliteFormat {
   // only gets the new version number, and the caller converts its tables.
   std::string_view upgrade_script;
   uint64_t oldest_version = version - 1;
-  bool checks_pages = false;  // Before any write, so that the release that wrote a refused file still opens it.
+  bool checks_pages = false;      // Before any write, so that the release that wrote a refused file still opens it.
+  bool has_slow_readers = false;  // In other processes. Opening the file then does not wait for them.
 };
 
 // Checks the magic and the version of the attached database `schema_name`.

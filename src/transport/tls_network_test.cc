@@ -115,6 +115,24 @@ TEST(TlsNetworkTest, ClosesAConnectionOnceItsPeersCertificateHasExpired) {
   EXPECT_FALSE(other_reason->has_value());
 }
 
+TEST(TlsNetworkTest, ClosesAConnectionOnceItsPeersListedAuthorityHasExpired) {
+  TlsFixture fixture({.message_stall_timeout = 100ms});
+  const auto authority = identity::Credentials::create_authority("expiring");
+  const auto client = fixture.create_client(authority);
+  X509* fields = authority.get_chain().front().get();
+  X509_gmtime_adj(X509_getm_notAfter(fields), 5);
+  ASSERT_GT(X509_sign(fields, authority.get_private_key().get(), nullptr), 0);
+  const auto server_credentials = fixture.operator_authority.issue_credentials(identity::Role::kServer, "server");
+  ASSERT_TRUE(
+      fixture.server_network->replace_credentials(server_credentials, fixture.create_trust_store(authority)).is_ok());
+  const auto connection = *fixture.connect_and_wait(*client, fixture.get_endpoint());
+  const auto reason = watch_connection(*fixture.accepted.at(0));
+
+  ASSERT_TRUE(fixture.run_until([&] { return reason->has_value(); }, 20s));
+  EXPECT_THAT(reason->value_or(Error()).message, ::testing::HasSubstr("expired"));
+  EXPECT_GE(std::chrono::system_clock::now(), identity::get_expiry_time(authority.get_chain()));
+}
+
 TEST(TlsNetworkTest, IgnoresAnOpenSslErrorThatOtherCodeLeftOnTheThread) {
   TlsFixture fixture;
   const auto client = fixture.create_client(fixture.hospital_authority);

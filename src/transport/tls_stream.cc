@@ -187,7 +187,7 @@ void TlsStream::finish_handshake() {
 Status TlsStream::check_peer_trust() const {
   const auto current_context = holder_->get_context();
   if (current_context == context_ && std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) <
-                                         identity::get_expiry_time(handshake_.chain)) {
+                                         context_->get_trust_store().get_revalidation_time(handshake_.chain)) {
     return {};
   }
   TWINFER_ASSIGN_OR_RETURN(const auto peer, current_context->get_trust_store().authenticate_chain(handshake_.chain));

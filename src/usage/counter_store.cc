@@ -1,11 +1,15 @@
 #include "usage/counter_store.h"
 
+#include <openssl/sha.h>
+
+#include <cstring>
+
 #include "storage/sqlite_format.h"
 
 namespace twinfer::usage {
 namespace {
 
-constexpr storage::SqliteFormat kFormat = {"usage file", 0x54575553 /* TWUS */, 1, R"(
+constexpr std::string_view kVersion1Schema = R"(
   CREATE TABLE counters (
     row_index INTEGER PRIMARY KEY, day INTEGER NOT NULL, hospital TEXT NOT NULL, source INTEGER NOT NULL,
     model TEXT NOT NULL, id BLOB NOT NULL, count INTEGER NOT NULL, UNIQUE (day, hospital, source, model, id));
@@ -13,23 +17,62 @@ constexpr storage::SqliteFormat kFormat = {"usage file", 0x54575553 /* TWUS */, 
     day INTEGER, hospital TEXT, source INTEGER, count INTEGER NOT NULL, PRIMARY KEY (day, hospital, source));
   CREATE TRIGGER count_counter AFTER INSERT ON counters BEGIN
     INSERT INTO counter_counts VALUES (new.day, new.hospital, new.source, 1) ON CONFLICT DO UPDATE SET count = count + 1;
-  END;)"};
+  END;)";
 
-constexpr const char* kInsertOrUpdate =
-    "INSERT INTO counters VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6) ON CONFLICT DO UPDATE SET count = ?6 WHERE count < ?6";
-constexpr const char* kUpdate =
-    "UPDATE counters SET count = ?6 WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5) AND count < ?6";
+// `vendor` is NULL only in a row of version 1 whose model has had no owner since. Counters from `first_day` on hold
+// only counts from the time of a name's present owner.
+constexpr std::string_view kVersion2Additions = R"(
+  ALTER TABLE counters ADD checksum INTEGER;
+  ALTER TABLE counters ADD vendor TEXT;
+  CREATE TABLE model_owners (model TEXT PRIMARY KEY, vendor TEXT NOT NULL, first_day INTEGER NOT NULL);)";
+
+constexpr const char* kInsertOrUpdate = R"(
+  INSERT INTO counters VALUES (
+    NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, coalesce((SELECT vendor FROM model_owners WHERE model = ?4 AND first_day <= ?1), ''))
+  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = excluded.vendor WHERE count < ?6)";
+constexpr const char* kCountCopies =
+    "SELECT count(*) FROM counters WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5)";
+
+uint64_t compute_checksum(const wire::UsageCounter& counter) {
+  const std::string text =
+      fmt::format("{} {} {} {} {} {}", counter.day(), counter.hospital_name(), static_cast<int>(counter.source()),
+                  counter.model_name(), counter.count(), counter.id());
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data());
+  uint64_t checksum = 0;
+  std::memcpy(&checksum, digest.data(), sizeof(checksum));
+  return checksum;
+}
+
+// `row` has all columns of the table `counters`.
+wire::UsageCounter read_counter(const storage::SqliteDatabase::Row& row) {
+  wire::UsageCounter counter;
+  counter.set_day(static_cast<uint32_t>(row.get_integer(1)));
+  counter.set_hospital_name(std::string(row.get_bytes(2)));
+  counter.set_source(static_cast<wire::UsageCounter::Source>(row.get_integer(3)));
+  counter.set_model_name(std::string(row.get_bytes(4)));
+  counter.set_id(std::string(row.get_bytes(5)));
+  counter.set_count(static_cast<uint32_t>(row.get_integer(6)));
+  counter.set_vendor_name(std::string(row.get_bytes(8)));
+  return counter;
+}
 
 }  // namespace
 
 Result<std::shared_ptr<CounterStore>> CounterStore::open_file(const std::filesystem::path& path,
                                                               size_t max_daily_counter_count) {
-  auto database = storage::open_durable_database(std::filesystem::absolute(path), kFormat);
+  const std::string schema = fmt::format("{}{}", kVersion1Schema, kVersion2Additions);
+  auto database = storage::open_durable_database(std::filesystem::absolute(path),
+                                                 {"usage file", 0x54575553 /* TWUS */, 2, schema, kVersion2Additions});
   if (!database.is_ok()) {
     return add_context(database.get_error(), path.string());
   }
-  return std::shared_ptr<CounterStore>(
+  std::shared_ptr<CounterStore> store(
       new CounterStore(std::make_unique<storage::SqliteDatabase>(*std::move(database)), max_daily_counter_count));
+  if (const Status status = store->add_missing_checksums(); !status.is_ok()) {
+    return add_context(status.get_error(), path.string());
+  }
+  return store;
 }
 
 CounterStore::CounterStore(std::unique_ptr<storage::SqliteDatabase> database, size_t max_daily_counter_count)
@@ -37,9 +80,45 @@ CounterStore::CounterStore(std::unique_ptr<storage::SqliteDatabase> database, si
 
 CounterStore::~CounterStore() = default;
 
-Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& counters) {
+// Rows of version 1 have none.
+Status CounterStore::add_missing_checksums() {
+  return database_->run_transaction([&]() -> Status {
+    std::map<uint64_t, uint64_t> checksums;
+    const auto add_checksum = [&](const storage::SqliteDatabase::Row& row) {
+      checksums[row.get_integer(0)] = compute_checksum(read_counter(row));
+      return Status();
+    };
+    TWINFER_RETURN_IF_ERROR(
+        database_->run_statement("SELECT * FROM counters WHERE checksum IS NULL", {}, add_checksum));
+    for (const auto& [row_index, checksum] : checksums) {
+      TWINFER_RETURN_IF_ERROR(
+          database_->run_statement("UPDATE counters SET checksum = ? WHERE row_index = ?", {checksum, row_index}));
+    }
+    return {};
+  });
+}
+
+// Clients also send their counters of earlier days, whose owner a new file does not know.
+Status CounterStore::record_owner(const std::string& model_name, const std::string& vendor_name, uint32_t current_day) {
+  TWINFER_ASSIGN_OR_RETURN(const uint64_t is_known,
+                           database_->query_integer("SELECT 1 FROM model_owners WHERE model = ?", {model_name}));
+  if (is_known == 0) {
+    TWINFER_RETURN_IF_ERROR(database_->run_statement(
+        "UPDATE counters SET vendor = ?2 WHERE model = ?1 AND vendor IS NULL", {model_name, vendor_name}));
+  }
+  return database_->run_statement(
+      "INSERT INTO model_owners VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET vendor = ?2, first_day = ?3 + 1 "
+      "WHERE vendor != ?2",
+      {model_name, vendor_name, current_day});
+}
+
+Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& counters, const ModelOwners& owners,
+                                    uint32_t current_day) {
   const std::lock_guard lock(mutex_);
   return database_->run_transaction([&]() -> Status {
+    for (const auto& [model_name, vendor_name] : owners) {
+      TWINFER_RETURN_IF_ERROR(record_owner(model_name, vendor_name, current_day));
+    }
     for (const wire::UsageCounter& counter : counters) {
       const auto source = static_cast<uint64_t>(counter.source());
       TWINFER_ASSIGN_OR_RETURN(const AttemptId id, AttemptId::parse_bytes(counter.id()));
@@ -47,10 +126,14 @@ Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& count
           const uint64_t counter_count,
           database_->query_integer("SELECT count FROM counter_counts WHERE (day, hospital, source) = (?1, ?2, ?3)",
                                    {counter.day(), counter.hospital_name(), source}));
-      const bool is_full = source == wire::UsageCounter::SOURCE_CLIENT && counter_count >= max_daily_counter_count_;
-      TWINFER_RETURN_IF_ERROR(database_->run_statement(
-          is_full ? kUpdate : kInsertOrUpdate,
-          {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes), counter.count()}));
+      TWINFER_ASSIGN_OR_RETURN(const uint64_t copy_count,
+                               database_->query_integer(kCountCopies, {counter.day(), counter.hospital_name(), source,
+                                                                       counter.model_name(), Bytes(id.bytes)}));
+      if (copy_count > 0 || source != wire::UsageCounter::SOURCE_CLIENT || counter_count < max_daily_counter_count_) {
+        TWINFER_RETURN_IF_ERROR(database_->run_statement(
+            kInsertOrUpdate, {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes),
+                              counter.count(), compute_checksum(counter)}));
+      }
     }
     return {};
   });
@@ -58,22 +141,25 @@ Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& count
 
 Result<wire::UsagePage> CounterStore::read_page(const wire::UsageQuery& query) {
   wire::UsagePage page;
-  const auto read_row = [&](const storage::SqliteDatabase::Row& row) {
-    wire::UsageCounter& counter = *page.add_counters();
-    page.set_next_cursor(page.counters_size() == kPageCounterCount ? row.get_integer(0) : 0);
-    counter.set_day(static_cast<uint32_t>(row.get_integer(1)));
-    counter.set_hospital_name(std::string(row.get_bytes(2)));
-    counter.set_source(static_cast<wire::UsageCounter::Source>(row.get_integer(3)));
-    counter.set_model_name(std::string(row.get_bytes(4)));
-    counter.set_id(std::string(row.get_bytes(5)));
-    counter.set_count(static_cast<uint32_t>(row.get_integer(6)));
-    return validate_counter(counter);
+  size_t row_count = 0;
+  const auto read_row = [&](const storage::SqliteDatabase::Row& row) -> Status {
+    wire::UsageCounter counter = read_counter(row);
+    if (compute_checksum(counter) != row.get_integer(7)) {
+      return make_error(ErrorCode::kDataLoss, "row {} of the usage file does not match its checksum",
+                        row.get_integer(0));
+    }
+    TWINFER_RETURN_IF_ERROR(validate_counter(counter));
+    page.set_next_cursor(++row_count == kPageCounterCount ? row.get_integer(0) : 0);
+    if (counter.day() >= query.first_day() && counter.day() <= query.last_day()) {
+      *page.add_counters() = std::move(counter);
+    }
+    return {};
   };
   const std::lock_guard lock(mutex_);
-  // The unary plus selects the primary key, so that no page sorts the whole range of days.
-  TWINFER_RETURN_IF_ERROR(database_->run_statement(
-      "SELECT * FROM counters WHERE row_index > ?1 AND +day BETWEEN ?2 AND ?3 ORDER BY row_index LIMIT ?4",
-      {query.cursor(), query.first_day(), query.last_day(), kPageCounterCount}, read_row));
+  // The rows of all days are checked, since the damage may be in the day.
+  TWINFER_RETURN_IF_ERROR(
+      database_->run_statement("SELECT * FROM counters WHERE row_index > ? ORDER BY row_index LIMIT ?",
+                               {query.cursor(), kPageCounterCount}, read_row));
   return page;
 }
 

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/testing/error_matcher.h"
+#include "storage/sqlite_database.h"
+
 namespace twinfer::usage {
 namespace {
 
@@ -73,6 +76,48 @@ TEST_F(CounterStoreTest, AttemptsCountOnceIfOnlyOneServerNamesItsPair) {
   ASSERT_TRUE(
       open_store()->merge_counters({increment_counter(leader, key_), increment_counter(follower, key_)}).is_ok());
   EXPECT_EQ(read_totals().at(key_).attempt_count, 1);
+}
+
+TEST_F(CounterStoreTest, ADamagedRowFailsEveryQuery) {
+  for (const std::string assignment :
+       {"count = 16385", "day = 228", "source = 1", "model = 'chesu'", "hospital = 'norti'"}) {
+    std::filesystem::remove(directory_ / "usage.sqlite");
+    LocalCounters client(UsageCounter::SOURCE_CLIENT);
+    ASSERT_TRUE(open_store()->merge_counters({increment_counter(client, key_)}).is_ok());
+    ASSERT_TRUE(storage::SqliteDatabase::open_file(directory_ / "usage.sqlite", SQLITE_OPEN_READWRITE)
+                    ->run_script("UPDATE counters SET " + assignment)
+                    .is_ok());
+    wire::UsageQuery query;
+    query.set_last_day(key_.day);
+    EXPECT_THAT(open_store()->read_page(query), IsError(ErrorCode::kDataLoss, "checksum")) << assignment;
+  }
+}
+
+TEST_F(CounterStoreTest, ACounterNamesAVendorOnlyIfAllOfItsCountsAreFromThatVendorsTime) {
+  LocalCounters earlier_client(UsageCounter::SOURCE_CLIENT);
+  LocalCounters client(UsageCounter::SOURCE_CLIENT);
+  const auto count_request = [&](LocalCounters& counters, uint32_t day, const std::string& owner,
+                                 uint32_t current_day) {
+    const UsageCounter counter = increment_counter(counters, {day, "north", "chest"});
+    ASSERT_TRUE(open_store()->merge_counters({counter}, {{"chest", owner}}, current_day).is_ok());
+  };
+  count_request(client, 99, "first", 100);  // Before the file existed.
+  count_request(client, 100, "first", 100);
+  count_request(earlier_client, 101, "first", 101);
+  count_request(client, 101, "first", 101);
+  count_request(client, 101, "second", 101);
+  count_request(client, 102, "second", 102);
+  // A client repeats its counters at each connection.
+  ASSERT_TRUE(open_store()
+                  ->merge_counters({earlier_client.get_counters().begin()->second}, {{"chest", "second"}}, 102)
+                  .is_ok());
+
+  wire::UsageQuery query;
+  query.set_last_day(UINT32_MAX);
+  const wire::UsagePage page = *open_store()->read_page(query);
+  std::vector<std::string> vendor_names;
+  std::ranges::transform(page.counters(), std::back_inserter(vendor_names), &UsageCounter::vendor_name);
+  EXPECT_THAT(vendor_names, ::testing::ElementsAre("", "first", "first", "", "second"));
 }
 
 }  // namespace
