@@ -14,5 +14,6 @@ format is downgraded. The backup excludes the databases instead of naming direct
 
 **Test.** `test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record` in `tests/test_runbook.py` runs the page's
 commands. It replaces the tester's script, which has the former page's steps built in.
-An independent reviewer (a model) judged it less strict, since it never starts release 0.1.0. An independent tester (a model) ran
-the new steps once with that release, and the restored server served a scan.
+An independent reviewer (a model) judged it less strict, since it never starts release 0.1.0. So
+`test_a_release_serves_again_after_an_abandoned_upgrade` runs the same commands between a release's server and this one. Like
+the script, it needs that release's binary.

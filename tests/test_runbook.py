@@ -13,8 +13,10 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import edit_file, parse_logits, wait_until
+from conftest import REPOSITORY, edit_file, parse_logits, wait_until
 from gateway_client import create_certificate, send_http_request
+from harness.cluster import Cluster
+from harness.programs import Program
 from runbook_fleet import SECTIONS, UNIT, Fleet
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
@@ -530,6 +532,38 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     clients.check_results()
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
         assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
+
+
+@pytest.mark.parametrize("variable", ["TWINFER_RELEASED_BINARY", "TWINFER_PREVIOUS_BINARY"])
+def test_a_release_serves_again_after_an_abandoned_upgrade(variable, twinfer_binary, tmp_path):
+    if variable not in os.environ:
+        pytest.skip(f"{variable} does not name the binary of an earlier release")
+    release, name = Program(Path(os.environ[variable])), "pair0-party0"
+    cluster = Cluster(release, tmp_path / "cluster")
+
+    def run_section(title):
+        data_directory = cluster.get_node_directory(name) / "data"
+        script = "systemctl() { :; }; chown() { :; }\n" + SECTIONS[title]
+        environment = {"PATH": f"{twinfer_binary.parent}:{os.environ['PATH']}", "NAME": name}
+        script = script.replace("/var/lib/twinfer/server", str(data_directory))
+        subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=environment, check=True)
+
+    def infer_scan():
+        flags = ["--cluster", cluster.file, "--model", "chest", "--json"]
+        return parse_logits(release.run_process("infer", data_directory / "scan.png", *flags).stdout)
+
+    data_directory = REPOSITORY / "tests/data/release_0_1_0"
+    with cluster.run_nodes("--dealers", 2, "--round-trip-ms", 0):
+        cluster.publish_model(Path(shutil.copy(data_directory / "chest.twm", tmp_path)))
+        expected_logits = infer_scan()
+        run_section("Back up a server")
+        cluster.stop_nodes([name], signal.SIGTERM)
+        Cluster(Program(twinfer_binary), cluster.directory).restart_node(name)
+        cluster.stop_nodes([name], signal.SIGTERM)
+        run_section("Abandon an upgrade")
+        run_section("Restore a server")
+        cluster.restart_node(name)
+        assert infer_scan() == expected_logits != [None]
 
 
 def test_each_block_stops_at_its_first_failed_command_and_keeps_the_shell(tmp_path):

@@ -76,26 +76,6 @@ def wait_for_listener(gateway):
     wait_until(is_listening, 30, "the gateway listens")
 
 
-SLOW_READ_SOURCE = r"""
-#define _GNU_SOURCE
-#include <stdlib.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread64(int descriptor, void* buffer, size_t size, off64_t offset) {
-  usleep(atoi(getenv("READ_DELAY_US")));
-  return syscall(SYS_pread64, descriptor, buffer, size, offset);
-}
-"""
-
-
-def create_slow_disk_environment(directory, read_delay_us):
-    """Returns environment variables that delay each pread() of a process by `read_delay_us`."""
-    source, library = directory / "slow_read.c", directory / "slow_read.so"
-    source.write_text(SLOW_READ_SOURCE)
-    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    return {"LD_PRELOAD": str(library), "READ_DELAY_US": str(read_delay_us)}
-
-
 def upgrade_with_administrator(gateway):
     """Upgrades every node of 0.1.0, and allows `twinfer requests`, as CHANGELOG.md describes."""
     text = gateway.config_file.read_text()
