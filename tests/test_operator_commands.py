@@ -86,6 +86,17 @@ def test_a_listed_intermediate_ca_is_revoked_although_the_chain_omits_it(fleet, 
     check = ["config", "check", "server", f"{NODE}.toml"]
     run_twinfer(*check)
     replace_text(fleet / "cluster.toml", 'roles = ["server"]', 'roles = ["server"]\nrevoked_serial_numbers = ["7"]')
+    assert "may mean its ca_certificate" in run_twinfer(*check, check=False).stderr
+    replace_text(fleet / "cluster.toml", '["7"]', '["7"]\nrevokes_listed_ca = true')
+    assert "revokes certificate 07" in run_twinfer(*check, check=False).stderr
+
+    # The number of the CA's seventh certificate.
+    replace_text(fleet / "cluster.toml", "revokes_listed_ca = true", "revokes_listed_ca = false")
+    run_twinfer(*check)
+    with (fleet / f"{NODE}.crt").open("a") as chain:
+        chain.write(certificates[1])
+    run_twinfer(*check)
+    run_openssl(f"x509 -req -in {NODE}.csr -CA sub.crt -CAkey sub.key -set_serial 7 -out {NODE}.crt")
     assert "revokes certificate 07" in run_twinfer(*check, check=False).stderr
 
 
@@ -238,9 +249,8 @@ def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(star
     run_twinfer("audit", exports[0], earlier_export, "--max-unmatched-fraction", 0.01)
 
     with sqlite3.connect(exports[1]) as database:
-        database.execute(
-            "DELETE FROM bundle_uses WHERE id = (SELECT id FROM bundle_uses ORDER BY sequence_number LIMIT 1 OFFSET 300)"
-        )
+        middle_id = "SELECT id FROM bundle_uses ORDER BY sequence_number LIMIT 1 OFFSET 300"
+        database.execute(f"DELETE FROM bundle_uses WHERE id = ({middle_id})")
     for flags in ([], ["--max-unmatched-fraction", 1]):
         assert "a source lacks 1 records" in run_twinfer("audit", *exports, *flags, check=False).stderr
 

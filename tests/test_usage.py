@@ -94,6 +94,18 @@ def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model
         assert read_usage(cluster, key="attempt_count") == expected
 
 
+def test_attempts_count_once_after_a_change_of_the_pairs_id(start_cluster, model, scans):
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        edit_file(cluster.file, "\nid = 0\n", "\nid = 7\n")
+        cluster.run_command("reload")
+        cluster.stop_nodes(["pair0-party0"], signal.SIGTERM)
+        cluster.restart_node("pair0-party0")
+        infer_scans(cluster, scans, "hospital1")
+        accepted_count = cluster.get_metric("pair0-party0", "twinfer_accepted_attempts_total")
+        assert len(scans) <= read_usage(cluster, key="attempt_count")["hospital1", "linear"] <= accepted_count
+
+
 def test_usage_fails_with_a_cluster_file_that_lacks_an_unsigned_pair(start_cluster, run_twinfer):
     with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
         former_file = cluster.directory / "former.toml"

@@ -103,6 +103,9 @@ class ClusterParser {
         organisation.revoked_serial_numbers.insert(table.get_value_or_report(key, identity::parse_serial_number(text)));
       }
     }
+    if (const char* key = "revokes_listed_ca"; table.has_key(key)) {
+      table.read_boolean(key, organisation.revokes_listed_ca.emplace());
+    }
     organisations_.push_back(std::move(organisation));
   }
 

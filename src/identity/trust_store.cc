@@ -60,6 +60,11 @@ bool is_issuer_of(const Certificate& issuer, const Certificate& certificate) {
   return is_issuer;
 }
 
+// A serial number is unique only per issuer, so a CA's counter value may also be that of a certificate which it issued.
+bool has_counter_serial_number(const Certificate& certificate) {
+  return get_serial_number(certificate).size() <= kMaxCounterSerialNumberDigits;
+}
+
 }  // namespace
 
 Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
@@ -101,9 +106,18 @@ Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& org
                             organisation.name);
         }
       }
+      if (!organisation.revokes_listed_ca && has_counter_serial_number(certificate) &&
+          X509_self_signed(certificate.get(), 0) != 1 &&
+          organisation.revoked_serial_numbers.contains(get_serial_number(certificate))) {
+        return make_error(
+            ErrorCode::kInvalidArgument,
+            "organisation {} revokes serial number {}, which may mean its ca_certificate or a certificate "
+            "of that CA; set revokes_listed_ca = true for the former, or false for the latter",
+            organisation.name, get_serial_number(certificate));
+      }
       store.first_authority_expiry_time_ = std::min(store.first_authority_expiry_time_, get_expiry_time(certificate));
-      store.authorities_.push_back(
-          {certificate, organisation.name, organisation.roles, organisation.revoked_serial_numbers});
+      store.authorities_.push_back({certificate, organisation.name, organisation.roles,
+                                    organisation.revoked_serial_numbers, organisation.revokes_listed_ca});
     }
   }
   return store;
@@ -140,11 +154,14 @@ Result<const TrustStore::Authority*> TrustStore::find_authority(const Certificat
 
 std::optional<std::string> TrustStore::find_revoked_serial_number(const Authority& authority,
                                                                   const CertificateChain& chain) const {
-  // The peer need not present the listed CA. A root's counter value may also be that of a certificate which it issued.
+  // The peer may or may not present the listed CA.
   CertificateChain certificates = chain;
-  if (X509_self_signed(authority.certificate.get(), 0) != 1 ||
-      get_serial_number(authority.certificate).size() > kMaxCounterSerialNumberDigits) {
+  if (!has_counter_serial_number(authority.certificate) || authority.revokes_listed_ca.value_or(false)) {
     certificates.push_back(authority.certificate);
+  } else if (authority.revokes_listed_ca.has_value()) {
+    std::erase_if(certificates, [&](const Certificate& certificate) {
+      return X509_cmp(certificate.get(), authority.certificate.get()) == 0;
+    });
   }
   for (const Certificate& certificate : certificates) {
     if (std::string serial_number = get_serial_number(certificate);

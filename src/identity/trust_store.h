@@ -22,6 +22,9 @@ struct Organisation {
   std::set<std::string> revoked_serial_numbers;
   // Names that belong to this vendor, whoever published under them first.
   std::set<std::string> model_names;
+  // Whether a short revoked serial number that a listed intermediate CA has means that CA, or only a certificate below
+  // it.
+  std::optional<bool> revokes_listed_ca;
 };
 
 // Immutable and thread-safe. Copies share the certificates.
@@ -56,6 +59,7 @@ class TrustStore final : public SignatureVerifier {
     std::string organisation;
     std::set<Role> roles;
     std::set<std::string> revoked_serial_numbers;
+    std::optional<bool> revokes_listed_ca;
   };
 
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;

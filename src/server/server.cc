@@ -76,8 +76,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
-      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
-                      config_.node.cluster.pairs.at(config_.location.pair_index).id),
+      usage_recorder_(
+          resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+          usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
+                                 config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
       client_service_(
           context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },

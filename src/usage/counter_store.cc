@@ -1,9 +1,5 @@
 #include "usage/counter_store.h"
 
-#include <openssl/sha.h>
-
-#include <cstring>
-
 #include "storage/sqlite_format.h"
 
 namespace twinfer::usage {
@@ -37,11 +33,7 @@ uint64_t compute_checksum(const wire::UsageCounter& counter) {
   const std::string text =
       fmt::format("{} {} {} {} {} {}", counter.day(), counter.hospital_name(), static_cast<int>(counter.source()),
                   counter.model_name(), counter.count(), counter.id());
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data());
-  uint64_t checksum = 0;
-  std::memcpy(&checksum, digest.data(), sizeof(checksum));
-  return checksum;
+  return hash_text(text);
 }
 
 // `row` has all columns of the table `counters`.

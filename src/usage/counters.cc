@@ -1,5 +1,7 @@
 #include "usage/counters.h"
 
+#include <openssl/sha.h>
+
 #include <cstring>
 #include <set>
 
@@ -19,6 +21,18 @@ std::optional<uint32_t> read_pair_id(const wire::UsageCounter& counter) {
 
 uint32_t get_current_day() {
   return static_cast<uint32_t>(std::chrono::system_clock::now().time_since_epoch() / std::chrono::days(1));
+}
+
+uint64_t hash_text(std::string_view text) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const uint8_t*>(text.data()), text.size(), digest.data());
+  uint64_t hash = 0;
+  std::memcpy(&hash, digest.data(), sizeof(hash));
+  return hash;
+}
+
+uint32_t compute_pair_id(std::string_view leader_name, std::string_view follower_name) {
+  return static_cast<uint32_t>(hash_text(fmt::format("{} {}", leader_name, follower_name)));
 }
 
 Status validate_counter(const wire::UsageCounter& counter) {

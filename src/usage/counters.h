@@ -20,6 +20,12 @@ inline constexpr uint32_t kRetainedDayCount = 7;
 // Days since 1970-01-01, in UTC.
 uint32_t get_current_day();
 
+// The first 64 bits of the SHA-256 digest.
+uint64_t hash_text(std::string_view text);
+
+// Identifies a pair in counters. No reload changes its servers' names, unlike its `id` in the cluster file.
+uint32_t compute_pair_id(std::string_view leader_name, std::string_view follower_name);
+
 // Checks the id, the names and the source of an untrusted counter.
 Status validate_counter(const wire::UsageCounter& counter);
 
@@ -34,7 +40,7 @@ struct Key {
 // The counters that one process increments.
 class LocalCounters {
  public:
-  // A server passes the id of its pair.
+  // A server passes the result of compute_pair_id().
   explicit LocalCounters(wire::UsageCounter::Source source, std::optional<uint32_t> pair_id = std::nullopt)
       : source_(source), pair_id_(pair_id) {}
 
