@@ -12,4 +12,5 @@ intact copies. A query checks the rows of all days, since the day itself may be 
 **Cost.** Usage format 2, which 0.2.0 cannot open. The conversion trusts the rows that it finds. A query for a few days takes
 one round trip per 2,000 stored rows.
 
-**Test.** `CounterStoreTest.ADamagedRowFailsEveryQuery`, and `test_the_usage_files_of_the_previous_release_open_whole`.
+**Test.** `CounterStoreTest.ADamagedRowFailsEveryQuery`, `test_a_damaged_count_is_reported_and_never_archived`, and
+`test_the_usage_files_of_the_previous_release_open_whole`.

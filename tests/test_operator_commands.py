@@ -248,7 +248,16 @@ def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(star
     assert "1 sessions are in only one source" in run_twinfer("audit", exports[0], earlier_export, check=False).stderr
     run_twinfer("audit", exports[0], earlier_export, "--max-unmatched-fraction", 0.01)
 
+    truncated_export = shutil.copy(exports[1], tmp_path / "truncated")
+    with sqlite3.connect(truncated_export) as database:
+        database.execute(
+            "DELETE FROM bundle_uses WHERE sequence_number = (SELECT max(sequence_number) FROM bundle_uses)"
+        )
+    assert "but was exported with" in run_twinfer("audit", exports[0], truncated_export, check=False).stderr
+
+    # As if the ledger itself had lost a record.
     with sqlite3.connect(exports[1]) as database:
+        database.execute("UPDATE row_counts SET row_count = row_count - 1 WHERE table_name = 'bundle_uses'")
         middle_id = "SELECT id FROM bundle_uses ORDER BY sequence_number LIMIT 1 OFFSET 300"
         database.execute(f"DELETE FROM bundle_uses WHERE id = ({middle_id})")
     for flags in ([], ["--max-unmatched-fraction", 1]):

@@ -97,6 +97,16 @@ def test_the_audit_reads_old_ledgers_and_exports(run_twinfer, tmp_path):
         assert report == EXPECTED["audit"] | {"repeated_seed_count": 0, "unmatched_record_count": 0}
 
 
+def test_the_audit_reads_and_merges_the_exports_of_the_previous_release(run_twinfer, tmp_path):
+    """Release 0.2.0 wrote them after 6 scans."""
+    exports = sorted(DATA_DIRECTORY.parent.glob("export_format2/*.export"))
+    merged = tmp_path / "merged"
+    run_twinfer("ledger", "export", exports[0], "--output", merged)
+    for sources in (exports, [merged, exports[1]]):
+        report = json.loads(run_twinfer("audit", *sources, "--json").stdout)
+        assert (report["consumed_bundle_count"], report["unmatched_record_count"]) == (6, 0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export of 0.1.0 does not show its party")
 def test_the_audit_fails_for_a_copy_of_an_old_export(run_twinfer, tmp_path):
     copies = [shutil.copy(DATA_DIRECTORY / "operator0.export", tmp_path / name) for name in ("first", "second")]

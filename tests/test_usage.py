@@ -1,5 +1,6 @@
 """Usage counts, restrictions of models, and their readiness, on real processes."""
 
+import contextlib
 import json
 import os
 import re
@@ -92,6 +93,28 @@ def test_the_attempts_survive_the_loss_of_one_disk_per_pair(start_cluster, model
                 path.unlink()
             cluster.restart_node(name)
         assert read_usage(cluster, key="attempt_count") == expected
+
+
+def test_a_damaged_count_is_reported_and_never_archived(start_cluster, model, scans, tmp_path):
+    name, archive_flags = "pair0-party0", ["--archive", tmp_path / "archive.sqlite"]
+    with start_cluster(dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        infer_scans(cluster, scans, "hospital1")
+        keys = ("request_count", "attempt_count")
+        expected = [read_usage(cluster, key=key) for key in keys]
+        path = cluster.get_node_directory(name) / "data/usage.sqlite"
+        cluster.stop_nodes([name], signal.SIGTERM)
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as database:
+            database.execute("UPDATE counters SET count = count | 0x4000")
+        cluster.restart_node(name)
+        result = run_command(cluster, "usage", *archive_flags, check=False)
+        assert (result.returncode, "does not match its checksum" in result.stderr) == (1, True)
+
+        cluster.stop_nodes([name], signal.SIGTERM)
+        path.unlink()
+        cluster.restart_node(name)
+        assert [read_usage(cluster, *archive_flags, key=key) for key in keys] == expected
+        assert expected[0] == {("hospital1", "linear"): len(scans)}
 
 
 def test_attempts_count_once_after_a_change_of_the_pairs_id(start_cluster, model, scans):

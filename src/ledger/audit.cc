@@ -11,7 +11,10 @@ namespace {
 
 using storage::SqliteDatabase;
 
-constexpr storage::SqliteFormat kExportFormat = {"ledger export", 0x54574c58 /* "TWLX" */, kLedgerExportFormatVersion};
+constexpr storage::SqliteFormat kExportFormat = {.name = "ledger export",
+                                                 .magic = 0x54574c58 /* "TWLX" */,
+                                                 .version = kLedgerExportFormatVersion,
+                                                 .oldest_version = 1};
 
 // A table of an export. Its primary key spans `columns`, so equal rows of two sources merge.
 struct UseTable {
@@ -32,6 +35,22 @@ constexpr std::array<UseTable, 4> kTables{{
      "SELECT fingerprint, session_id, party, use_index FROM ledger.seed_uses", 2},
 }};
 
+// A session that has lost its last rows would otherwise look like that of an earlier export.
+Status check_row_counts(SqliteDatabase& database) {
+  for (const UseTable& table : kTables) {
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t row_count,
+                             database.query_integer(fmt::format("SELECT count(*) FROM ledger.{}", table.name)));
+    TWINFER_ASSIGN_OR_RETURN(
+        const uint64_t expected_count,
+        database.query_integer("SELECT row_count FROM ledger.row_counts WHERE table_name = ?", {table.name}));
+    if (row_count != expected_count) {
+      return make_error(ErrorCode::kDataLoss, "table {} has {} rows, but was exported with {}", table.name, row_count,
+                        expected_count);
+    }
+  }
+  return {};
+}
+
 Status merge_source(SqliteDatabase& database, const std::filesystem::path& path, bool is_ledger) {
   TWINFER_RETURN_IF_ERROR(database.run_statement("ATTACH ? AS ledger", {std::string_view(path.native())}));
   TWINFER_ASSIGN_OR_RETURN(const uint64_t magic, database.query_integer("PRAGMA ledger.application_id"));
@@ -40,6 +59,9 @@ Status merge_source(SqliteDatabase& database, const std::filesystem::path& path,
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t version, is_ledger ? read_ledger_version(database, "ledger")
                                                              : read_format_version(database, "ledger", kExportFormat));
+  if (!is_ledger && version >= 3) {
+    TWINFER_RETURN_IF_ERROR(check_row_counts(database));
+  }
   // A server records only its own seeds. The party is NULL for a source without seeds, or with those of both parties.
   const char* party_query =
       version >= 2 ? "SELECT min(party) FROM ledger.seed_uses HAVING min(party) = max(party)" : "NULL";
@@ -110,8 +132,11 @@ Result<AuditReport> count_uses(SqliteDatabase& database) {
 }
 
 Status write_export(SqliteDatabase& database, const std::filesystem::path& path) {
+  TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE row_counts (table_name, row_count)"));
   for (const UseTable& table : kTables) {
-    TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format("ALTER TABLE temp.{} DROP first_party", table.name)));
+    TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
+        "ALTER TABLE temp.{0} DROP first_party; INSERT INTO row_counts SELECT '{0}', count(*) FROM temp.{0}",
+        table.name)));
   }
   TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
       "PRAGMA temp.application_id = {}; PRAGMA temp.user_version = {}", kExportFormat.magic, kExportFormat.version)));

@@ -27,7 +27,7 @@ struct AuditReport {
   bool operator==(const AuditReport&) const = default;
 };
 
-constexpr uint64_t kLedgerExportFormatVersion = 2;
+constexpr uint64_t kLedgerExportFormatVersion = 3;
 
 // A source is a server's data directory, or a file from export_ledgers(). Reads each ledger without blocking its
 // server. Fails if one is missing or unreadable. Large ledgers spill to a temporary file.

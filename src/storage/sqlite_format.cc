@@ -49,8 +49,10 @@ Status check_format(SqliteDatabase& database, std::string_view schema_name, cons
 
 Result<uint64_t> read_format_version(SqliteDatabase& database, std::string_view schema_name,
                                      const SqliteFormat& format) {
-  if (check_format(database, schema_name, {format.name, format.magic, format.version - 1}).is_ok()) {
-    return format.version - 1;
+  for (uint64_t version = format.oldest_version; version < format.version; ++version) {
+    if (check_format(database, schema_name, {format.name, format.magic, version}).is_ok()) {
+      return version;
+    }
   }
   TWINFER_RETURN_IF_ERROR(check_format(database, schema_name, format));
   return format.version;

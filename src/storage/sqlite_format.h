@@ -21,7 +21,7 @@ struct SqliteFormat {
 // Checks the magic and the version of the attached database `schema_name`.
 Status check_format(SqliteDatabase& database, std::string_view schema_name, const SqliteFormat& format);
 
-// As check_format(), but for a reader that also accepts `format.version - 1`.
+// As check_format(), but for a reader that also accepts the versions from `format.oldest_version`.
 Result<uint64_t> read_format_version(SqliteDatabase& database, std::string_view schema_name,
                                      const SqliteFormat& format);
 
