@@ -98,12 +98,7 @@ std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
 }  // namespace
 
 std::string describe_missing_scores(const RequestRecord& record) {
-  const bool has_succeeded = record.state == RequestState::kSucceeded;
-  // A radiologist cannot tell what the score of "class_0" means.
-  if (has_succeeded && !model::has_placeholder_labels(record.version->manifest)) {
-    return "";
-  }
-  return "The image was not scored: " + (has_succeeded ? model::kPlaceholderLabelsMessage : record.error.message);
+  return record.state == RequestState::kSucceeded ? "" : "The image was not scored: " + record.error.message;
 }
 
 OverlayContents describe_overlay(const RequestRecord& record) {

@@ -12,7 +12,7 @@ struct OverlayContents {
   std::vector<imaging::HeatLayer> layers;
 };
 
-// Why an ended request has no scores that a reader can use. Empty if it has them.
+// Why an ended request has no scores. Empty if it has them.
 std::string describe_missing_scores(const RequestRecord& record);
 
 // The findings or the failure of an ended request, and its model. The layers are the maps of the positive findings, or

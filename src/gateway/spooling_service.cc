@@ -112,7 +112,7 @@ Result<std::string> SpoolingService::render_overlay(const RequestRecord& record,
     const wire::ImageIdentifiers actual = get_image_identifiers(attributes);
     if (!expected.sop_instance_uid().empty() &&
         (actual.sop_instance_uid() != expected.sop_instance_uid() ||
-         (!actual.patient_id().empty() && actual.patient_id() != expected.patient_id()))) {
+         (!actual.patient_id().empty() && !list_stored_forms(actual.patient_id()).contains(expected.patient_id())))) {
       return make_error(ErrorCode::kPermissionDenied, "the file has another instance or patient than request {}",
                         record.id.to_hex());
     }

@@ -26,6 +26,12 @@ std::string normalize_identifier(const std::string& value) {
   return std::string(absl::StripAsciiWhitespace(imaging::decode_utf8_or_latin1(value)).substr(0, kMaxIdentifierBytes));
 }
 
+std::set<std::string> list_stored_forms(const std::string& value) {
+  std::set<std::string> forms = imaging::list_encodings(value);
+  forms.insert(value);
+  return forms;
+}
+
 wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& attributes) {
   const imaging::DicomAttributes text = convert_attributes_to_utf8(attributes);
   wire::ImageIdentifiers identifiers;
@@ -34,6 +40,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_study_instance_uid(normalize_identifier(text.study_instance_uid));
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
+  identifiers.set_patient_digest("");
   // Some archives keep an ID with leading spaces apart from the one without.
   if (identifiers.patient_id().empty() || attributes.patient_id.starts_with(' ')) {
     const std::string patient = fmt::format("{}\\{}", text.patient_name, text.patient_birth_date);

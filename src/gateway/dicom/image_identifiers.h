@@ -1,6 +1,8 @@
 // An image's attributes as text that a person can search for.
 #pragma once
 
+#include <set>
+
 #include "imaging/dicom_attributes.h"
 #include "spool.pb.h"
 
@@ -11,6 +13,10 @@ imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes att
 
 // In UTF-8, without the padding that DICOM ignores, and at most 256 bytes. Any other `value` is read as Latin-1.
 std::string normalize_identifier(const std::string& value);
+
+// The values that a spool may have for the normalized identifier `value`, including itself. Release 0.2.0 stored the
+// bytes of a value that it could not convert, without their character set.
+std::set<std::string> list_stored_forms(const std::string& value);
 
 wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& attributes);
 

@@ -167,6 +167,9 @@ OFCondition write_content(const RequestRecord& record, const ReportSubject& subj
   }
   if (!failure.empty()) {
     writer.add_text(CODE_DCM_Comment, failure);
+  } else if (model::has_placeholder_labels(manifest)) {  // Release 0.1.0 accepted such scans.
+    writer.add_text(CODE_DCM_Comment,
+                    fmt::format("The findings are named by their index: {}", model::kPlaceholderLabelsMessage));
   }
   if (const std::string impression = failure.empty() ? write_measurements(record, subject, writer) : "No result";
       !impression.empty()) {

@@ -86,11 +86,13 @@ TEST_F(ReportTest, KeepsTheUidOfAContextFromTheFirstRelease) {
 }
 
 // A spool may hold such a request from a release that accepted it.
-TEST_F(ReportTest, HasNoScoresUnderPlaceholderLabels) {
+// Only release 0.1.0 accepted a scan with a report for such a model.
+TEST_F(ReportTest, KeepsTheScoresUnderPlaceholderLabelsAndHasAComment) {
   version_->manifest.labels[0] = "class_0";
   EXPECT_THAT(print_report(), HasSubstr("the model has no labels"));
-  EXPECT_THAT(print_report(), ::testing::Not(HasSubstr("class_0")));
-  EXPECT_EQ(get_report_value(DCM_SeriesDescription), "Model failure: no scores");
+  EXPECT_THAT(print_report(), HasSubstr("class_0"));
+  EXPECT_THAT(print_report(), ::testing::Not(HasSubstr("not scored")));
+  EXPECT_EQ(get_report_value(DCM_SeriesDescription), "Model scores");
 }
 
 TEST_F(ReportTest, KeepsTheCharacterSetUnlessALabelNeedsUtf8) {

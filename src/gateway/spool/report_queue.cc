@@ -403,7 +403,12 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
     return false;
   }
   transaction.get_state().set_held_count(transaction.get_state().held_count() - 1);
-  const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  if (stored.is_ok() && stored->has_similar_successor()) {
+    const size_t previous_size = stored->ByteSizeLong();
+    stored->clear_has_similar_successor();
+    update_request(transaction, id, *stored, previous_size);
+  }
   if (!stored.is_ok() || RequestState(stored->state()) != RequestState::kPending) {
     schedule_report(transaction, id, stored.is_ok() ? Priority(stored->priority()) : Priority::kLive);
   }

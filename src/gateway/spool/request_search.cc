@@ -1,7 +1,9 @@
 #include "gateway/spool/request_search.h"
 
+#include <ranges>
 #include <set>
 
+#include "gateway/dicom/image_identifiers.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
 
@@ -66,8 +68,9 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
     transaction.send_query(rows[index], kMatchQuery, {ids[index]});
   }
   transaction.receive_rows();
+  const std::set<std::string> issuers = list_stored_forms(issuer.value_or(""));
   const auto has_issuer = [&](const wire::ImageIdentifiers& image) {
-    return !issuer || *issuer == image.issuer_of_patient_id();
+    return !issuer || issuers.contains(image.issuer_of_patient_id());
   };
   for (size_t index = 0; index < ids.size() && !rows[index].empty(); ++index) {
     const SqlRow& row = rows[index][0];
@@ -84,21 +87,74 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
   }
 }
 
+// The ids that some requests name as other versions of their images.
+struct ReferencedIds {
+  std::set<std::string> superseded_ids;
+  std::set<std::string> similar_ids;
+
+  explicit ReferencedIds(std::span<const FoundRequest> requests) {
+    for (const FoundRequest& request : requests) {
+      superseded_ids.insert(request.stored.superseded_ids().begin(), request.stored.superseded_ids().end());
+      similar_ids.insert(request.stored.similar_ids().begin(), request.stored.similar_ids().end());
+    }
+  }
+
+  bool is_predecessor(const FoundRequest& request) const {
+    const std::string id = request.id.to_bytes();
+    return superseded_ids.contains(id) || (similar_ids.contains(id) && request.stored.has_similar_successor());
+  }
+};
+
 Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   std::set<std::string> known_ids;
-  for (const FoundRequest& request : result.requests) {
-    known_ids.insert(request.id.to_bytes());
-  }
   for (size_t index = 0; index < result.requests.size();) {
-    std::vector<std::string> ids;
+    const ReferencedIds references(std::span(result.requests).subspan(index));
     for (; index < result.requests.size(); ++index) {
-      std::ranges::copy_if(result.requests[index].stored.superseded_ids(), std::back_inserter(ids),
-                           [&](const std::string& id) { return known_ids.insert(id).second; });
+      known_ids.insert(result.requests[index].id.to_bytes());
     }
+    std::vector<std::string> ids;
+    std::ranges::set_union(references.superseded_ids, references.similar_ids, std::back_inserter(ids));
+    std::erase_if(ids, [&](const std::string& id) { return known_ids.contains(id); });
+    SearchResult candidates;
     TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(
-        database, ids, [&](Transaction& transaction, auto batch) { add_matches(transaction, batch, {}, result); }));
+        database, ids, [&](Transaction& transaction, auto batch) { add_matches(transaction, batch, {}, candidates); }));
+    std::ranges::copy_if(candidates.requests, std::back_inserter(result.requests),
+                         [&](const FoundRequest& request) { return references.is_predecessor(request); });
   }
   return {};
+}
+
+// Format 3 has neither a patient digest nor a conversion of every value. The other images may supply both.
+size_t count_patients(const std::vector<const wire::ImageIdentifiers*>& images) {
+  std::map<std::string, std::string> converted_values;  // By stored form.
+  for (const wire::ImageIdentifiers* image : images) {
+    for (const std::string& value : {image->patient_id(), image->issuer_of_patient_id()}) {
+      if (converted_values.emplace(value, value).second) {
+        for (const std::string& form : list_stored_forms(value)) {
+          converted_values[form] = value;
+        }
+      }
+    }
+  }
+  using Patient = std::array<std::string, 3>;
+  const auto create_patient = [&](const wire::ImageIdentifiers& image, const std::string& discriminator) {
+    return Patient{converted_values[image.patient_id()], converted_values[image.issuer_of_patient_id()], discriminator};
+  };
+  std::set<Patient> patients;
+  std::set<Patient> studies_with_digest;
+  const auto has_digest = std::mem_fn(&wire::ImageIdentifiers::has_patient_digest);
+  for (const wire::ImageIdentifiers* image : images | std::views::filter(has_digest)) {
+    patients.insert(create_patient(*image, image->patient_digest()));
+    studies_with_digest.insert(create_patient(*image, image->study_instance_uid()));
+  }
+  for (const wire::ImageIdentifiers* image : images | std::views::filter(std::not_fn(has_digest))) {
+    // Only a common study shows that two images without an ID have one patient.
+    if (const Patient study = create_patient(*image, image->study_instance_uid());
+        !studies_with_digest.contains(study)) {
+      patients.insert(image->patient_id().empty() ? study : create_patient(*image, ""));
+    }
+  }
+  return patients.size();
 }
 
 std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
@@ -150,30 +206,21 @@ std::vector<RequestId> SearchResult::list_request_ids() const {
 }
 
 Status SearchResult::check_single_patient() const {
-  std::set<std::string> superseded_ids;
+  const ReferencedIds references(requests);
+  std::vector<const wire::ImageIdentifiers*> images;
   for (const FoundRequest& request : requests) {
-    superseded_ids.insert(request.stored.superseded_ids().begin(), request.stored.superseded_ids().end());
-  }
-  std::set<std::array<std::string, 3>> patients;
-  const auto add_patient = [&](const wire::ImageIdentifiers& image) {
-    // Format 3 has no digest, so only a common study shows that two images without an ID have one patient.
-    const bool is_unidentified = image.patient_id().empty() && image.patient_digest().empty();
-    patients.insert({image.patient_id(), image.issuer_of_patient_id(),
-                     is_unidentified ? image.study_instance_uid() : image.patient_digest()});
-  };
-  for (const FoundRequest& request : requests) {
-    if (!request.is_damaged && !superseded_ids.contains(request.id.to_bytes())) {
-      add_patient(request.stored.origin().identifiers());
+    if (!request.is_damaged && !references.is_predecessor(request)) {
+      images.push_back(&request.stored.origin().identifiers());
     }
   }
   for (const auto& [id, exclusion] : exclusions) {
-    add_patient(exclusion.identifiers());
+    images.push_back(&exclusion.identifiers());
   }
-  if (patients.size() > 1) {
+  if (const size_t patient_count = count_patients(images); patient_count > 1) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the selection matches {} patients, expected one, so nothing has changed; find them, and select "
                       "one by its patient ID and issuer, its study or its requests",
-                      patients.size());
+                      patient_count);
   }
   return {};
 }
@@ -192,19 +239,21 @@ Status SearchResult::check_command_order(const Receipt& receipt) const {
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector) {
   const bool selects_id = selector.kind == IdentifierKind::kRequestId;
   SearchResult result;
-  std::vector<std::string> ids;
-  do {
-    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-      ids = selects_id ? std::vector{selector.value}
-                       : list_indexed_ids(transaction, selector.kind, selector.value, ids.empty() ? "" : ids.back(),
-                                          kBatchSize);
-      add_matches(transaction, ids, selector.issuer, result);
-      result.has_unindexed_requests = has_unindexed_requests(transaction);
-      result.report_outage = transaction.get_state().report_outage();
-      result.clock_us = transaction.get_clock_us();
-      return Status();
-    }));
-  } while (ids.size() == kBatchSize);
+  for (const std::string& value : selects_id ? std::set{selector.value} : list_stored_forms(selector.value)) {
+    std::vector<std::string> ids;
+    do {
+      TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+        ids = selects_id
+                  ? std::vector{value}
+                  : list_indexed_ids(transaction, selector.kind, value, ids.empty() ? "" : ids.back(), kBatchSize);
+        add_matches(transaction, ids, selector.issuer, result);
+        result.has_unindexed_requests = has_unindexed_requests(transaction);
+        result.report_outage = transaction.get_state().report_outage();
+        result.clock_us = transaction.get_clock_us();
+        return Status();
+      }));
+    } while (ids.size() == kBatchSize);
+  }
   if (!selects_id) {
     TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
   }

@@ -33,7 +33,8 @@ struct FoundRequest {
 };
 
 struct SearchResult {
-  // Oldest first. Unless a request id is selected, also those that they supersede, which may name a wrong patient.
+  // Oldest first. Unless a request id is selected, also those that they supersede or correct with a nearly equal
+  // picture, which may name a wrong patient.
   std::vector<FoundRequest> requests;
   std::map<std::string, wire::Exclusion> exclusions;  // By id.
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.

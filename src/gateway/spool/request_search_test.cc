@@ -83,6 +83,49 @@ TEST_F(RequestSearchTest, IssuersDistinguishPatientsWithOneId) {
   EXPECT_THAT(find_patient("1", "clinic").list_request_ids(), ElementsAre(second_id));
 }
 
+// Release 0.2.0 stored the bytes of a value that it could not convert.
+TEST_F(RequestSearchTest, UnconvertedPatientIdIsFoundAndReplayedInUtf8) {
+  for (const auto& [bytes, text] : {std::pair<std::string, std::string>("M\xdcLLER", "MÜLLER"), {"\xcfK3", "ЯK3"}}) {
+    const RequestOptions options = {.identity = {text}, .input_seed = 1};
+    const RequestId former_id = add_scan(bytes, options, bytes);
+    add_exclusion(bytes);
+    const RequestId current_id = add_scan(text, {}, text);
+    EXPECT_THAT(find_patient(text, text).list_request_ids(), UnorderedElementsAre(former_id, current_id));
+    EXPECT_TRUE(find_patient(text, text).check_single_patient().is_ok());
+    EXPECT_EQ(find_patient(text).exclusions.size(), 1);
+    ResendKey key = create_request(options).resend_key;
+    key.patient.emplace().set_patient_id(text);
+    key.patient->set_issuer_of_patient_id(text);
+    EXPECT_TRUE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+  }
+  add_scan("é");
+  EXPECT_THAT(find_patient("Ã©").requests, IsEmpty());  // Its Latin-1 bytes are those of "é" in UTF-8.
+}
+
+TEST_F(RequestSearchTest, RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy) {
+  const auto has_single_patient = [&](const std::string& study, const std::string& patient_id,
+                                      const std::optional<std::string>& digest) {
+    NewRequest request = create_request({});
+    wire::ImageIdentifiers& image = *request.origin.mutable_identifiers();
+    image.set_study_instance_uid(study);
+    image.set_patient_id(patient_id);
+    if (digest) {
+      image.set_patient_digest(*digest);
+    }
+    EXPECT_TRUE(spool_->add_request(request).is_ok());
+    return find_requests(spool_->get_database(), {IdentifierKind::kStudyInstanceUid, study})
+        ->check_single_patient()
+        .is_ok();
+  };
+  for (const std::string patient_id : {"", "4711"}) {
+    EXPECT_TRUE(has_single_patient("1" + patient_id, patient_id, std::nullopt));
+    EXPECT_TRUE(has_single_patient("1" + patient_id, patient_id, "first"));
+    EXPECT_FALSE(has_single_patient("1" + patient_id, patient_id, "second"));
+  }
+  EXPECT_TRUE(has_single_patient("2", "4711", ""));
+  EXPECT_FALSE(has_single_patient("2", "4711", "right-justified"));
+}
+
 TEST_F(RequestSearchTest, IndexAndExclusionsExpireWithTheResults) {
   add_scan("patient");
   deliver_reports();

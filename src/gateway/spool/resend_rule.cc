@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "gateway/dicom/image_identifiers.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
 #include "gateway/spool/spool_transfer.h"
@@ -35,8 +36,9 @@ bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& ke
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
          stored.rendering() == key.rendering &&
-         (!key.patient || (patient.patient_id() == key.patient->patient_id() &&
-                           patient.issuer_of_patient_id() == key.patient->issuer_of_patient_id())) &&
+         (!key.patient ||
+          (list_stored_forms(key.patient->patient_id()).contains(patient.patient_id()) &&
+           list_stored_forms(key.patient->issuer_of_patient_id()).contains(patient.issuer_of_patient_id()))) &&
          (key.instance_digest.empty() ||
           (input != input_digests.end() && input->second.digest == stored.input_digest()));
 }
@@ -60,7 +62,7 @@ SqlRows list_compared_rows(Transaction& transaction, const ResendKey& key) {
 }
 
 void add_similar_requests(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                          ResendMatch& match) {
+                          std::string_view study_instance_uid, ResendMatch& match) {
   for (const SqlRow& row : list_compared_rows(transaction, key)) {
     Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
     if (!stored.is_ok() || match.predecessors.contains(row[0].bytes)) {  // A damaged request's report is never sent.
@@ -70,11 +72,14 @@ void add_similar_requests(Transaction& transaction, const ResendKey& key, const 
     const PictureRelation relation = compare_pictures(*stored, key, input_digests);
     const bool has_same_picture =
         compare_with_all_versions(transaction, *stored, key, input_digests) >= PictureRelation::kNearlyEqual;
-    // A restored spool may lack the correction that links two distinct pictures.
-    const bool is_restored = HoldCause(row[3].integer) == HoldCause::kRestoredSpool;
+    // A restored spool may lack the correction that links two distinct pictures. In another study, this is the ordinary
+    // traffic of a device that reuses one UID, and the report stays held for its own cause.
+    const bool is_restored = HoldCause(row[3].integer) == HoldCause::kRestoredSpool &&
+                             stored->origin().identifiers().study_instance_uid() == study_instance_uid;
     if (has_same_picture || is_restored || (has_report && relation == PictureRelation::kUnknown)) {
       const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual && row[3].integer != 0);
-      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture});
+      match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture,
+                                        relation >= PictureRelation::kNearlyEqual});
     }
   }
 }
@@ -231,7 +236,8 @@ std::vector<std::shared_ptr<const model::ModelVersion>> list_missing_versions(Tr
 }
 
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority, Duration timeout, bool needs_report) {
+                                 Priority priority, Duration timeout, bool needs_report,
+                                 std::string_view study_instance_uid) {
   ResendMatch match;
   if (!key.key_digest.empty()) {
     add_matching_requests(transaction, "key_digest", key.key_digest, match);
@@ -240,7 +246,7 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
     for (const auto& [version_id, input] : input_digests) {
       add_matching_requests(transaction, "input_digest", input.digest, match);
     }
-    add_similar_requests(transaction, key, input_digests, match);
+    add_similar_requests(transaction, key, input_digests, study_instance_uid, match);
     if (match.predecessors.size() > 1) {  // Only a new request can supersede the others.
       return match;
     }
@@ -356,6 +362,7 @@ void confirm_equal_request(Transaction& transaction, const ResendMatch& match, c
   if (!stored->instance_digest().empty()) {
     wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
     changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
+    changed.clear_has_similar_successor();
     add_similar_ids(match, changed);
     record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
@@ -364,8 +371,9 @@ void confirm_equal_request(Transaction& transaction, const ResendMatch& match, c
 
 void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,
                        const std::optional<Receipt>& receipt) {
-  const auto& [id, stored, is_withdrawn, has_same_picture] = request;
+  const auto& [id, stored, is_withdrawn, has_same_picture, is_nearly_equal] = request;
   wire::SpooledRequest changed = stored;
+  changed.set_has_similar_successor(stored.has_similar_successor() || is_nearly_equal);
   changed.set_is_withdrawn(stored.is_withdrawn() || is_withdrawn);
   record_submission(transaction, id, stored, std::move(changed), receipt);
   if (is_withdrawn) {

@@ -72,6 +72,7 @@ struct ResendMatch {
     wire::SpooledRequest stored;
     bool is_withdrawn = false;      // Otherwise its report is held.
     bool has_same_picture = false;  // Otherwise the pictures cannot be compared.
+    bool is_nearly_equal = false;   // Its own picture is, and not only that of an earlier version.
   };
   std::vector<SimilarRequest> similar_requests;
 };
@@ -79,7 +80,8 @@ struct ResendMatch {
 // Raises an equal request to `priority`, and then gives it `timeout` from now. With `needs_report`, a request is equal
 // only if its report is undelivered or delivered. kFailedPrecondition for a refusal.
 Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                                 Priority priority, Duration timeout, bool needs_report = false);
+                                 Priority priority, Duration timeout, bool needs_report = false,
+                                 std::string_view study_instance_uid = {});
 // A sender that gets no response sends the image elsewhere, and may then correct or erase it. The first copy must not
 // undo that when a paused or busy gateway reaches it. So the result is kUnavailable, and a sender that still waits
 // repeats the submission, if it is:

@@ -17,6 +17,7 @@ struct ImageVersion {
   uint64_t picture_seed = 1;
   uint64_t noise_seed = 0;  // Not 0: as after a lossy compression.
   bool is_mirrored = false;
+  std::string study;  // Empty: one for each patient.
 
   std::string format_context() const {
     return fmt::format("{} {} {} {}", patient, picture_seed, noise_seed, is_mirrored);
@@ -51,6 +52,7 @@ class ResendRuleTest : public testing::SpoolFixture {
                         .model_index = active_model_index_});
     request.receipt = receipt;
     request.origin.mutable_identifiers()->set_patient_id(image.patient);
+    request.origin.mutable_identifiers()->set_study_instance_uid(image.study.empty() ? image.patient : image.study);
     request.create_input = [image](const model::Manifest& manifest, std::string*) -> Result<RingArray> {
       return image.generate_input(manifest);
     };
@@ -110,6 +112,38 @@ TEST_F(ResendRuleTest, DistinctPicturesUnderOneUidNeedNoPerson) {
   }
   refuse_version({"D", 4}, /*is_decodable=*/true);
   EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "B", "C"));
+}
+
+TEST_F(ResendRuleTest, DistinctPictureKeepsARestoredReportReleasableUnlessItIsInTheSameStudy) {
+  send_version({"A", 1});
+  send_version({"B", 2});
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  send_version({"C", 3});
+  send_version({.patient = "D", .picture_seed = 4, .study = "B"});
+  EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 1);
+  EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "C", "D"));
+}
+
+TEST_F(ResendRuleTest, ErasureIncludesANearlyEqualPictureUnderTheWrongPatient) {
+  const RequestId wrong_id = send_version({"A"}).record.id;
+  const RequestId correct_id = send_version({"B", 1, 1}).record.id;
+  EXPECT_THAT(find_patient("B").list_request_ids(), UnorderedElementsAre(wrong_id, correct_id));
+  EXPECT_TRUE(find_patient("B").check_single_patient().is_ok());
+  EXPECT_THAT(find_patient("A").list_request_ids(), ElementsAre(wrong_id));
+  ASSERT_TRUE(spool_->get_reports().release_holds(wrong_id).is_ok());  // It was another scan after all.
+  EXPECT_THAT(find_patient("B").list_request_ids(), ElementsAre(correct_id));
+  deliver_to_patients();
+  ASSERT_TRUE(send_version({"B", 1, 1}).is_duplicate);
+  EXPECT_THAT(find_patient("B").list_request_ids(), UnorderedElementsAre(wrong_id, correct_id));
+}
+
+TEST_F(ResendRuleTest, ErasureOfTheRevertedPatientKeepsTheCurrentOne) {
+  const RequestId current_id = send_version({"A"}).record.id;
+  const RequestId reverted_id = send_version({"B", 1, 1}).record.id;
+  send_version({"A"});
+  EXPECT_THAT(find_patient("A").list_request_ids(), UnorderedElementsAre(current_id, reverted_id));
+  EXPECT_TRUE(find_patient("A").check_single_patient().is_ok());
+  EXPECT_THAT(find_patient("B").list_request_ids(), ElementsAre(reverted_id));
 }
 
 TEST_F(ResendRuleTest, AnotherOrientationHoldsTheReportOfADistinctPicture) {

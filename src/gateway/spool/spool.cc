@@ -111,9 +111,10 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       if (!missing_versions.empty()) {
         return std::optional<Acceptance>();
       }
-      TWINFER_ASSIGN_OR_RETURN(match,
-                               match_resend(transaction, request.resend_key, input_digests, request.record.priority,
-                                            request.record.timeout, !request.delivery_context.empty()));
+      TWINFER_ASSIGN_OR_RETURN(
+          match,
+          match_resend(transaction, request.resend_key, input_digests, request.record.priority, request.record.timeout,
+                       !request.delivery_context.empty(), request.origin.identifiers().study_instance_uid()));
     }
     const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt);
     const auto invalidate_similar_reports = [&] {

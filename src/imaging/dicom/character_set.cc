@@ -5,6 +5,7 @@
 #include <dcmtk/ofstd/ofchrenc.h>
 
 #include <optional>
+#include <span>
 
 #include "imaging/dicom/attribute_fields.h"
 
@@ -38,11 +39,11 @@ constexpr GraphicSet kGraphicSets[] = {{"6", "(B", "ASCII"},          {"14", "(J
 
 bool is_upper_set(std::string_view designation) { return designation.find_first_of(")-") != std::string_view::npos; }
 
-std::optional<std::string> decode_text(const std::string& text, const char* encoding) {
+std::optional<std::string> decode_text(const std::string& text, const char* encoding, const char* target = "UTF-8") {
   OFCharacterEncoding converter;
   OFString decoded;
   const bool is_valid =
-      converter.selectEncoding(encoding, "UTF-8").good() && converter.convertString(text, decoded).good();
+      converter.selectEncoding(encoding, target).good() && converter.convertString(text, decoded).good();
   return is_valid ? std::optional(decoded) : std::nullopt;
 }
 
@@ -116,6 +117,16 @@ bool is_ascii(std::string_view text) { return std::ranges::all_of(text, absl::as
 
 std::string decode_utf8_or_latin1(const std::string& text) {
   return is_ascii(text) || decode_text(text, "UTF-8") ? text : decode_text(text, "ISO-8859-1").value_or(text);
+}
+
+std::set<std::string> list_encodings(const std::string& text) {
+  std::set<std::string> encodings;
+  for (const GraphicSet& set : is_ascii(text) ? std::span<const GraphicSet>() : kGraphicSets) {
+    if (const auto bytes = decode_text(text, "UTF-8", set.encoding); bytes && !decode_text(*bytes, "UTF-8")) {
+      encodings.insert(*bytes);
+    }
+  }
+  return encodings;
 }
 
 bool convert_to_utf8(DcmDataset& dataset) {
