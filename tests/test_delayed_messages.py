@@ -89,6 +89,7 @@ def test_resumed_gateway_undoes_no_correction_erasure_or_later_scan(gateways):
     wait_until(lambda: count_responses() >= expected_count)
     counts = {name: len(run_command(other, "find", patient_id=name)) for name in ["WRONG", "ERASED", "LATER"]}
     assert counts == {"WRONG": 0, "ERASED": 0, "LATER": 1}
+    assert other.send_request("/v1/requests/find", json.dumps({"patient_id": "ERASED"})).json["exclusion_count"] == 0
     store_scan(paused, misfiled)  # A revert is accepted once the backlog is read.
 
 

@@ -116,6 +116,23 @@ def test_stalled_peers_outlast_no_timeout(gateway):
     assert time.monotonic() - start_time < 20
 
 
+def test_slow_releases_delay_no_report(gateway):
+    def delay_release(event):
+        if isinstance(event.primitive, pynetdicom.pdu_primitives.A_RELEASE):
+            release_starts.append(time.monotonic())
+            gateway.pacs.is_released.wait(120)
+
+    release_starts = []
+    address = f"address = '127.0.0.1:{gateway.pacs.server.server_address[1]}'"
+    restart_with_report_keys(gateway, f"{address}\nmax_association_count = 2")
+    gateway.pacs.server.bind(pynetdicom.evt.EVT_ACSE_RECV, delay_release)
+    for index in range(3):
+        gateway.store_scans([scan := create_scan(index)])
+        gateway.pacs.wait_for_report(scan, timeout_s=20)  # Below the timeout of a release.
+        wait_until(lambda: release_starts)
+        time.sleep(0.6)  # Above the time after which an idle association is released.
+
+
 @pytest.mark.xfail(raises=AssertionError, reason="each unanswered report occupies an association until its timeout")
 def test_many_unanswered_reports_delay_no_other(gateway):
     block_reports(gateway.pacs, "UNANSWERED")

@@ -41,6 +41,18 @@ def send_scan(gateway, scan):
         return association.send_c_store(scan).Status
 
 
+def send_note(gateway, scan, title):
+    note = change_scan(
+        scan,
+        SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
+        SOPInstanceUID=uid.generate_uid(),
+        Modality="KO",
+        ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
+    )
+    with gateway.open_association(sop_class=note.SOPClassUID) as association:
+        assert association.send_c_store(note).Status == INELIGIBLE
+
+
 def list_reports(gateway, suffix=""):
     return gateway.send_request(f"/v1/reports{suffix}").json["reports"]
 
@@ -149,6 +161,26 @@ def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_
     assert [list_patients(gateway, image) for image in (correction, scan)] == [["RIGHT"] * 2, []]
 
 
+@pytest.mark.parametrize("prefix", ["Acquisition", "Content"])
+def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gateway, prefix):
+    acquisition = {f"{prefix}Date": "20260102", f"{prefix}Time": f"0304{len(prefix):02}"}
+    wrong = create_scan(PatientID="WRONG", **acquisition)
+    simultaneous = create_scan(1, PatientID="OTHER", PixelData=draw_spots(WIDTH, HEIGHT, (0.5, 0.3)).tobytes())
+    correction = create_scan(PatientID="RIGHT", PixelData=compress_lossily(wrong, 75), **acquisition)
+    scans = [
+        change_scan(simultaneous, **acquisition),
+        wrong,
+        correction,
+        create_scan(PatientID="RIGHT", **acquisition),
+        create_scan(PatientID="ANONYMOUS", PatientIdentityRemoved="YES", **acquisition),
+    ]
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans)
+    assert [len(list_patients(gateway, scan)) for scan in scans] == [2, 0, 2, 2, 2]
+    (held_report,) = list_reports(gateway, "/held")
+    assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
+
+
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
     scan = create_scan(PatientOrientation=["L", "F"], PixelData=draw_spots(WIDTH, HEIGHT, SPOT).tobytes())
     mirrored = change_scan(scan, PatientOrientation=["R", "F"], PixelData=scan.pixel_array[:, ::-1].tobytes())
@@ -188,16 +220,9 @@ def test_any_stat_order_makes_a_scan_urgent(gateway):
 @pytest.mark.parametrize(("title", "instance_count"), [("113037", 0), ("113038", 0), ("113000", 2)])
 def test_note_that_rejects_an_image_of_the_wrong_patient_holds_its_report(gateway, title, instance_count):
     scan = create_scan()
-    note = change_scan(
-        scan,
-        SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
-        SOPInstanceUID=uid.generate_uid(),
-        Modality="KO",
-        ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
-    )
-    with reject_associations(gateway.pacs), gateway.open_association(sop_class=note.SOPClassUID) as association:
+    with reject_associations(gateway.pacs):
         gateway.store_scans([scan])
-        assert association.send_c_store(note).Status == INELIGIBLE
+        send_note(gateway, scan, title)
     assert len(list_patients(gateway, scan)) == instance_count
     gateway.store_scans([scan])
     assert len(list_patients(gateway, scan)) == 2
@@ -230,6 +255,11 @@ def test_other_pixels_outside_the_input_are_a_correction_of_the_overlay(gateway,
     pixels[:, :8] = 255
     gateway.store_scans([change_scan(scan, PixelData=pixels.tobytes()), scan, scan])
     assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
+    activate_model(gateway, compile_model())
+    gateway.store_scans([scan])
+    assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
+    gateway.store_scans([change_scan(scan, PixelData=pixels.tobytes())])
+    assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 3
 
 
 def test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed(gateway, compile_model):
@@ -320,6 +350,8 @@ class RandomImage:
             defect = self.random.choice([{"ViewPosition": "LL"}, {"PixelData": bytes(100)}])
             scan = change_scan(self.versions[-1], PatientID="REFUSED", **defect)
             assert send_scan(self.gateway, scan) in (INELIGIBLE, CANNOT_UNDERSTAND)
+        elif action == "note":
+            send_note(self.gateway, self.versions[-1], "113037")
         else:
             for request in self.find_requests():
                 if action == "drop":
@@ -336,13 +368,14 @@ def test_random_sequences_end_with_the_report_of_the_last_version(
     with start_reporting_gateway(
         run_twinfer, start_cluster_on_each_spool, tmp_path, settings, model=compile_model()
     ) as gateway:
-        images = [RandomImage(gateway, seed) for seed in range(20)]
+        images = [RandomImage(gateway, seed) for seed in range(30)]
+        actions = ["send"] * 10 + ["refuse"] * 2 + ["drop", "cancel", "erase"]
         with reject_associations(gateway.pacs):
             for step in range(6):
                 if step == 3:
                     activate_model(gateway, later_model)
-                for image in images:
-                    image.run_action(image.random.choice(["send"] * 10 + ["refuse"] * 2 + ["drop", "cancel", "erase"]))
+                for index, image in enumerate(images):
+                    image.run_action(image.random.choice(actions + ["note"] * (0 if index < 20 else 5)))
         for image in images:
             assert list_patients(gateway, image.versions[0]) == ([image.expected.PatientID] if image.expected else [])
 

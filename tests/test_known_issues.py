@@ -18,15 +18,10 @@ FIXED = ()
 
 SCRIPTS = {
     # Patients and reports
-    "abandoned_copy_restores_erased_identifiers": TIMING_DEPENDENT,
-    "corrected_margin_after_new_version_is_ignored": DETERMINISTIC,
     "correction_with_new_uids_recreates_wrong_patient": DETERMINISTIC,
-    "new_scan_blocks_release_after_outage": TIMING_DEPENDENT,
-    "slow_copy_undoes_cancellation": TIMING_DEPENDENT,
-    "slow_copy_undoes_rejection_note": TIMING_DEPENDENT,
-    "upgrade_breaks_latin_patient_id": DETERMINISTIC,
-    "upgrade_refuses_cancel_of_one_study": DETERMINISTIC,
-    "upgrade_turns_scores_into_failure": DETERMINISTIC,
+    "upgrade_breaks_latin_patient_id": FIXED,
+    "upgrade_refuses_cancel_of_one_study": FIXED,
+    "upgrade_turns_scores_into_failure": FIXED,
     # The spool
     "move_ignores_correction_to_former_study_url": DETERMINISTIC,
     "move_ignores_rejection_note": DETERMINISTIC,

@@ -63,6 +63,9 @@ def test_patient_id_is_found_in_every_character_set(gateway, picture):
         (b"ISO_IR 203     ", "Š001", "iso8859_15"),
         (b"ISO 2022 IR 100", "Ü002", "latin_1"),
         (b"ISO 2022 IR 144", "Я003", "iso8859_5"),
+        (b"GBK            ", "乗05", "gbk"),  # Its second byte is a backslash.
+        (b"GB18030        ", "乗06", "gb18030"),
+        (b"ISO_IR 13      ", "ｱ‾07", "shift_jis"),
     ]:
         upload_file(gateway, contents.replace(b"ISO 2022 IR 100", name).replace(b"####", patient_id.encode(encoding)))
         assert len(run_command(gateway, "find", patient_id=patient_id)) == 1, name

@@ -49,6 +49,9 @@ class RequestService {
   // For an image with an instance that is not accepted, for any cause. Withdraws or holds the reports that it corrects.
   // After an error, the sender must send the image again.
   virtual Status apply_refused_image(const Submission& submission, std::string_view file_contents) = 0;
+  // For any DICOM image, before its submission. See hold_reports_of_same_acquisition(). Counts and logs an error, after
+  // which the sender must send the image again.
+  virtual Status hold_other_patients_copies(const Submission& submission, std::string_view file_contents) = 0;
   // The models, except for `excluded_names`, that have a DICOM request for the instance of `identity`.
   virtual Result<std::set<std::string>> list_models_of_instance(const ResendIdentity& identity,
                                                                 std::span<const std::string> excluded_names) = 0;

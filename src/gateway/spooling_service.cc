@@ -4,7 +4,9 @@
 
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/result_picture.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_search.h"
+#include "gateway/spool/same_acquisition.h"
 #include "model/contract.h"
 #include "model/scan_input.h"
 
@@ -128,12 +130,37 @@ Status SpoolingService::apply_refused_image(const Submission& submission, std::s
        }});
 }
 
+Status SpoolingService::hold_other_patients_copies(const Submission& submission, std::string_view file_contents) {
+  Status status = hold_reports_of_same_acquisition(
+      spool_->get_database(),
+      {submission.identifiers, submission.receipt, [&](const model::Manifest& manifest) {
+         return decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender});
+       }});
+  if (!status.is_ok()) {
+    record_refusal(submission, status.get_error());
+  }
+  return status;
+}
+
 Result<RingArray> SpoolingService::decode_for_comparison(std::string_view file_contents,
-                                                         const model::Manifest& manifest, const Claimant& claimant) {
+                                                         const model::Manifest& manifest, const Claimant& claimant,
+                                                         imaging::Preview* preview) {
   const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
-  TWINFER_ASSIGN_OR_RETURN(const auto pixels,
-                           decoders_.preprocess_image(file_contents, manifest.preprocessing, /*checks_content=*/false));
+  TWINFER_ASSIGN_OR_RETURN(const auto pixels, decoders_.preprocess_image(file_contents, manifest.preprocessing,
+                                                                         /*checks_content=*/false, preview));
   return model::quantize_pixels(manifest, pixels);
+}
+
+Result<std::string> SpoolingService::create_compared_preview(const Submission& submission,
+                                                             std::string_view file_contents,
+                                                             const model::Manifest& manifest) {
+  if (!needs_overlay(submission.overlay_policy, manifest)) {
+    return std::string();
+  }
+  imaging::Preview preview;
+  TWINFER_RETURN_IF_ERROR(
+      decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender}, &preview));
+  return imaging::encode_preview(preview, imaging::PreviewCoding::kJpegLs);
 }
 
 ImageInspection SpoolingService::inspect_image(std::string_view file_contents, const model::Manifest& manifest,
@@ -205,6 +232,10 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
                               .resend_key = key,
                               .receipt = submission.receipt,
                               .create_input = create_input,
+                              .create_preview =
+                                  [&](const model::Manifest& manifest) {
+                                    return create_compared_preview(submission, model::view_as_text(contents), manifest);
+                                  },
                               .origin = std::move(origin),
                               .submission_time = submission_time});
 }
@@ -231,7 +262,8 @@ void SpoolingService::record_exclusion(const Submission& submission, const Error
   exclusion.set_cause(cause.message);
   exclusion.set_client_name(submission.caller.name);
   *exclusion.mutable_identifiers() = submission.identifiers;
-  std::ignore = database.run_write([&](Transaction& transaction) {
+  std::ignore = database.run_write([&](Transaction& transaction) -> Status {
+    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));
     store_exclusion(transaction, exclusion);
     return Status();
   });

@@ -32,6 +32,7 @@ class SpoolingService final : public RequestService {
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
                                                                    std::optional<ModelVersionId> version_id) override;
   Status apply_refused_image(const Submission& submission, std::string_view file_contents) override;
+  Status hold_other_patients_copies(const Submission& submission, std::string_view file_contents) override;
   Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                      const Claimant& claimant) override;
   Result<RequestRecord> read_request(RequestId id) override { return spool_->read_request(id); }
@@ -76,7 +77,9 @@ class SpoolingService final : public RequestService {
                                  const Claimant& claimant, imaging::Preview* preview = nullptr);
   // Whether or not the image is eligible, and also while the gateway drains.
   Result<RingArray> decode_for_comparison(std::string_view file_contents, const model::Manifest& manifest,
-                                          const Claimant& claimant);
+                                          const Claimant& claimant, imaging::Preview* preview = nullptr);
+  Result<std::string> create_compared_preview(const Submission& submission, std::string_view file_contents,
+                                              const model::Manifest& manifest);
   ImageInspection inspect_image(std::string_view file_contents, const model::Manifest& manifest,
                                 const Claimant& claimant);
   Result<wire::RequestOrigin> create_origin(const Submission& submission, Bytes contents);

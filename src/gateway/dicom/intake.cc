@@ -61,7 +61,12 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   Submission submission = create_submission(*attributes, claimant, caller, receipt);
   StoreOutcome outcome;
   Status correction_status;
-  if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
+  if (const Status copy_status = check_is_not_result(*attributes).is_ok()
+                                     ? service_.hold_other_patients_copies(submission, file_contents)
+                                     : Status();
+      !copy_status.is_ok()) {
+    outcome = refuse_instance(copy_status.get_error());
+  } else if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
     instances_.count_outcome("wrong_study");
     outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
     record_refusal({ErrorCode::kInvalidArgument, outcome.comment}, caller);
@@ -70,7 +75,8 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     outcome = refuse_instance(record_refusal(status.get_error(), caller));
     if (is_wrong_patient_note(*attributes)) {
       spdlog::warn("a rejection note holds the undelivered reports of its study");
-      correction_status = service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid());
+      correction_status =
+          service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid(), receipt.message_id);
     }
   } else {
     std::vector<StoreOutcome> outcomes(config_.model_names.size());

@@ -78,13 +78,31 @@ void ReportSender::run_worker(Worker& worker) {
       if (report || (report = claim_next_report(worker))) {
         log_queue_error(deliver_report(association, *std::exchange(report, std::nullopt)));
       } else {
-        association.release_association();
+        try_release_association(worker);
       }
     }
     const std::scoped_lock lock(mutex_);
     worker.occupancy = {};
     open_association_count_ -= was_opened ? 1 : 0;
     association_closed_.notify_all();
+  }
+}
+
+// A PACS may answer a release late. The other associations then stay open, so that reports can still leave.
+bool ReportSender::may_release_association() const {
+  return releasing_association_count_ < std::max<size_t>(max_association_count_ / 4, 1) ||
+         stop_source_.stop_requested();
+}
+
+void ReportSender::try_release_association(Worker& worker) {
+  std::unique_lock lock(mutex_);
+  if (may_release_association()) {
+    ++releasing_association_count_;
+    worker.occupancy = {true, {Priority::kLive, false}};  // So that the urgent reports' share stays free.
+    lock.unlock();
+    worker.association.release_association();
+    lock.lock();
+    --releasing_association_count_;
   }
 }
 
@@ -137,7 +155,7 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
   }
   std::unique_lock lock(mutex_);
   // An overlay takes about kGrowthDelay, so with one idle association each burst would wait for further ones.
-  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1)) {
+  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association()) {
     return std::nullopt;
   }
   ++idle_association_count_;

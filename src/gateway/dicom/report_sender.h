@@ -42,6 +42,8 @@ class ReportSender {
   };
 
   void run_worker(Worker& worker);
+  bool may_release_association() const;  // Requires `mutex_`.
+  void try_release_association(Worker& worker);
   // Blocks until a report needs another association, and opens it. Returns the report if the worker has kept it.
   std::optional<LeasedReport> open_association_on_demand(Worker& worker);
   // Returns nothing if the association is no longer needed.
@@ -68,6 +70,7 @@ class ReportSender {
   std::condition_variable_any association_closed_;
   size_t open_association_count_ = 0;
   size_t idle_association_count_ = 0;
+  size_t releasing_association_count_ = 0;
   TimePoint growth_time_;  // Before it, no further association is opened.
   std::list<Worker> workers_;
 };

@@ -86,7 +86,8 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "release_reports"));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
-  TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().release_holds(id));
+  TWINFER_ASSIGN_OR_RETURN(const size_t report_count,
+                           context.service.get_report_queue().release_holds(id, request.receipt));
   record_action(context, request, "release_reports", id);
   return make_json_response({{"report_count", report_count}});
 }

@@ -4,9 +4,18 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCount = 250;
+constexpr const char* kInsertStatement = "INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING";
 
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
   return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
+}
+
+void change_acquisition_row(Transaction& transaction, const char* statement, const std::string& id,
+                            const wire::ImageIdentifiers& identifiers) {
+  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
+    transaction.execute_statement(statement,
+                                  {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id});
+  }
 }
 
 std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
@@ -26,10 +35,17 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
                                     {IdentifierKind::kStudyInstanceUid, identifiers.study_instance_uid()},
                                     {IdentifierKind::kAccessionNumber, identifiers.accession_number()}}) {
     if (!value.empty()) {
-      transaction.execute_statement("INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING",
-                                    {compute_identifier_digest(transaction, kind, value), id});
+      transaction.execute_statement(kInsertStatement, {compute_identifier_digest(transaction, kind, value), id});
     }
   }
+}
+
+void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  change_acquisition_row(transaction, kInsertStatement, id, identifiers);
+}
+
+void unindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  change_acquisition_row(transaction, "DELETE FROM identifiers WHERE digest = ?1 AND id = ?2", id, identifiers);
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,

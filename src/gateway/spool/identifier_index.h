@@ -6,12 +6,21 @@
 namespace twinfer::gateway {
 
 // The values are part of the stored digests.
-enum class IdentifierKind : uint8_t { kPatientId = 0, kStudyInstanceUid = 1, kAccessionNumber = 2, kRequestId = 3 };
+enum class IdentifierKind : uint8_t {
+  kPatientId = 0,
+  kStudyInstanceUid = 1,
+  kAccessionNumber = 2,
+  kRequestId = 3,
+  kAcquisitionTime = 4
+};
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
 
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
+// Only a request with an undelivered report is found by its acquisition time, which many images may share.
+void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
+void unindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // The first ids above `after_id`.
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count);

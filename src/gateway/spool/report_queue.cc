@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/spool/identifier_index.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
 
@@ -91,6 +92,7 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   }
   if (outcome == wire::REPORT_OUTCOME_DROPPED) {  // So that the watermark shows a restore that revives the report.
     transaction.allocate_event_number();
+    record_request_change(transaction, id);
   }
   subtract_from_counters(transaction, rows[0]);
   transaction.add_used_bytes(-int64_t(rows[0][3].integer + rows[0][5].integer));
@@ -99,6 +101,7 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_retention_start_us(get_retention_start_us(transaction));
+    unindex_acquisition(transaction, id, stored->origin().identifiers());
     stored->set_report_outcome(outcome);
     stored->set_report_end_time_us(transaction.get_state().database_time_us());
     stored->set_report_refusal_count(uint32_t(rows[0][1].integer));
@@ -163,6 +166,18 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
     store_reference(transaction, id, *stored, create_reference(report), report.is_report_stored);
   }
   return report;
+}
+
+Status check_release_order(Transaction& transaction, const std::string& id, const std::optional<Receipt>& receipt) {
+  const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  if (!receipt || !stored.is_ok()) {
+    return {};
+  }
+  if (receipt->is_delayed(transaction.get_clock_us()) &&
+      stored->refused_correction_number() > receipt->position.event_count) {
+    return Error{ErrorCode::kUnavailable, "an image may have corrected the report since this message began"};
+  }
+  return check_change_order(transaction, stored->origin().identifiers(), stored->key_digest(), receipt);
 }
 
 }  // namespace
@@ -303,10 +318,11 @@ Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<Req
   });
 }
 
-Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
+Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt) {
   // Other transactions run between the batches, so that leases are renewed.
   const auto release_batch = [&](Transaction& transaction) -> Result<size_t> {
     if (id) {
+      TWINFER_RETURN_IF_ERROR(check_release_order(transaction, id->to_bytes(), receipt));
       if (!release_hold(transaction, id->to_bytes())) {
         return make_error(ErrorCode::kNotFound, "request {} has no held report", id->to_hex());
       }
@@ -325,8 +341,12 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
   return total_count;
 }
 
-Status ReportQueue::hold_study(std::string_view study_instance_uid) {
+Status ReportQueue::hold_study(std::string_view study_instance_uid, uint64_t message_id) {
+  wire::ImageIdentifiers study;
+  study.set_study_instance_uid(std::string(study_instance_uid));
   return database_.run_write([&](Transaction& transaction) {
+    record_change(transaction, study, "", message_id);
+    transaction.renew_leases();  // Stores the state, also if the study's first image is still being received.
     for (const std::string& id :
          list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
       hold_report(transaction, id, HoldCause::kPossibleCorrection);

@@ -94,10 +94,10 @@ class ReportQueue {
   // The held reports whose request id is above `after_id`, by request id. list_reports() and retry_reports() omit them.
   Result<std::vector<HeldReport>> list_held_reports(std::optional<RequestId> after_id, size_t max_count);
   // Ends the hold of the report `id`, or else of every report with kRestoredSpool. Returns their number. kNotFound if
-  // `id` is not held.
-  Result<size_t> release_holds(std::optional<RequestId> id);
-  // Holds every undelivered report in that study, with kPossibleCorrection.
-  Status hold_study(std::string_view study_instance_uid);
+  // `id` is not held. kUnavailable if `receipt` is delayed, and may precede a further cause for the hold of `id`.
+  Result<size_t> release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt = {});
+  // Holds every undelivered report in that study, with kPossibleCorrection. `message_id` is that of the note's receipt.
+  Status hold_study(std::string_view study_instance_uid, uint64_t message_id = 0);
 
   // Wakes the waiting calls of claim_report(). Does not block.
   void notify_waiters();

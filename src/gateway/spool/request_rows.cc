@@ -136,6 +136,7 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
   }
   if (!contents.delivery_context.empty()) {
     ReportQueue::insert_report(transaction, contents.id, contents.delivery_context, contents.preview);
+    index_acquisition(transaction, contents.id, stored.origin().identifiers());
   }
   if (contents.hold_cause) {
     ReportQueue::hold_report(transaction, contents.id, *contents.hold_cause);

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
 
@@ -166,6 +167,7 @@ std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
 void cancel_batch(Transaction& transaction, std::span<const RequestId> ids, const Error& cause) {
   std::vector<Outcome> outcomes;
   for (const RequestId& id : ids) {
+    record_request_change(transaction, id.to_bytes());
     ReportQueue::erase_report(transaction, id.to_bytes(), wire::REPORT_OUTCOME_CANCELLED);
     if (!transaction.query_rows("SELECT 1 FROM pending WHERE request_id = ?1", {id.bytes}).empty()) {
       outcomes.push_back({id.to_bytes(), cause});
@@ -189,12 +191,6 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const Oper
 void erase_batch(Transaction& transaction, std::span<const RequestId> ids) {
   cancel_batch(transaction, ids, {ErrorCode::kNotFound, "erased"});
   delete_requests(transaction, convert_to_row_ids(ids));
-}
-
-void erase_exclusions(Transaction& transaction, std::span<const std::string> ids) {
-  for (const std::string& id : ids) {
-    delete_exclusion(transaction, id);
-  }
 }
 
 }  // namespace
@@ -274,6 +270,12 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   std::vector<std::string> exclusion_ids;
   std::ranges::transform(matches.exclusions, std::back_inserter(exclusion_ids),
                          [](const auto& entry) { return entry.first; });
+  const auto erase_exclusions = [&](Transaction& transaction, std::span<const std::string> ids) {
+    for (const std::string& id : ids) {
+      record_change(transaction, matches.exclusions.at(id).identifiers());
+      delete_exclusion(transaction, id);
+    }
+  };
   TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(database, exclusion_ids, erase_exclusions));
   TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
   return matches;

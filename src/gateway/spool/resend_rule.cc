@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
 #include "gateway/spool/spool_transfer.h"
@@ -27,11 +28,17 @@ void add_matching_requests(Transaction& transaction, std::string_view column, co
   }
 }
 
-bool is_equal_submission(const wire::SpooledRequest& stored, const ResendKey& key, const InputDigests& input_digests) {
+bool is_equal_submission(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
+                         const ResendKey& key, const InputDigests& input_digests) {
   const auto input = input_digests.find(stored.version_id());
-  if (input != input_digests.end() && !input->second.preview_digest.empty() && !stored.preview_digest().empty() &&
-      input->second.preview_digest != stored.preview_digest()) {
-    return false;
+  if (input != input_digests.end() && !input->second.preview_digest.empty()) {
+    // Format 3 has no digest, but it has the preview of an undelivered report.
+    const std::string preview_digest = stored.preview_digest().empty()
+                                           ? compute_preview_digest(ReportQueue::load_preview(transaction, id))
+                                           : stored.preview_digest();
+    if (!preview_digest.empty() && preview_digest != input->second.preview_digest) {
+      return false;
+    }
   }
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
@@ -152,6 +159,10 @@ std::string compute_input_digest(const std::string& instance_digest, std::span<c
       {view_as_bytes(instance_digest), {reinterpret_cast<const uint8_t*>(input.data()), input.size_bytes()}});
 }
 
+std::string compute_preview_digest(std::string_view preview) {
+  return preview.empty() ? "" : compute_short_digest({view_as_bytes(preview)});
+}
+
 InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input) {
   if (key.instance_digest.empty()) {
     return {};
@@ -257,7 +268,7 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
     if (!record.is_ok()) {
       continue;
     }
-    const bool is_equal = is_equal_submission(*stored, key, input_digests);
+    const bool is_equal = is_equal_submission(transaction, id, *stored, key, input_digests);
     if (!is_equal && key.instance_digest.empty()) {
       refusal = make_error(
           ErrorCode::kFailedPrecondition,
@@ -285,14 +296,13 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
 }
 
 Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                              const ResendMatch& match, const std::optional<Receipt>& receipt) {
+                              const ResendMatch& match, const std::optional<Receipt>& receipt,
+                              const wire::ImageIdentifiers& image) {
   if (!receipt) {
     return {};
   }
+  TWINFER_RETURN_IF_ERROR(check_change_order(transaction, image, key.key_digest, receipt));
   const bool is_abandoned = receipt->is_abandoned();
-  if (is_abandoned && transaction.get_state().erasure_number() > receipt->position.event_count) {
-    return Error{ErrorCode::kUnavailable, "the sender has closed the connection, and the scan may have been erased"};
-  }
   if (key.instance_digest.empty() || (!is_abandoned && !receipt->is_delayed(transaction.get_clock_us()))) {
     return {};
   }

@@ -45,6 +45,8 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
                              const std::optional<ModelVersionId>& requested_version_id = {}, Bytes contents = {});
 // An empty `input` stands for an unknown one.
 std::string compute_input_digest(const std::string& instance_digest, std::span<const uint32_t> input);
+// Empty for an empty `preview`.
+std::string compute_preview_digest(std::string_view preview);
 InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input);
 // Whether both the stored request and the submission have an input under the former's version.
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
@@ -84,11 +86,12 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
                                  std::string_view study_instance_uid = {});
 // A sender that gets no response sends the image elsewhere, and may then correct or erase it. The first copy must not
 // undo that when a paused or busy gateway reaches it. So the result is kUnavailable, and a sender that still waits
-// repeats the submission, if it is:
-// - abandoned, and the spool has another version of its image, or has had an erasure since its receipt; or
+// repeats the submission, if check_change_order() fails, or if it is:
+// - abandoned, and the spool has another version of its image; or
 // - delayed, and another message has brought a version of its image since its receipt.
 Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
-                              const ResendMatch& match, const std::optional<Receipt>& receipt);
+                              const ResendMatch& match, const std::optional<Receipt>& receipt,
+                              const wire::ImageIdentifiers& image = {});
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor);
 // For the equal request of `match`: the sender has confirmed its attributes, which also releases its report.
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,

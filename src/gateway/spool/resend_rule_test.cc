@@ -1,5 +1,6 @@
 // Versions of the images of one SOP instance UID, for models whose inputs have a sketch. On either database.
 #include "gateway/spool/request_search.h"
+#include "gateway/spool/same_acquisition.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -260,6 +261,88 @@ TEST_F(ResendRuleTest, AbandonedCopyDoesNotUndoAnErasure) {
   EXPECT_TRUE(spool_->add_request(upload).is_ok());
 }
 
+TEST_F(ResendRuleTest, SlowCopyUndoesNoRejectionNoteDropCancellationOrErasure) {
+  const std::vector<std::function<bool(const std::string&, RequestId)>> changes = {
+      [&](const std::string& patient, RequestId) { return spool_->get_reports().hold_study(patient).is_ok(); },
+      [&](const std::string&, RequestId id) { return spool_->get_reports().drop_report(id).is_ok(); },
+      [&](const std::string& patient, RequestId) {
+        return cancel_requests(spool_->get_database(), find_patient(patient), {ErrorCode::kNotFound, ""}).is_ok();
+      },
+      [&](const std::string& patient, RequestId) {
+        return erase_requests(spool_->get_database(), find_patient(patient)).is_ok();
+      }};
+  for (const auto& apply_change : changes) {
+    const std::string patient = instance_ += "1";
+    const RequestId id = send_version({patient}).record.id;
+    const Receipt slow = create_receipt();
+    ASSERT_TRUE(apply_change(patient, id));
+    const Receipt later = create_receipt();
+    advance_clock(3s);
+    std::ignore = is_accepted({patient}, slow);
+    EXPECT_TRUE(is_accepted({"other" + patient, 2}, slow));
+    EXPECT_THAT(deliver_to_patients(), ElementsAre("other" + patient));
+    EXPECT_TRUE(is_accepted({patient}, later));
+    EXPECT_THAT(deliver_to_patients(), ElementsAre(patient));
+  }
+}
+
+TEST_F(ResendRuleTest, RejectionNoteOutdatesASlowFirstCopyAlsoAfterTheNoteIsForgotten) {
+  const Receipt slow = create_receipt();
+  ASSERT_TRUE(spool_->get_reports().hold_study("A").is_ok());
+  advance_clock(3s);
+  EXPECT_FALSE(is_accepted({"A"}, slow));
+  advance_clock(1h);
+  ASSERT_TRUE(spool_->run_maintenance().is_ok());
+  EXPECT_FALSE(is_accepted({"A"}, slow));
+  EXPECT_TRUE(is_accepted({"A"}, create_receipt()));
+}
+
+TEST_F(ResendRuleTest, ImagesFollowTheRejectionNotesOfTheirOwnDelayedMessage) {
+  const Receipt receipt = create_receipt();
+  advance_clock(3s);
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(spool_->get_reports().hold_study(std::to_string(index), receipt.message_id).is_ok());
+  }
+  EXPECT_TRUE(is_accepted({"0"}, receipt));
+}
+
+TEST_F(ResendRuleTest, DelayedReleaseUndoesNoLaterHold) {
+  const RequestId id = send_version({"A"}).record.id;
+  const std::vector<std::function<void()>> holds = {[&] { std::ignore = spool_->get_reports().hold_study("A"); },
+                                                    [&] { refuse_version({"B"}, /*is_decodable=*/false); }};
+  for (const auto& hold_report : holds) {
+    const Receipt delayed = create_receipt();
+    hold_report();
+    const Receipt later = create_receipt();
+    advance_clock(3s);
+    EXPECT_FALSE(spool_->get_reports().release_holds(id, delayed).is_ok());
+    EXPECT_TRUE(spool_->get_reports().release_holds(id, later).is_ok());
+  }
+}
+
+TEST_F(ResendRuleTest, SlowCopyUndoesNoCorrectionWithNewUids) {
+  const auto send_copy = [&](const std::string& patient, const Receipt& receipt) {
+    instance_ = patient;
+    NewRequest request = create_submission({patient}, receipt);
+    wire::ImageIdentifiers& image = *request.origin.mutable_identifiers();
+    image.set_sop_instance_uid(instance_);
+    image.set_acquisition_time("20260102030405");
+    const auto create_input = [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); };
+    return hold_reports_of_same_acquisition(spool_->get_database(), {image, receipt, create_input}).is_ok() &&
+           spool_->add_request(request).is_ok();
+  };
+  ASSERT_TRUE(send_copy("A", create_receipt()));
+  const Receipt slow = create_receipt();
+  ASSERT_TRUE(send_copy("B", create_receipt()));
+  advance_clock(3s);
+  EXPECT_FALSE(send_copy("C", slow));
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+  send_copy("A", slow);
+  EXPECT_THAT(deliver_to_patients(), IsEmpty());
+  EXPECT_TRUE(send_copy("A", create_receipt()));
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+}
+
 TEST_F(ResendRuleTest, DelayedCommandIsRefusedAfterALaterScan) {
   send_version({"A"});
   const Receipt receipt = create_receipt();
@@ -282,6 +365,7 @@ class RandomResendTest : public ResendRuleTest {
   struct ImageHistory {
     std::vector<ImageVersion> versions;  // Since the last erasure. The last one is current.
     bool needs_report = false;
+    bool is_rejected = false;  // By a note, a drop, a cancellation or an erasure, since the last accepted version.
     RequestId request_id;
     std::string accepted_patient;
     std::string last_delivered_context;
@@ -316,7 +400,7 @@ class RandomResendTest : public ResendRuleTest {
   void transmit_report(const LeasedReport& report) {
     if (*spool_->get_reports().start_delivery(report, report.delivery_context)) {
       ImageHistory& history = histories_.at(report.delivery_context[0] - '0');
-      ASSERT_FALSE(history.versions.empty());
+      ASSERT_FALSE(history.versions.empty() || history.is_rejected);
       ASSERT_EQ(report.delivery_context, history.versions.back().format_context());
       history.last_delivered_context = report.delivery_context;
       ASSERT_TRUE(spool_->get_reports().mark_delivered(report).is_ok());
@@ -343,6 +427,7 @@ class RandomResendTest : public ResendRuleTest {
                       .is_ok());
     }
     history.needs_report = false;
+    history.is_rejected = true;
     history.versions.resize(is_erasure ? 0 : history.versions.size());
   }
 
@@ -354,6 +439,7 @@ class RandomResendTest : public ResendRuleTest {
       history.request_id = send_version(history.versions.back()).record.id;
       history.accepted_patient = history.versions.back().patient;
       history.needs_report = true;
+      history.is_rejected = false;
     } else if (choice < 13 && !history.versions.empty()) {
       history.versions.push_back(draw_version(image_index, /*may_change_picture=*/false));
       refuse_version(history.versions.back(), draw_index(2) == 0);
@@ -361,11 +447,57 @@ class RandomResendTest : public ResendRuleTest {
     } else if (choice == 13) {
       active_model_index_ = 1 - active_model_index_;
     } else if (choice == 14) {
-      history.needs_report &= !spool_->get_reports().drop_report(history.request_id).is_ok();
+      const bool is_dropped = spool_->get_reports().drop_report(history.request_id).is_ok();
+      history.needs_report &= !is_dropped;
+      history.is_rejected |= is_dropped;
     } else if (choice == 15 || choice == 16) {
       remove_requests(history, choice == 16);
     } else {
       advance_deliveries();
+    }
+  }
+
+  // An equal copy of a current version begins before the step, and ends after it.
+  void run_step_during_slow_copy() {
+    ImageHistory& history = histories_[draw_index(histories_.size())];
+    const std::optional<ImageVersion> copy = history.needs_report && !history.is_rejected && draw_index(2) == 0
+                                                 ? std::optional(history.versions.back())
+                                                 : std::nullopt;
+    const Receipt receipt = create_receipt();
+    if (draw_index(8) > 0) {
+      run_step();
+    } else {
+      ASSERT_TRUE(spool_->get_reports().hold_study(history.accepted_patient).is_ok());
+      history.is_rejected = true;
+    }
+    if (copy) {
+      advance_clock(3s);
+      std::ignore = is_accepted(*copy, receipt);
+    }
+  }
+
+  void run_sequences(const std::function<void()>& run_one_step) {
+    for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+      SCOPED_TRACE(seed);
+      choices_.emplace(seed);
+      instance_ = std::to_string(seed);
+      histories_ = {};
+      for (int step = 0; step < 24; ++step) {
+        run_one_step();
+      }
+      leased_reports_.clear();
+      advance_clock(kLeaseDuration);
+      store_results();
+      while (const std::optional<LeasedReport> report = claim_report()) {
+        transmit_report(*report);
+      }
+      const std::vector<HeldReport> held_reports = list_held_reports();
+      for (const ImageHistory& history : histories_) {
+        if (history.needs_report &&
+            std::ranges::count(held_reports, history.request_id, &HeldReport::request_id) == 0) {
+          EXPECT_EQ(history.last_delivered_context, history.versions.back().format_context());
+        }
+      }
     }
   }
 
@@ -375,27 +507,11 @@ class RandomResendTest : public ResendRuleTest {
 };
 
 TEST_F(RandomResendTest, PacsGetsTheLastVersionAndNothingOutdated) {
-  for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    choices_.emplace(seed);
-    instance_ = std::to_string(seed);
-    histories_ = {};
-    for (int step = 0; step < 24; ++step) {
-      run_step();
-    }
-    leased_reports_.clear();
-    advance_clock(kLeaseDuration);
-    store_results();
-    while (const std::optional<LeasedReport> report = claim_report()) {
-      transmit_report(*report);
-    }
-    const std::vector<HeldReport> held_reports = list_held_reports();
-    for (const ImageHistory& history : histories_) {
-      if (history.needs_report && std::ranges::count(held_reports, history.request_id, &HeldReport::request_id) == 0) {
-        EXPECT_EQ(history.last_delivered_context, history.versions.back().format_context());
-      }
-    }
-  }
+  run_sequences([&] { run_step(); });
+}
+
+TEST_F(RandomResendTest, RejectionNotesAndSlowCopiesLetNothingOutdatedLeave) {
+  run_sequences([&] { run_step_during_slow_copy(); });
 }
 
 }  // namespace

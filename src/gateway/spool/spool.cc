@@ -3,6 +3,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/log_origin.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
@@ -99,16 +100,18 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
   InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
-  summary.preview_digest = preview.empty() ? "" : compute_short_digest({model::view_as_bytes(preview)});
+  summary.preview_digest = compute_preview_digest(preview);
   RequestContents contents = create_contents(request, input, summary);
   contents.preview = std::move(preview);
   InputDigests input_digests = {{contents.stored.version_id(), summary}};
   std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
+  bool is_key_known = false;  // Otherwise no request is equal, whatever its preview.
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
     ResendMatch match;
     if (may_be_resend(transaction, request.resend_key)) {
       missing_versions = list_missing_versions(transaction, request.resend_key, input_digests);
       if (!missing_versions.empty()) {
+        is_key_known = may_be_resend(transaction, {request.resend_key.key_digest});
         return std::optional<Acceptance>();
       }
       TWINFER_ASSIGN_OR_RETURN(
@@ -116,7 +119,8 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
           match_resend(transaction, request.resend_key, input_digests, request.record.priority, request.record.timeout,
                        !request.delivery_context.empty(), request.origin.identifiers().study_instance_uid()));
     }
-    const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt);
+    const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt,
+                                                request.origin.identifiers());
     const auto invalidate_similar_reports = [&] {
       for (const ResendMatch::SimilarRequest& similar : match.similar_requests) {
         invalidate_report(transaction, similar, request.receipt);
@@ -154,6 +158,10 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       }
       input_digests[version->id.to_bytes()] =
           other_input.is_ok() ? summarize_input(request.resend_key, version->manifest, *other_input) : InputSummary();
+      if (is_key_known && other_input.is_ok() && request.create_preview) {
+        TWINFER_ASSIGN_OR_RETURN(const std::string other_preview, request.create_preview(version->manifest));
+        input_digests[version->id.to_bytes()].preview_digest = compute_preview_digest(other_preview);
+      }
     }
   }
 }
@@ -295,6 +303,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
   Result<SpoolUsage> usage = database_.run_write([&](Transaction& transaction) -> Result<SpoolUsage> {
     transaction.renew_leases();
     ReportQueue::repair_schedules(transaction);
+    forget_old_changes(transaction);
     return delete_expired_requests(transaction);
   });
   database_.update_watermark_file();

@@ -22,6 +22,8 @@ struct NewRequest {
   // In the first call, `preview` is not null, and may receive the pixels for the report's overlay. The later
   // calls serve only to compare pictures, and so must also decode an ineligible image.
   std::function<Result<RingArray>(const model::Manifest&, std::string* preview)> create_input;
+  // What the first call of `create_input` would give as `preview` under another version. May be null.
+  std::function<Result<std::string>(const model::Manifest&)> create_preview;
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
 };

@@ -24,7 +24,21 @@ std::string read_codes(DcmItem& dataset, const DcmTagKey& sequence) {
   return fmt::to_string(fmt::join(values, "\\"));
 }
 
+std::string read_acquisition_time(DcmItem& dataset) {
+  std::string value = get_string(dataset, DCM_AcquisitionDateTime);
+  for (const auto& [date_tag, time_tag] :
+       {std::pair(DCM_AcquisitionDate, DCM_AcquisitionTime), {DCM_ContentDate, DCM_ContentTime}}) {
+    if (const std::string time = get_string(dataset, time_tag); value.empty() && !time.empty()) {
+      value = get_string(dataset, date_tag) + time;
+    }
+  }
+  return value.substr(0, kMaxValueByteCount);
+}
+
 std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
+  if (tag == DCM_AcquisitionDateTime) {
+    return read_acquisition_time(dataset);
+  }
   if (tag == DCM_AnatomicRegionSequence || tag == DCM_ViewCodeSequence || tag == DCM_ConceptNameCodeSequence) {
     return read_codes(dataset, tag);
   }
@@ -64,6 +78,8 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_ProtocolName, &DicomAttributes::protocol_name},
       {DCM_AcquisitionDeviceProcessingDescription, &DicomAttributes::processing_description},
       {DCM_ConceptNameCodeSequence, &DicomAttributes::document_title},
+      {DCM_AcquisitionDateTime, &DicomAttributes::acquisition_time},
+      {DCM_PatientIdentityRemoved, &DicomAttributes::patient_identity_removed},
       {DCM_SpecificCharacterSet, &DicomAttributes::character_set, true},
       {DCM_StudyInstanceUID, &DicomAttributes::study_instance_uid, true},
       {DCM_PatientName, &DicomAttributes::patient_name, true},

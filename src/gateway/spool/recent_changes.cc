@@ -1,0 +1,88 @@
+#include "gateway/spool/recent_changes.h"
+
+#include <set>
+
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/request_rows.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr int kMaxChangeCount = 32;
+constexpr Duration kMaxChangeAge = std::chrono::minutes(10);
+
+std::set<uint32_t> compute_tags(Transaction& transaction, const wire::ImageIdentifiers& image,
+                                const std::string& key_digest) {
+  std::set<std::string> values = list_stored_forms(image.patient_id());
+  values.insert({image.study_instance_uid(), image.sop_instance_uid(), key_digest});
+  values.erase("");
+  std::set<uint32_t> tags;
+  for (const std::string& value : values) {
+    const std::string digest = transaction.get_key().compute_keyed_digest("change:" + value);
+    tags.insert(uint32_t{uint8_t(digest[0])} << 8 | uint8_t(digest[1]));
+  }
+  return tags;
+}
+
+}  // namespace
+
+void record_change(Transaction& transaction, const wire::ImageIdentifiers& image, const std::string& key_digest,
+                   uint64_t message_id) {
+  auto& changes = *transaction.get_state().mutable_recent_changes();
+  // One message has one entry, so that its parts do not displace each other's changes.
+  if (message_id == 0 || changes.empty() || changes.rbegin()->message_id() != message_id) {
+    changes.Add()->set_message_id(message_id);
+  }
+  wire::RecentChange& change = *changes.rbegin();
+  change.set_event_number(transaction.allocate_event_number());
+  change.set_clock_us(transaction.get_clock_us());
+  std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
+  tags.insert(change.tags().begin(), change.tags().end());
+  change.mutable_tags()->Assign(tags.begin(), tags.end());
+  forget_old_changes(transaction);
+}
+
+void record_request_change(Transaction& transaction, const std::string& id, uint64_t message_id) {
+  if (const Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
+    record_change(transaction, stored->origin().identifiers(), stored->key_digest(), message_id);
+  }
+}
+
+void forget_old_changes(Transaction& transaction) {
+  wire::SpoolState& state = transaction.get_state();
+  auto& changes = *state.mutable_recent_changes();
+  while (changes.size() > kMaxChangeCount ||
+         (!changes.empty() && changes[0].clock_us() + to_microseconds(kMaxChangeAge) < state.clock_us())) {
+    state.set_forgotten_change_number(changes[0].event_number());
+    changes.erase(changes.begin());
+  }
+}
+
+Status check_change_order(Transaction& transaction, const wire::ImageIdentifiers& image, const std::string& key_digest,
+                          const std::optional<Receipt>& receipt) {
+  if (!receipt) {
+    return {};
+  }
+  const wire::SpoolState& state = transaction.get_state();
+  const uint64_t receipt_number = receipt->position.event_count;
+  const bool is_abandoned = receipt->is_abandoned();
+  if (is_abandoned && state.erasure_number() > receipt_number) {
+    return Error{ErrorCode::kUnavailable, "the sender has closed the connection, and the scan may have been erased"};
+  }
+  if (!is_abandoned && !receipt->is_delayed(state.clock_us())) {
+    return {};
+  }
+  const std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
+  const auto is_later_change = [&](const wire::RecentChange& change) {
+    return change.event_number() > receipt_number &&
+           (receipt->message_id == 0 || change.message_id() != receipt->message_id) &&
+           std::ranges::any_of(change.tags(), [&](uint32_t tag) { return tags.contains(tag); });
+  };
+  if ((!tags.empty() && state.forgotten_change_number() > receipt_number) ||
+      std::ranges::any_of(state.recent_changes(), is_later_change)) {
+    return Error{ErrorCode::kUnavailable, "the scan may have been withdrawn since this message began"};
+  }
+  return {};
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,119 @@
+#include "gateway/spool/same_acquisition.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/spool/identifier_index.h"
+#include "gateway/spool/input_codec.h"
+#include "gateway/spool/picture_sketch.h"
+#include "gateway/spool/recent_changes.h"
+#include "gateway/spool/request_rows.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kCandidateBatchSize = 64;
+
+struct AcquisitionCandidate {
+  std::string id;
+  wire::SpooledRequest stored;
+  std::shared_ptr<const model::ModelVersion> version;
+};
+
+struct ComparedPicture {
+  std::string input_checksum;
+  PictureSketch sketch;
+
+  bool is_nearly_equal(const wire::SpooledRequest& stored) const {
+    return input_checksum == stored.input_checksum() ||
+           (!sketch.is_empty() && sketch.compare_signs(stored.picture_sketch()) == PictureRelation::kNearlyEqual);
+  }
+};
+
+bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  return first.sop_instance_uid() != second.sop_instance_uid() &&
+         (first.patient_id() != second.patient_id() || first.issuer_of_patient_id() != second.issuer_of_patient_id() ||
+          first.patient_digest() != second.patient_digest());
+}
+
+Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatabase& database,
+                                                                      const wire::ImageIdentifiers& image) {
+  std::vector<AcquisitionCandidate> candidates;
+  std::vector<std::string> ids;
+  do {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      ids = list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime, image.acquisition_time(),
+                             ids.empty() ? "" : ids.back(), kCandidateBatchSize);
+      for (const std::string& id : ids) {
+        const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+        const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
+        // A damaged request's report is never sent.
+        if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image)) {
+          candidates.push_back({id, *stored, version});
+        }
+      }
+      return Status();
+    }));
+  } while (ids.size() == kCandidateBatchSize);
+  return candidates;
+}
+
+Status check_acquisition_order(Transaction& transaction, const AcquiredImage& image, const std::string& id) {
+  const std::optional<Receipt>& receipt = image.receipt;
+  if (!receipt || (!receipt->is_abandoned() && !receipt->is_delayed(transaction.get_clock_us()))) {
+    return {};
+  }
+  for (const SqlRow& row : transaction.query_rows("SELECT number, record FROM requests WHERE id = ?1", {id})) {
+    const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[1].bytes);
+    if (stored.is_ok() && stored->message_id() != receipt->message_id &&
+        (receipt->is_abandoned() ||
+         std::max(row[0].integer, stored->refused_correction_number()) > receipt->position.event_count)) {
+      return Error{ErrorCode::kUnavailable, "another patient's copy of this image may be newer; send it again"};
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image) {
+  if (image.identifiers.acquisition_time().empty()) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto candidates, list_acquisition_candidates(database, image.identifiers));
+  std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
+  std::vector<std::string> ids;
+  for (const auto& [id, stored, version] : candidates) {
+    const auto [position, is_new] = pictures.try_emplace(version->id);
+    std::optional<ComparedPicture>& picture = position->second;
+    if (is_new) {
+      const Result<RingArray> input = image.create_input(version->manifest);
+      if (input.is_ok()) {
+        picture = {compute_input_checksum(*input), PictureSketch(model::get_input_shape(version->manifest), *input)};
+      } else if (input.get_error().code == ErrorCode::kUnavailable) {
+        return input.get_error();
+      }
+    }
+    if (picture && picture->is_nearly_equal(stored)) {
+      ids.push_back(id);
+    }
+  }
+  if (ids.empty()) {
+    return {};
+  }
+  return database.run_write([&](Transaction& transaction) -> Status {
+    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, image.identifiers, "", image.receipt));
+    for (const std::string& id : ids) {
+      TWINFER_RETURN_IF_ERROR(check_acquisition_order(transaction, image, id));
+    }
+    for (const std::string& id : ids) {
+      ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+      record_request_change(transaction, id, image.receipt ? image.receipt->message_id : 0);
+      spdlog::warn("another patient's image of the same acquisition holds the report of request {:02x}",
+                   fmt::join(model::view_as_bytes(id), ""));
+    }
+    transaction.renew_leases();  // Stores the state, also if the reports were held already.
+    return {};
+  });
+}
+
+}  // namespace twinfer::gateway
