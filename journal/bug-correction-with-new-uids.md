@@ -4,12 +4,17 @@
 
 **Symptom.** Orthanc's `modify` gave the image new UIDs and deleted the source. The pending report then recreated that patient.
 
-**Cause.** Nothing in the new image names the old one, and the guide did not say so.
+**Cause.** Nothing in the new image names the old one.
 
-**Fix.** The guide has the step `twinfer requests cancel`. Without it, the report still leaves.
+**Fix.** A PACS keeps an image's acquisition time and its picture. An image with those of another patient's undelivered report holds
+that report, under any model. It does not withdraw it, since the gateway cannot know which patient is right. The time is Acquisition
+DateTime, or else Acquisition Time or Content Time with its date. A copy with Patient Identity Removed holds nothing.
 
-**Rejected.** Holding a report for equal pixels under other UIDs. Anonymised copies, phantoms and test traffic have them, and
-would need a person.
+**Open.** An image without any of these times, or one that a release before 0.2.1 accepted. The guide has the step
+`twinfer requests cancel` for it.
 
-**Test.** `test_gateway_corrections.py`: `test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_uids` runs
-that step.
+**Cost.** One more transaction for each image with such a time, and a second decoding if another patient's undelivered report has the same
+time. A load test that replays one real file under several patients gets holds.
+
+**Test.** `test_gateway_corrections.py`: `test_correction_with_new_uids_holds_the_report_of_the_same_acquisition`, and
+`ResendRuleTest.SlowCopyUndoesNoCorrectionWithNewUids`. The script `correction_with_new_uids_recreates_wrong_patient` shows the open part.

@@ -13,3 +13,7 @@ is down.
 
 **Test.** `test_gateway_corrections.py`: `test_correction_that_is_refused_as_unavailable_withdraws_the_report` and
 `test_correction_that_names_another_study_in_its_url_withdraws_the_report`.
+
+**Not changed.** A correction that exceeds `max_buffered_mib` is refused unread, like one whose association is rejected, and the old
+report may leave. It is not confirmed, and its repetition supersedes and names that report. Acting on the command's UID alone would
+hold every undelivered report of a device that reuses one, at each overload.

@@ -24,17 +24,17 @@ def write_scans(directory, count):
     return directory
 
 
-def compile_linear_model(run_twinfer, directory, name, channel_count=1, seed=0, flags=()):
+def compile_linear_model(run_twinfer, directory, name, channel_count=1, seed=0, flags=(), logit_count=LOGIT_COUNT):
     """Returns the path of a .twm file whose logits are a random linear map of the pixels."""
-    weights = np.random.default_rng(seed).uniform(-0.1, 0.1, (channel_count * IMAGE_SIZE**2, LOGIT_COUNT))
+    weights = np.random.default_rng(seed).uniform(-0.1, 0.1, (channel_count * IMAGE_SIZE**2, logit_count))
     graph = helper.make_graph(
         [helper.make_node("Flatten", ["image"], ["flat"]), helper.make_node("Gemm", ["flat", "weights"], ["logits"])],
         name,
         [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, channel_count, IMAGE_SIZE, IMAGE_SIZE])],
-        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, LOGIT_COUNT])],
+        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, logit_count])],
         [numpy_helper.from_array(weights.astype(np.float32), "weights")],
     )
-    return compile_graph(run_twinfer, directory, graph, seed, "--colour", *flags)
+    return compile_graph(run_twinfer, directory, graph, seed, "--colour", *flags, logit_count=logit_count)
 
 
 def compile_deep_model(run_twinfer, directory, name, layer_count):
@@ -58,13 +58,13 @@ def compile_deep_model(run_twinfer, directory, name, layer_count):
     return compile_graph(run_twinfer, directory, graph, 0)
 
 
-def compile_graph(run_twinfer, directory, graph, seed, *flags):
+def compile_graph(run_twinfer, directory, graph, seed, *flags, logit_count=LOGIT_COUNT):
     name = graph.name
     onnx_path = directory / f"{name}-{seed}.onnx"
     onnx.save(helper.make_model(graph, opset_imports=[helper.make_opsetid("", 17)]), onnx_path)
     calibration = write_scans(directory / f"calibration-{name}-{seed}", 16)
     model_path = onnx_path.with_suffix(".twm")
     options = ["--calibration", calibration, "--input-range", "0,1", "--output-activation", "softmax"]
-    options += ["--labels", ",".join(f"finding_{index}" for index in range(LOGIT_COUNT)), *flags]
+    options += ["--labels", ",".join(f"finding_{index}" for index in range(logit_count)), *flags]
     run_twinfer("model", "compile", onnx_path, "--name", name, *options, "--output", model_path)
     return model_path

@@ -116,6 +116,17 @@ def test_stalled_peers_outlast_no_timeout(gateway):
     assert time.monotonic() - start_time < 20
 
 
+def test_report_does_not_start_after_a_cancellation_while_it_is_built(run_twinfer, start_cluster, tmp_path):
+    model = compile_linear_model(run_twinfer, tmp_path, "chest", logit_count=8192)  # Its report takes seconds.
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=model) as gateway:
+        gateway.store_scans([create_scan(PatientID="WRONG")])
+        wait_until(lambda: any(item.is_established for item in gateway.pacs.server.active_associations), 120)
+        time.sleep(0.1)
+        assert gateway.send_request("/v1/requests/cancel", '{"patient_id": "WRONG"}').status == 200
+        wait_until(lambda: not gateway.pacs.server.active_associations, 120)
+        assert not gateway.pacs.offered_reports
+
+
 def test_slow_releases_delay_no_report(gateway):
     def delay_release(event):
         if isinstance(event.primitive, pynetdicom.pdu_primitives.A_RELEASE):

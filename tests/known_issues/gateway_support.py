@@ -1,15 +1,12 @@
-"""Adds upgrades, moves, slow uploads and rejection notes to hospital_site. TWINFER_PREVIOUS_BINARY is c8690a8's."""
+"""Adds upgrades, moves and rejection notes to hospital_site. TWINFER_PREVIOUS_BINARY is c8690a8's."""
 
-import http.client
 import json
 import os
 import signal
-import urllib.parse
 from pathlib import Path
 
 import hospital_site
 from harness.cluster import Cluster
-from harness.dicom_files import encode_dataset
 from harness.postgres import start_postgres
 from harness.programs import Program
 from hospital_site import (
@@ -83,18 +80,6 @@ def store_and_wait(gateway, scan):
     result = gateway.send_request(f"/v1/requests/{request_id}?wait_s=30")[1]
     require_condition(result["status"] == "succeeded", "the request succeeds")
     return request_id
-
-
-def start_upload(gateway, scan, withheld_byte_count):
-    """Sends a STOW-RS request without its last bytes. Returns the connection and those bytes."""
-    contents = encode_dataset(scan)
-    connection = http.client.HTTPConnection(urllib.parse.urlsplit(gateway.url).netloc, timeout=30)
-    connection.putrequest("POST", "/dicomweb/studies")
-    connection.putheader("Content-Type", "application/dicom")
-    connection.putheader("Content-Length", len(contents))
-    sent_count = len(contents) - withheld_byte_count
-    connection.endheaders(contents[:sent_count])
-    return connection, contents[sent_count:]
 
 
 def deliver_reports(gateway, pacs):

@@ -19,6 +19,8 @@ constexpr Duration kGrowthDelay = 40ms;
 constexpr Duration kGrowthRetryDelay = 2s;
 constexpr Duration kMinOutageDelay = 500ms;
 constexpr Duration kMaxOutageDelay = 15s;
+// A report that takes longer to build, as with thousands of labels, is checked again for a withdrawal.
+constexpr Duration kMaxCheckAge = 10ms;
 // First attempts may occupy most associations, and retries only a few.
 constexpr std::chrono::seconds kFirstResponseTimeout = 10s;
 constexpr std::chrono::seconds kRetryResponseTimeout = 30s;
@@ -206,7 +208,14 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
   Status status;
   if (!report.is_report_stored) {
+    const TimePoint start_time = get_time();
     const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
+    if (get_time() - start_time > kMaxCheckAge) {
+      TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
+      if (!is_current) {
+        return {};
+      }
+    }
     status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
   }
   if (status.is_ok() && !report.is_report_stored) {

@@ -1,6 +1,5 @@
 #include "gateway/spool/request_search.h"
 
-#include <ranges>
 #include <set>
 
 #include "gateway/dicom/image_identifiers.h"
@@ -143,15 +142,16 @@ size_t count_patients(const std::vector<const wire::ImageIdentifiers*>& images) 
   };
   std::set<Patient> patients;
   std::set<Patient> studies_with_digest;
-  const auto has_digest = std::mem_fn(&wire::ImageIdentifiers::has_patient_digest);
-  for (const wire::ImageIdentifiers* image : images | std::views::filter(has_digest)) {
-    patients.insert(create_patient(*image, image->patient_digest()));
-    studies_with_digest.insert(create_patient(*image, image->study_instance_uid()));
+  for (const wire::ImageIdentifiers* image : images) {
+    if (image->has_patient_digest()) {
+      patients.insert(create_patient(*image, image->patient_digest()));
+      studies_with_digest.insert(create_patient(*image, image->study_instance_uid()));
+    }
   }
-  for (const wire::ImageIdentifiers* image : images | std::views::filter(std::not_fn(has_digest))) {
+  for (const wire::ImageIdentifiers* image : images) {
     // Only a common study shows that two images without an ID have one patient.
     if (const Patient study = create_patient(*image, image->study_instance_uid());
-        !studies_with_digest.contains(study)) {
+        !image->has_patient_digest() && !studies_with_digest.contains(study)) {
       patients.insert(image->patient_id().empty() ? study : create_patient(*image, ""));
     }
   }

@@ -173,6 +173,20 @@ TEST_F(ResendRuleTest, EqualInputWithAnotherRenderingIsACorrection) {
   EXPECT_EQ(spool_->add_request(flipped)->record.superseded_ids.size(), 1);
 }
 
+TEST_F(ResendRuleTest, UndeliveredPreviewWithoutADigestIsCompared) {
+  RequestOptions options = {.delivery_context = "A", .identity = {"A", instance_}, .input_seed = 1, .preview = "label"};
+  const std::string id = add_request(options).id.to_bytes();
+  run_in_transaction([&](Transaction& transaction) {  // As in format 3.
+    wire::SpooledRequest stored = *load_request(transaction, id);
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.clear_preview_digest();
+    update_request(transaction, id, stored, previous_size);
+  });
+  EXPECT_TRUE(submit_request(options)->is_duplicate);
+  options.preview = "no label";
+  EXPECT_FALSE(submit_request(options)->is_duplicate);
+}
+
 TEST_F(ResendRuleTest, ImageWithoutAnInputUnderTheFormerVersionHoldsItsReport) {
   send_version({"A"});
   active_model_index_ = 1;
