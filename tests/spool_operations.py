@@ -10,7 +10,8 @@ from conftest import wait_until
 from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.programs import DEFAULT_BINARY, Program
-from mock_pacs import OUT_OF_RESOURCES, SUCCESS
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
+from pydicom import Dataset, uid
 
 
 def preload_library(gateway, name):
@@ -76,6 +77,18 @@ def set_database_url(gateway, database_url):
     (gateway.config_file.parent / "shared.key").write_text("5a" * 32)
     gateway.config_file.write_text(f"database_url = {json.dumps(database_url)}\nspool_key_file = 'shared.key'\n{text}")
     return text
+
+
+def create_rejection_note(scan):
+    title = Dataset()
+    title.CodeValue, title.CodingSchemeDesignator = "113037", "DCM"
+    return create_scan(
+        SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
+        Modality="KO",
+        ConceptNameCodeSequence=[title],
+        PatientID=scan.PatientID,
+        StudyInstanceUID=scan.StudyInstanceUID,
+    )
 
 
 def store_scan(gateway, scan):

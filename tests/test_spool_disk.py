@@ -14,6 +14,7 @@ from gateway_client import compile_chest_model
 from mock_pacs import create_scan, start_reporting_gateway
 from small_models import write_scans
 from spool_operations import (
+    create_rejection_note,
     deliver_reports,
     inject_fault,
     is_ready,
@@ -23,6 +24,7 @@ from spool_operations import (
     refuse_all_reports,
     restart_with_library,
     run_spool_command,
+    store_scan,
 )
 from test_gateway_resends import change_scan, take_snapshot
 
@@ -172,7 +174,26 @@ def test_recovery_keeps_a_correction_that_only_the_log_has(gateway, damage):
     assert deliver_reports(gateway) == ["RIGHT"]
 
 
-@pytest.mark.parametrize("change", ["correction", "erasure", "drop"])
+@pytest.mark.parametrize("size", [0, 1])
+def test_refused_start_on_an_emptied_file_keeps_the_log_for_the_recovery(gateway, size):
+    stop_gateway(gateway)
+    old_contents = gateway.spool_file.read_bytes()
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([create_scan()])
+    requests = list_requests(gateway)
+    stop_gateway(gateway)
+    log_file, log = move_changes_to_the_log(gateway.spool_file, old_contents)
+    log_file.write_bytes(log)
+    os.truncate(gateway.spool_file, size)
+    start_error = read_start_error(gateway)
+    assert log_file.exists()
+    assert "twinfer spool recover" in start_error
+    run_spool_command(gateway, "recover")
+    gateway.cluster.restart_node("gateway0")
+    assert list_requests(gateway) == requests
+
+
+@pytest.mark.parametrize("change", ["correction", "erasure", "drop", "rejection_note"])
 def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     scan = create_scan(PatientID="WRONG")
     gateway.store_scans([scan])
@@ -184,6 +205,8 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
         gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     elif change == "erasure":
         gateway.run_requests_command("erase", "--patient-id", "WRONG")
+    elif change == "rejection_note":
+        store_scan(gateway, create_rejection_note(scan))
     else:
         assert gateway.send_request(f"/v1/reports/{request['request_id']}/drop", method="POST").status == 200
     gateway.cluster.kill_node("gateway0")

@@ -1,15 +1,19 @@
 """`twinfer spool move` of gateway0's SQLite spool, into a database that gateway1 uses."""
 
 import itertools
+import json
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from gateway_client import Gateway
+from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
 from mock_pacs import create_scan, start_reporting_gateway
-from small_models import write_scans
+from small_models import compile_linear_model, write_scans
 from spool_operations import (
+    create_rejection_note,
     deliver_reports,
     list_hold_causes,
     read_start_error,
@@ -58,6 +62,94 @@ def test_move_holds_the_reports_of_an_image_that_the_database_has_in_another_ver
     assert list_hold_causes(moving) == ["possible_correction"] * 3
     moving.store_scans([correction])
     assert deliver_reports(moving) == ["COPIED", "PLAIN", "RIGHT"]
+
+
+def test_move_holds_the_reports_that_a_note_or_any_refused_image_in_the_database_concerns(gateways):
+    moving, shared = gateways
+    rejected, transferred, lateral, plain = (
+        create_scan(index, PatientID=name) for index, name in enumerate(["REJECTED", "TRANSFERRED", "LATERAL", "PLAIN"])
+    )
+    moving.store_scans([rejected, transferred, lateral, plain])
+    moving.cluster.kill_node("gateway0")
+    store_scan(shared, create_rejection_note(rejected))
+    correction = encode_dataset(change_scan(transferred, PatientID="RIGHT", StudyInstanceUID="2.25.1"))
+    path = f"/dicomweb/studies/{transferred.StudyInstanceUID}"
+    assert shared.send_request(path, correction, {"Content-Type": "application/dicom"}).status == 409
+    for instance_uid in (lateral.SOPInstanceUID, "2.25.2"):
+        store_scan(shared, change_scan(lateral, PatientID="OTHER", ViewPosition="LL", SOPInstanceUID=instance_uid))
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["PLAIN"]
+    assert list_hold_causes(moving) == ["possible_correction"] * 3
+
+
+def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_version(gateways, run_twinfer, tmp_path):
+    moving, shared = gateways
+    shared.cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "other"))
+    shared.cluster.kill_node("gateway1")
+    shared.config_file.write_text(shared.config_file.read_text().replace("[dicom]\n", "[dicom]\nmodels = ['other']\n"))
+    shared.cluster.restart_node("gateway1")
+    moving.store_scans([wrong := create_scan(PatientID="WRONG"), copied := create_scan(1, PatientID="COPIED")])
+    moving.cluster.kill_node("gateway0")
+    assert [store_scan(shared, scan) for scan in (change_scan(wrong, PatientID="RIGHT"), copied)] == [200, 200]
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["COPIED", "RIGHT"]
+    assert list_hold_causes(moving) == ["possible_correction"]
+
+
+def test_recovery_and_move_keep_the_exclusions(gateways):
+    moving, shared = gateways
+    for _ in range(2):
+        store_scan(moving, create_scan(PatientID="LATERAL", ViewPosition="LL", StudyInstanceUID="2.25.1"))
+    arguments = ("find", "--patient-id", "LATERAL", "--json")
+    (exclusion,) = json.loads(moving.run_requests_command(*arguments).stdout)["exclusions"]
+    moving.cluster.kill_node("gateway0")
+    run_spool_command(moving, "recover")
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    assert json.loads(shared.run_requests_command(*arguments, check=False).stdout)["exclusions"] == [exclusion]
+
+
+def test_clones_of_a_spool_move_into_one_database_and_revive_no_erased_request(gateways):
+    moving, shared = gateways
+    moving.store_scans([create_scan(PatientID="COMMON"), create_scan(PatientID="ERASED")])
+    moving.cluster.kill_node("gateway0")
+    image_directory = shutil.copytree(moving.data_directory, moving.data_directory.with_name("image"))
+    for patient_id in ("FIRST", "SECOND"):
+        shutil.rmtree(moving.data_directory)
+        shutil.copytree(image_directory, moving.data_directory)
+        moving.cluster.restart_node("gateway0")
+        moving.store_scans([create_scan(PatientID=patient_id)])
+        moving.cluster.kill_node("gateway0")
+        sqlite_text = set_database_url(moving, shared.database_url)
+        run_spool_command(moving, "move")
+        moving.config_file.write_text(sqlite_text)
+        erasure = shared.run_requests_command("erase", "--patient-id", "ERASED", check=False)
+        assert erasure.returncode == (0 if patient_id == "FIRST" else 1)
+    set_database_url(moving, shared.database_url)
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["FIRST", "SECOND"]
+    assert len(list_hold_causes(moving)) == 1
+
+
+def test_backup_from_before_a_move_is_recognised_beside_the_watermark_of_the_database(gateways):
+    moving, shared = gateways
+    moving.store_scans([wrong := create_scan(PatientID="WRONG")])
+    moving.cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+    backup = (spool_file := moving.data_directory / "spool.sqlite").read_bytes()
+    sqlite_text = set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert list_hold_causes(moving) == []
+    moving.store_scans([change_scan(wrong, PatientID="RIGHT")])
+    moving.cluster.kill_node("gateway0")
+    spool_file.write_bytes(backup)
+    moving.config_file.write_text(sqlite_text)
+    moving.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(moving)
 
 
 def interrupt_move(moving, shared):

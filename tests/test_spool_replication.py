@@ -6,7 +6,8 @@ import subprocess
 import time
 
 from conftest import wait_until
-from harness.postgres import query_database
+from harness.loopback import reserve_address
+from harness.postgres import Postgres, query_database
 from test_shared_spool import hospital
 
 __all__ = ["hospital"]
@@ -37,6 +38,24 @@ def test_commit_that_only_a_wal_archiver_acknowledges_is_not_confirmed(hospital,
         wait_until(lambda: query_database(primary.url, "SELECT count(*) FROM pg_stat_replication") == "1")
         refusal = gateway.submit_scan(scan)
         assert (refusal.status, "synchronous_standby_names" in refusal.json["error"]) == (503, True)
+        primary.stop_server()
+    primary.standby.promote_server()
+    hospital.wait_until_ready()
+    assert gateway.wait_for_result(request_id)["status"] == "succeeded"
+
+
+def test_commit_that_only_a_replica_with_the_standbys_name_acknowledges_is_not_confirmed(hospital):
+    primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
+    with reserve_address() as address, contextlib.ExitStack() as stack:
+        replica = Postgres(primary.data_directory.parent, "replica", address)
+        stack.callback(replica.stop_server)
+        primary.standby.stop_server()
+        subprocess.run(["cp", "-a", primary.standby.data_directory, replica.data_directory], check=True)
+        replica.start_server()
+        wait_until(lambda: query_database(primary.url, "SELECT sync_state FROM pg_stat_replication") == "sync")
+        assert [gateway.submit_scan(scan).status for _ in range(3)] == [503] * 3
+        primary.standby.start_server()
+        request_id = wait_until(lambda: gateway.submit_scan(scan).json.get("request_id"), 60)
         primary.stop_server()
     primary.standby.promote_server()
     hospital.wait_until_ready()

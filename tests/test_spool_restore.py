@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 
+import pytest
 from conftest import wait_until
 from harness.postgres import start_postgres
 from mock_pacs import create_scan
@@ -22,7 +23,6 @@ from test_spool_disk import (
     list_requests,
     run_unready_gateway,
     stop_gateway,
-    stop_with_expiring_request,
     submit_scan,
 )
 
@@ -127,10 +127,36 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
             dump = subprocess.check_output(["pg_dump", url])
 
 
-def test_move_keeps_the_mark_of_a_restore(gateway, replicated_postgres):
-    request_id = stop_with_expiring_request(gateway)
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
+    stop_gateway(gateway)
+    gateway.config_file.write_text("live_timeout_s = 5\n" + gateway.config_file.read_text())
+    gateway.cluster.restart_node("gateway0")
+    gateway.wait_for_result(submit_scan(gateway))
+    gateway.cluster.kill_node("pair0-party0")
+    gateway.store_scans([create_scan(PatientID="SCORED")])
+    request_id = gateway.send_request("/v1/status").json["recent_requests"][0]["request_id"]
+    gateway.cluster.kill_node("gateway0")
+    backup_directory = shutil.copytree(gateway.data_directory, gateway.data_directory.with_name("backup"))
+    gateway.cluster.restart_node("pair0-party0")
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["SCORED"]
+    assert gateway.wait_for_result(request_id)["status"] == "succeeded"
+    gateway.cluster.stop_nodes(["gateway0", "pair0-party0"], signal.SIGKILL)
+    offered_count = len(gateway.pacs.offered_reports)
+
+    shutil.rmtree(gateway.data_directory)
+    shutil.copytree(backup_directory, gateway.data_directory)
     run_spool_command(gateway, "mark-restored")
-    set_database_url(gateway, replicated_postgres.create_database())
-    run_spool_command(gateway, "move")
+    if is_moved:
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        run_spool_command(gateway, "move")
     with run_unready_gateway(gateway):
-        assert "restored copy" in gateway.wait_for_result(request_id)["error"]
+        gateway.send_request("/v1/reports/release", method="POST")
+        assert "an earlier result of this request remains valid" in gateway.wait_for_result(request_id)["error"]
+        for _ in range(2):
+            held_reports = gateway.send_request("/v1/reports/held").json["reports"]
+            assert [report["request_id"] for report in held_reports] == [request_id]
+            gateway.send_request("/v1/reports/release", method="POST")
+            deliver_reports(gateway)
+        assert len(gateway.pacs.offered_reports) == offered_count

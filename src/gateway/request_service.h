@@ -57,8 +57,8 @@ class RequestService {
 
   // Counts and logs a submission that its interface has refused.
   virtual void record_refusal(const Submission& submission, const Error& cause) = 0;
-  // Stores why an image has no request, unless the spool fails.
-  virtual void record_exclusion(const Submission& submission, const Error& cause) = 0;
+  // Stores why an image has no request. Fails at once while the spool is unhealthy.
+  virtual Status record_exclusion(const Submission& submission, const Error& cause) = 0;
   // See render_result_on_file().
   virtual Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                              const Claimant& claimant) = 0;

@@ -221,17 +221,15 @@ Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& sub
   return origin;
 }
 
-void SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
+Status SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
   SpoolDatabase& database = spool_->get_database();
-  if (!database.get_health().is_ok()) {  // A second wait for the database could exceed the sender's timeout.
-    return;
-  }
+  TWINFER_RETURN_IF_ERROR(database.get_health());  // A second wait for the database could exceed the sender's timeout.
   wire::Exclusion exclusion;
   exclusion.set_model_name(submission.model_name);
   exclusion.set_cause(cause.message);
   exclusion.set_client_name(submission.caller.name);
   *exclusion.mutable_identifiers() = submission.identifiers;
-  std::ignore = database.run_write([&](Transaction& transaction) {
+  return database.run_write([&](Transaction& transaction) {
     store_exclusion(transaction, exclusion);
     return Status();
   });

@@ -50,7 +50,7 @@ class SpoolingService final : public RequestService {
   void record_refusal(const Submission& submission, const Error& cause) override {
     record_submission(submission, cause, {});
   }
-  void record_exclusion(const Submission& submission, const Error& cause) override;
+  Status record_exclusion(const Submission& submission, const Error& cause) override;
 
   // The following are called on the event loop's thread.
   const Dispatcher& get_dispatcher() const { return dispatcher_; }

@@ -46,8 +46,10 @@ constexpr const char* kEndStalledSession =
     "WHERE locktype = 'advisory' AND CAST(objid AS BIGINT) = ?1 AND granted AND datname = current_database() "
     "AND wait_event_type = 'Client' AND xact_start < clock_timestamp() - interval '2.5 s'";
 
-// Returns whether commits wait for a replication client, whether that can only be one standby, and the log's end.
-// An unprivileged role sees only the clients' names. A standby's is its cluster_name, or else "walreceiver".
+// An unprivileged role sees only the names and the process ids of the replication clients.
+constexpr const char* kSoleClientQuery = "SELECT min(pid) FROM pg_stat_replication HAVING count(*) = 1";
+// Returns whether commits wait for a replication client, whether exactly one matches and has a standby's name, and the
+// log's end. A standby's name is its cluster_name, or else "walreceiver".
 constexpr const char* kReplicationQuery =
     "SELECT names <> '', (SELECT count(*) = 1 AND bool_and(application_name IN ('walreceiver', "
     "nullif(current_setting('cluster_name'), ''))) FROM pg_stat_replication "
@@ -142,10 +144,18 @@ class PostgresConnection final : public SqlConnection {
     execute_statement("SELECT pg_advisory_xact_lock(?1)", {kLockKey});
     server_state_.clear();
     send_statement("SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)", {}, &server_state_);
+    SqlRows client_before;
+    SqlRows client_after;
+    if (standby_process_id_ == 0) {
+      send_statement(kSoleClientQuery, {}, &client_before);
+    }
     body();
     execute_statement("COMMIT");
+    send_statement(kSoleClientQuery, {}, &client_after);
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
-      status_ = status_.is_ok() ? verify_replication(replication) : status_;
+      const uint64_t process_id = client_after.empty() ? 0 : client_after[0][0].integer;
+      const bool is_unchanged = process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
+      status_ = status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0) : status_;
     }
     if (!status_.is_ok()) {
       select_next_host();
@@ -225,13 +235,18 @@ class PostgresConnection final : public SqlConnection {
     return rows.empty() ? 0 : rows[0][0].integer;
   }
 
-  // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits.
-  Status verify_replication(const SqlRow& replication) {
-    is_replicated_ = replication[kIsSynchronous].integer != 0 && replication[kIsStandbyOnlyCandidate].integer != 0;
-    if (is_replicated_ || replication[kIsSynchronous].integer == 0 || hosts_.size() == 1) {
+  // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits, and may have
+  // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0. Once
+  // the standby has received such a commit, that client is known to be the standby.
+  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
+    const bool is_synchronous = replication[kIsSynchronous].integer != 0;
+    if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
+      is_replicated_ = is_synchronous && (hosts_.size() > 1 || replication[kIsStandbyOnlyCandidate].integer != 0);
       standby_.reset();
       return {};
     }
+    is_replicated_ = false;
+    standby_process_id_ = 0;
     if (standby_ == nullptr) {
       standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true);
     }
@@ -242,6 +257,7 @@ class PostgresConnection final : public SqlConnection {
                          "synchronous_standby_names and the standby");
     }
     is_replicated_ = true;
+    standby_process_id_ = sole_process_id;
     return {};
   }
 
@@ -263,6 +279,7 @@ class PostgresConnection final : public SqlConnection {
 
   void select_next_host() {
     connection_.reset();
+    standby_process_id_ = 0;
     host_index_ = (host_index_ + 1) % hosts_.size();
   }
 
@@ -374,6 +391,7 @@ class PostgresConnection final : public SqlConnection {
   SqlRows server_state_;                                // The time.
   Status status_;
   bool is_replicated_ = false;
+  uint64_t standby_process_id_ = 0;              // Of the standby's WAL sender, or 0 if that is unknown.
   std::unique_ptr<PostgresConnection> standby_;  // Only while the primary's acknowledgement is ambiguous.
 };
 

@@ -114,8 +114,13 @@ bool write_frames(int descriptor, const ParsedLog& log) {
 
 Status check_write_ahead_log(const std::filesystem::path& path, size_t page_bytes) {
   TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_log(path));
-  if (parse_log(contents, page_bytes).is_damaged) {
+  const ParsedLog log = parse_log(contents, page_bytes);
+  if (log.is_damaged) {
     return Error{ErrorCode::kDataLoss, "the write-ahead log is damaged"};
+  }
+  // SQLite would take the file for a new database, and delete the log.
+  if (std::error_code error; !log.frames.empty() && std::filesystem::file_size(path, error) < page_bytes) {
+    return Error{ErrorCode::kDataLoss, "the file is empty, but its write-ahead log has commits"};
   }
   return {};
 }

@@ -10,7 +10,7 @@
 namespace twinfer::storage {
 
 // kDataLoss if the log of the database at `path` is damaged before its last transaction. Damage in that one equals an
-// interrupted write.
+// interrupted write. Also if the log has commits while the database has no page.
 Status check_write_ahead_log(const std::filesystem::path& path, size_t page_bytes);
 
 // Calls `visit_page(page_number, page)` for the pages of an intact log's commits, oldest first, until it returns false.

@@ -6,6 +6,7 @@
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
 #include "gateway/dicom/secondary_capture.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
@@ -83,6 +84,12 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
       correction_status = correct_other_models(submission, file_contents, config_.model_names);
     }
   }
+  // A spool that moves into this one later may have the image.
+  if (correction_status.is_ok() && outcome.status == StoreStatus::kWrongStudy) {
+    correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment});
+  } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered && is_wrong_patient_note(*attributes)) {
+    correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)});
+  }
   if (!correction_status.is_ok()) {
     outcome = refuse_instance(correction_status.get_error());
   }
@@ -129,7 +136,7 @@ StoreOutcome DicomIntake::submit_instance(const Submission& submission, const Di
     const bool can_correct = !attributes.sop_instance_uid.empty() &&
                              (acceptance.get_error().code != ErrorCode::kUnavailable || service_.is_spool_reachable());
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
-    service_.record_exclusion(submission, acceptance.get_error());
+    std::ignore = service_.record_exclusion(submission, acceptance.get_error());
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());
   }
   instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");

@@ -4,6 +4,8 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCount = 250;
+// Above the size of a study of radiographs. Each image of a larger one rewrites the list.
+constexpr int kMaxEarlierImageCount = 32;
 
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
   return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
@@ -17,6 +19,18 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
     text += fmt::format(":{}:{}", part.size(), part);
   }
   return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
+}
+
+void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclusion) {
+  auto uids = previous.earlier_sop_instance_uids();
+  *uids.Add() = previous.identifiers().sop_instance_uid();
+  auto& earlier_uids = *exclusion.mutable_earlier_sop_instance_uids();
+  for (const std::string& uid : uids) {
+    if (uid != exclusion.identifiers().sop_instance_uid() && std::ranges::count(earlier_uids, uid) == 0) {
+      *earlier_uids.Add() = uid;
+    }
+  }
+  earlier_uids.DeleteSubrange(0, std::max(earlier_uids.size() - kMaxEarlierImageCount, 0));
 }
 
 }  // namespace
@@ -53,8 +67,17 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
     state.set_exclusion_count(state.exclusion_count() + 1);
     index_identifiers(transaction, id, exclusion.identifiers());
   }
-  exclusion.set_submission_count(previous ? previous->submission_count() + 1 : 1);
-  exclusion.set_time_us(state.database_time_us());
+  if (exclusion.cause() == kRejectionNoteCause) {  // So that the watermark shows a restore that loses the note.
+    transaction.allocate_event_number();
+  }
+  if (exclusion.submission_count() == 0) {
+    exclusion.set_submission_count(1);
+    exclusion.set_time_us(state.database_time_us());
+  }
+  if (previous) {
+    exclusion.set_submission_count(exclusion.submission_count() + previous->submission_count());
+    add_earlier_images(*previous, exclusion);
+  }
   transaction.execute_statement(
       "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
       {id, state.exclusion_count(), transaction.get_clock_us(),

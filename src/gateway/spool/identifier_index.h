@@ -9,6 +9,8 @@ namespace twinfer::gateway {
 enum class IdentifierKind : uint8_t { kPatientId = 0, kStudyInstanceUid = 1, kAccessionNumber = 2, kRequestId = 3 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
+// The cause of a note that rejects images of its study as another patient's. Stored in the spool.
+inline constexpr std::string_view kRejectionNoteCause = "the instance is a rejection note, which holds its study's reports";
 
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
@@ -16,7 +18,7 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count);
 
-// Sets the time and the count.
+// Adds it to the stored one. Without a count, it is one submission at the present time.
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
 // Absent if it is damaged.
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);

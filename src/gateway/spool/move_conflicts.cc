@@ -9,13 +9,13 @@ namespace {
 using StoredRequests = std::map<std::string, wire::SpooledRequest>;
 
 // The instance's requests that have no successor, except those of the same move, which their spool has compared.
-StoredRequests load_foreign_requests(Transaction& transaction, const wire::SpooledRequest& moved) {
+StoredRequests load_foreign_requests(Transaction& transaction, const std::string& instance_digest, uint64_t move_id) {
   StoredRequests requests;
   for (const SqlRow& row :
        transaction.query_rows("SELECT id, record FROM requests WHERE instance_digest = ?1",
-                              {transaction.get_key().compute_keyed_digest(moved.instance_digest())})) {
+                              {transaction.get_key().compute_keyed_digest(instance_digest)})) {
     Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
-    if (stored.is_ok() && stored->move_id() != moved.move_id() && stored->superseding_id().empty()) {
+    if (stored.is_ok() && stored->move_id() != move_id && stored->superseding_id().empty()) {
       requests.emplace(row[0].bytes, *std::move(stored));
     }
   }
@@ -28,11 +28,32 @@ bool are_equal_images(const wire::SpooledRequest& first, const wire::SpooledRequ
          first.input_digest() == second.input_digest() && first.rendering() == second.rendering();
 }
 
+bool are_in_same_study(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  return first.patient_id() == second.patient_id() && first.issuer_of_patient_id() == second.issuer_of_patient_id() &&
+         first.study_instance_uid() == second.study_instance_uid();
+}
+
+// The gateways of the target may send an image to other models than the source's gateway did.
+bool has_correction_for_other_model(Transaction& transaction, const RequestContents& request,
+                                    const std::set<std::string>& model_names) {
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  const std::string& uid = image.sop_instance_uid();
+  return std::ranges::any_of(model_names, [&](const std::string& name) {
+    const std::string digest = compute_resend_key(Interface::kDicom, name, {.key = uid, .instance = uid}).instance_digest;
+    return digest != request.stored.instance_digest() &&
+           std::ranges::any_of(load_foreign_requests(transaction, digest, request.stored.move_id()), [&](const auto& entry) {
+             return entry.second.contents_digest() != request.stored.contents_digest() ||
+                    !are_in_same_study(entry.second.origin().identifiers(), image);
+           });
+  });
+}
+
 }  // namespace
 
 size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
                                                       std::span<const RequestContents* const> requests) {
   read_new_exclusions(transaction);
+  const std::set<std::string> model_names = transaction.list_model_names();
   std::map<std::string, StoredRequests> foreign_requests;  // By instance digest.
   size_t conflict_count = 0;
   for (const RequestContents* request : requests) {
@@ -41,9 +62,9 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
       continue;
     }
     if (!foreign_requests.contains(moved.instance_digest())) {
-      foreign_requests[moved.instance_digest()] = load_foreign_requests(transaction, moved);
+      foreign_requests[moved.instance_digest()] = load_foreign_requests(transaction, moved.instance_digest(), moved.move_id());
     }
-    bool has_conflict = refused_instance_digests_.contains(moved.instance_digest());
+    bool has_conflict = is_excluded(*request) || (!request->delivery_context.empty() && has_correction_for_other_model(transaction, *request, model_names));
     for (const auto& [id, foreign] : foreign_requests[moved.instance_digest()]) {
       if (!are_equal_images(moved, foreign)) {
         has_conflict = true;
@@ -58,15 +79,33 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
   return conflict_count;
 }
 
-// A refused correction leaves no request.
+// Another model's refusal of an unchanged image is no correction.
+bool MoveConflictDetector::is_excluded(const RequestContents& request) const {
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  const auto [begin, end] = refused_images_.equal_range(image.sop_instance_uid());
+  return rejected_study_uids_.contains(image.study_instance_uid()) || std::any_of(begin, end, [&](const auto& entry) {
+           const auto& [model_name, refused_image] = entry.second;
+           return model_name.empty() || request.version == nullptr || model_name == request.version->manifest.name ||
+                  !are_in_same_study(refused_image, image);
+         });
+}
+
 void MoveConflictDetector::read_new_exclusions(Transaction& transaction) {
   for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM exclusions WHERE time_us >= ?1",
                                                   {std::exchange(exclusion_time_us_, transaction.get_clock_us())})) {
-    if (const std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes)) {
-      const std::string& uid = exclusion->identifiers().sop_instance_uid();
-      refused_instance_digests_.insert(
-          compute_resend_key(Interface::kDicom, exclusion->model_name(), {.key = uid, .instance = uid})
-              .instance_digest);
+    std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes);
+    if (!exclusion) {
+      continue;
+    }
+    const wire::ImageIdentifiers& image = exclusion->identifiers();
+    if (exclusion->cause() == kRejectionNoteCause && !image.study_instance_uid().empty()) {
+      rejected_study_uids_.insert(image.study_instance_uid());
+    }
+    exclusion->add_earlier_sop_instance_uids(image.sop_instance_uid());
+    for (const std::string& uid : exclusion->earlier_sop_instance_uids()) {
+      if (!uid.empty()) {
+        refused_images_.emplace(uid, std::pair(exclusion->model_name(), image));
+      }
     }
   }
 }

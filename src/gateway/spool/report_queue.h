@@ -30,10 +30,13 @@ struct LeasedReport {
 enum class HoldCause : uint8_t {
   kRestoredSpool = 1,       // The spool may lack a later correction.
   kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or a note rejects an image.
+  kLostOutcome = 3,         // A failure report, of a request that may have succeeded in the lost part of a restored spool.
 };
 
 inline const char* get_name(HoldCause cause) {
-  return cause == HoldCause::kRestoredSpool ? "restored_spool" : "possible_correction";
+  return cause == HoldCause::kRestoredSpool ? "restored_spool"
+         : cause == HoldCause::kLostOutcome ? "lost_outcome"
+                                            : "possible_correction";
 }
 
 struct HeldReport {
@@ -111,7 +114,7 @@ class ReportQueue {
   static void raise_priority(Transaction& transaction, const std::string& id, Priority priority);
   // Makes each report due whose lane or due time is out of range, since no key authenticates those columns.
   static void repair_schedules(Transaction& transaction);
-  // Also ends the report's lease. kPossibleCorrection replaces kRestoredSpool, and not the reverse.
+  // Also ends the report's lease. A cause replaces only a lower one.
   static void hold_report(Transaction& transaction, const std::string& id, HoldCause cause);
   // With kRestoredSpool.
   static void hold_all_reports(Transaction& transaction);

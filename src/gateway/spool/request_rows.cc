@@ -93,7 +93,7 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
   if (row[kHasReport].integer == 0) {
     start_retention(transaction, id);
   } else if (stored.is_ok() && stored->is_outcome_lost()) {  // The list of held reports names the image to resend.
-    ReportQueue::hold_report(transaction, id, HoldCause::kRestoredSpool);
+    ReportQueue::hold_report(transaction, id, HoldCause::kLostOutcome);
   } else if (row[kIsReportWaiting].integer != 0) {
     ReportQueue::schedule_report(transaction, id, stored.is_ok() ? Priority(stored->priority()) : Priority::kLive);
   }

@@ -185,12 +185,7 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
 Result<std::set<std::string>> Spool::list_models_of_instance(Interface interface, const ResendIdentity& identity,
                                                              std::span<const std::string> excluded_names) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::set<std::string>> {
-    std::set<std::string> names;
-    for (const SqlRow& row : transaction.query_rows("SELECT id FROM versions")) {
-      if (const auto version = transaction.read_version(row[0].bytes)) {
-        names.insert(version->manifest.name);
-      }
-    }
+    std::set<std::string> names = transaction.list_model_names();
     std::erase_if(names, [&](const std::string& name) {
       return std::ranges::count(excluded_names, name) > 0 ||
              !may_be_resend(transaction, compute_resend_key(interface, name, identity));

@@ -110,6 +110,16 @@ std::shared_ptr<const model::ModelVersion> Transaction::read_version(const std::
   return version.is_ok() ? versions_[id] = *version : nullptr;
 }
 
+std::set<std::string> Transaction::list_model_names() {
+  std::set<std::string> names;
+  for (const SqlRow& row : query_rows("SELECT id FROM versions")) {
+    if (const auto version = read_version(row[0].bytes)) {
+      names.insert(version->manifest.name);
+    }
+  }
+  return names;
+}
+
 Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& creation_permission) {
   // A former primary may accept connections, and only a transaction shows that it cannot commit.
   for (size_t attempt_count = 1;; ++attempt_count) {
@@ -148,8 +158,6 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
   // Format 3 stored only the part before the slash.
   if (stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
     mark_restored("its storage has changed");
-  } else if (!has_tables && watermark_.spool_id != 0) {
-    mark_restored("it has format 1, and this gateway has used a later format");
   } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
@@ -187,6 +195,9 @@ void SpoolDatabase::create_tables() {
 Status SpoolDatabase::declare_restored(std::string_view evidence) {
   return run_write([&](Transaction&) {
     mark_restored(evidence);
+    if (transaction_.state_.move_id() != 0) {
+      transaction_.state_.add_abandoned_move_ids(transaction_.state_.move_id());
+    }
     transaction_.state_.clear_move_id();
     return Status();
   });
@@ -303,6 +314,11 @@ void SpoolDatabase::update_watermark_file() {
   if (has_changed) {
     save_watermark(data_directory_, saved_watermark_);
   }
+}
+
+Watermark SpoolDatabase::get_watermark() const {
+  const std::lock_guard lock(mutex_);
+  return watermark_;
 }
 
 SpoolPosition SpoolDatabase::get_position() const {
@@ -444,7 +460,9 @@ bool SpoolDatabase::load_state() {
                                                             int64_t(to_microseconds(kMaxClockStep))));
   state.set_database_time_us(database_time_us);
   state.set_commit_count(state.commit_count() + 1);
-  if (state.spool_id() == watermark_.spool_id && state.event_count() < watermark_.event_count) {
+  if (watermark_.spool_id != 0 && state.spool_id() != watermark_.spool_id) {
+    mark_restored("this gateway has last used another spool");
+  } else if (state.event_count() < watermark_.event_count) {
     mark_restored(fmt::format("it lacks {} events", watermark_.event_count - state.event_count()));
     state.set_event_count(watermark_.event_count);
   }
@@ -459,12 +477,12 @@ void SpoolDatabase::rebuild_state() {
   };
   wire::SpoolState& state = transaction_.state_;
   state.Clear();
-  state.set_spool_id(get_system_random().generate_uint64());
+  state.set_spool_id(watermark_.spool_id != 0 ? watermark_.spool_id : get_system_random().generate_uint64());
   state.set_storage_identity(transaction_.connection_->read_storage_identity("spool"));
   state.set_clock_us(std::max(query_integer("max(retention_start_us)", "requests"),
                               query_integer("max(due_us)", "reports WHERE refusal_count = 0")));
-  state.set_event_count(
-      std::max(query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests")));
+  state.set_event_count(std::max({query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests"),
+                                  int64_t(watermark_.event_count)}));
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
                        query_integer("sum(length(preview))", "previews"));

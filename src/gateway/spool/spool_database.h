@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "gateway/request.h"
 #include "gateway/spool/spool_key.h"
@@ -73,6 +74,7 @@ class Transaction {
   void store_version(const std::shared_ptr<const model::ModelVersion>& version);
   // Null if the description is absent or damaged.
   std::shared_ptr<const model::ModelVersion> read_version(const std::string& id);
+  std::set<std::string> list_model_names();
 
  private:
   friend class SpoolDatabase;
@@ -130,6 +132,7 @@ class SpoolDatabase {
   // SQLite reports a failed read as damage, so that also ends here, once the whole file has proved intact.
   void check_recovery();
   void update_watermark_file();
+  Watermark get_watermark() const;
   SpoolPosition get_position() const;
 
  private:

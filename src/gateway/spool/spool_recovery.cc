@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "gateway/dicom/report.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "storage/sqlite_log.h"
 #include "storage/sqlite_salvage.h"
@@ -32,6 +33,7 @@ struct SalvagedSpool {
   std::map<std::string, SalvagedRequest> requests;
   std::map<std::string, std::shared_ptr<const model::ModelVersion>> versions;
   SqlRows documents;
+  std::map<uint64_t, wire::Exclusion> exclusions;  // By number.
   // By request id. A value is an input or a delivery context.
   std::map<std::string, SqlRow> format1_rows;
   std::map<std::string, std::vector<std::string>> format1_values;
@@ -117,6 +119,11 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     RequestContents& contents = spool.requests[id].contents;
     contents.delivery_context = *std::move(context);
     contents.hold_cause = std::max(contents.hold_cause.value_or(HoldCause::kRestoredSpool), HoldCause(row[7].integer));
+  } else if (const auto excluded = open_column("exclusions", 4, 3)) {
+    if (wire::Exclusion copy;
+        copy.ParseFromString(*excluded) && copy.submission_count() > spool.exclusions[row[1].integer].submission_count()) {
+      spool.exclusions[row[1].integer] = std::move(copy);
+    }
   } else if (row.size() == 3 && key.open_value("documents", id + row[1].bytes, row[2].bytes)) {
     spool.documents.push_back(std::move(row));
   } else if (const auto serialized = row.size() == 3 ? open_spool_state(key, row[2].bytes) : std::nullopt) {
@@ -235,12 +242,17 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     wire::SpoolState& state = transaction.get_state();
     state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
     state.set_move_id(previous_state.move_id());
+    *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_unlisted_loss(summary.has_unlisted_loss);
     transaction.renew_leases();  // Stores the state.
     for (const auto& [id, request] : spool.requests) {
       if (request.number == 0) {
         insert_lost_request(transaction, id);
       }
+    }
+    for (const auto& [number, exclusion] : spool.exclusions) {
+      state.set_exclusion_count(std::max(state.exclusion_count(), std::min(number - 1, previous_state.exclusion_count())));
+      store_exclusion(transaction, exclusion);
     }
     for (const SqlRow& row : spool.documents) {
       transaction.execute_statement("INSERT INTO documents VALUES (?1, ?2, ?3) ON CONFLICT (kind, name) DO NOTHING",

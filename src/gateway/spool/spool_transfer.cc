@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 #include "base/file.h"
 #include "fleet.pb.h"
 #include "gateway/dicom/image_identifiers.h"
@@ -18,7 +20,7 @@ namespace {
 constexpr uint64_t kConversionBatchSize = 1024;
 // Smaller, since running gateways wait for each batch.
 constexpr uint64_t kCopyBatchSize = 64;
-// A MoveCursor in the target, by the source's spool id.
+// A MoveCursor in the target for each batch.
 constexpr std::string_view kMoveDocumentKind = "move";
 
 constexpr const char* kFormat1Query =
@@ -163,16 +165,33 @@ std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& la
   return batch;
 }
 
-// The cursor is committed with the batch, so a repeated move revives nothing that the target has erased since.
-void import_batch(Transaction& transaction, const std::vector<ExportedRequest>& batch, const wire::SpoolState& source,
-                  uint64_t copied_number, MoveConflictDetector& detector, TransferSummary& summary) {
+// What the target has received before this call of copy_spool().
+struct MoveProgress {
+  uint64_t last_number = 0;
+  uint64_t last_exclusion_number = 0;
+  std::set<std::string> foreign_request_ids;  // From other moves.
+};
+
+// It is committed with its batch, so no later move revives what the target has erased since.
+void store_cursor(Transaction& transaction, const wire::MoveCursor& cursor) {
+  DocumentStore::store_document(
+      transaction, kMoveDocumentKind,
+      fmt::format("{}/{}/{}", cursor.move_id(), cursor.last_number(), cursor.last_exclusion_number()),
+      cursor.SerializeAsString());
+}
+
+void import_batch(Transaction& transaction, const std::vector<ExportedRequest>& batch, uint64_t move_id,
+                  const MoveProgress& progress, MoveConflictDetector& detector, TransferSummary& summary) {
   std::vector<const RequestContents*> inserted;
+  wire::MoveCursor cursor;
   for (const auto& [number, contents, is_lost] : batch) {
-    if (number <= copied_number) {
+    if (number <= progress.last_number) {
       continue;
     }
-    if (!transaction.query_rows("SELECT 1 FROM requests WHERE id = ?1", {contents.id}).empty()) {
-      // Before format 4, a gateway could use the source after an interrupted move.
+    cursor.add_request_ids(contents.id);
+    if (progress.foreign_request_ids.contains(contents.id) ||
+        !transaction.query_rows("SELECT 1 FROM requests WHERE id = ?1", {contents.id}).empty()) {
+      // From a copy of the source, or from before format 4, when a gateway could use it after an interrupted move.
       if (contents.delivery_context.empty() || contents.hold_cause) {
         ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
       }
@@ -184,11 +203,41 @@ void import_batch(Transaction& transaction, const std::vector<ExportedRequest>& 
     }
   }
   summary.conflict_count += detector.hold_conflicting_reports(transaction, inserted);
-  wire::MoveCursor cursor;
-  cursor.set_move_id(source.move_id());
+  cursor.set_move_id(move_id);
   cursor.set_last_number(batch.back().number);
-  DocumentStore::store_document(transaction, kMoveDocumentKind, std::to_string(source.spool_id()),
-                                cursor.SerializeAsString());
+  store_cursor(transaction, cursor);
+}
+
+// Follows the requests, since the source has already applied its exclusions to them.
+Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t move_id, uint64_t last_number) {
+  for (;;) {
+    std::vector<wire::Exclusion> batch;
+    const uint64_t previous_number = last_number;
+    TWINFER_RETURN_IF_ERROR(source.run_read([&](Transaction& transaction) {
+      for (const SqlRow& row :
+           transaction.query_rows("SELECT id, record, number FROM exclusions WHERE number > ?1 ORDER BY number LIMIT ?2",
+                                  {last_number, kCopyBatchSize})) {
+        last_number = row[2].integer;
+        if (std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes)) {
+          batch.push_back(*std::move(exclusion));
+        }
+      }
+      return Status();
+    }));
+    if (last_number == previous_number) {
+      return {};
+    }
+    TWINFER_RETURN_IF_ERROR(target.run_write([&](Transaction& transaction) {
+      for (const wire::Exclusion& exclusion : batch) {
+        store_exclusion(transaction, exclusion);
+      }
+      wire::MoveCursor cursor;
+      cursor.set_move_id(move_id);
+      cursor.set_last_exclusion_number(last_number);
+      store_cursor(transaction, cursor);
+      return Status();
+    }));
+  }
 }
 
 Result<wire::SpoolState> begin_move(Transaction& transaction) {
@@ -199,16 +248,27 @@ Result<wire::SpoolState> begin_move(Transaction& transaction) {
   return transaction.get_state();
 }
 
-// Of the last request that the target has received from `source`.
-Result<uint64_t> read_copied_number(Transaction& transaction, const wire::SpoolState& source) {
-  const auto document = DocumentStore::load_document(transaction, kMoveDocumentKind, std::to_string(source.spool_id()));
-  wire::MoveCursor cursor;
-  if (document && cursor.ParseFromString(*document) && cursor.move_id() != source.move_id()) {
-    return Error{ErrorCode::kFailedPrecondition,
-                 "the database has requests from another copy of this spool, or from an abandoned move; use another "
-                 "database, or finish this spool's requests and reports on SQLite and then delete it"};
+Result<MoveProgress> read_progress(DocumentStore& target, const wire::SpoolState& source) {
+  TWINFER_ASSIGN_OR_RETURN(const auto documents, target.list_documents(kMoveDocumentKind));
+  MoveProgress progress;
+  for (const auto& [key, document] : documents) {
+    wire::MoveCursor cursor;
+    if (!cursor.ParseFromString(document)) {
+      continue;
+    }
+    if (cursor.move_id() == source.move_id()) {
+      progress.last_number = std::max(progress.last_number, cursor.last_number());
+      progress.last_exclusion_number = std::max(progress.last_exclusion_number, cursor.last_exclusion_number());
+    } else if (std::ranges::count(source.abandoned_move_ids(), cursor.move_id()) > 0 ||
+               key == std::to_string(source.spool_id())) {  // A cursor with this key has no request ids.
+      return Error{ErrorCode::kFailedPrecondition,
+                   "the database has requests from an abandoned move of this spool; use another database, or finish "
+                   "this spool's requests and reports on SQLite and then delete it"};
+    } else {
+      progress.foreign_request_ids.insert(cursor.request_ids().begin(), cursor.request_ids().end());
+    }
   }
-  return cursor.last_number();
+  return progress;
 }
 
 // A gateway verifies the update when it applies it. The record's first line is its magic.
@@ -309,8 +369,7 @@ Status index_undelivered_reports(SpoolDatabase& database) {
 Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   const auto read_state = [](Transaction& transaction) -> Result<wire::SpoolState> { return transaction.get_state(); };
   TWINFER_ASSIGN_OR_RETURN(wire::SpoolState state, source.get_database().run_read(read_state));
-  const auto read_cursor = [&](Transaction& transaction) { return read_copied_number(transaction, state); };
-  TWINFER_ASSIGN_OR_RETURN(const uint64_t copied_number, target.get_database().run_read(read_cursor));
+  TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TransferSummary summary;
@@ -322,11 +381,13 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
       return Status();
     }));
     if (batch.empty()) {
+      TWINFER_RETURN_IF_ERROR(copy_exclusions(source.get_database(), target.get_database(), state.move_id(),
+                                              progress.last_exclusion_number));
       return summary;
     }
-    if (last_number > copied_number) {
+    if (last_number > progress.last_number) {
       TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
-        import_batch(transaction, batch, state, copied_number, detector, summary);
+        import_batch(transaction, batch, state.move_id(), progress, detector, summary);
         return Status();
       }));
     }
@@ -357,6 +418,7 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));
   TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(**source, *target));
   TWINFER_RETURN_IF_ERROR((*source)->get_database().erase_deleted_rows());
+  save_watermark(options.data_directory, target->get_database().get_watermark());
   // The file is still locked, and its log is empty.
   std::filesystem::rename(path, path.string() + ".moved", error);
   if (error) {

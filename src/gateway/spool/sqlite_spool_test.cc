@@ -50,7 +50,8 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
     EXPECT_EQ(spool_->get_reports().list_held_reports(std::nullopt, 10)->at(0).request_id, record.id);
-    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 1);
+    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 0);
+    EXPECT_EQ(*spool_->get_reports().release_holds(record.id), 1);
     EXPECT_EQ(claim_report().value().record.id, record.id);
   }
 };

@@ -6,7 +6,7 @@
 
 namespace twinfer::gateway {
 
-// The last durable event count that this gateway has seen. A lower count in the same spool shows a restored copy.
+// The last durable event count that this gateway has seen. A lower count, or another spool, shows a restored copy.
 struct Watermark {
   uint64_t spool_id = 0;  // 0 if the gateway has seen no spool.
   uint64_t event_count = 0;
