@@ -3,11 +3,12 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import signal
 
 from conftest import wait_until
-from harness.cluster import Cluster
+from harness.cluster import Cluster, get_server_names
 from harness.dicom_files import encode_dataset
 from harness.programs import DEFAULT_BINARY, Program
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
@@ -63,6 +64,23 @@ def kill_at_each_sync(gateway, name):
     outcomes = {(result.returncode, result.stdout.partition("\n")[0]) for result in results}
     assert len(results) > len(outcomes) == 1, outcomes
     return outcomes.pop()
+
+
+def iterate_distinct_interruptions(gateway, name):
+    """Omits each step of iterate_interruptions() that leaves the same names and sizes as an earlier one."""
+    listings = set()
+    for _ in iterate_interruptions(gateway, name):
+        paths = (path for path in gateway.data_directory.glob("spool.sqlite*") if "damaged" not in path.name)
+        listing = (*sorted((path.name, path.stat().st_size) for path in paths), len(os.listdir(gateway.data_directory)))
+        if listing not in listings:
+            listings.add(listing)
+            yield
+
+
+def discard_witnesses(gateway):
+    """Leaves the stopped gateway only its own evidence of a restore."""
+    gateway.cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+    gateway.cluster.restart_nodes(get_server_names(0))
 
 
 def read_start_error(gateway):

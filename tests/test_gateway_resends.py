@@ -14,6 +14,7 @@ from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
+from spool_operations import discard_witnesses
 
 INELIGIBLE, UNREADABLE = 0xB006, 0xC000
 
@@ -167,7 +168,7 @@ def take_snapshot(gateway):
     return restore_snapshot
 
 
-@pytest.mark.parametrize("evidence", ["watermark", "downtime", "command"])
+@pytest.mark.parametrize("evidence", ["watermark", "downtime", "command", "witness"])
 def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinfer, start_gateway, evidence):
     moved, resent, released = (create_scan(PatientID=patient_id) for patient_id in ("INCORRECT", "RESENT", "RELEASED"))
     correction = change_scan(moved, PatientID="CORRECT")
@@ -183,6 +184,8 @@ def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinf
         gateway.cluster.kill_node("gateway0")
 
         restore_snapshot(includes_watermark=evidence != "watermark")
+        if evidence != "witness":
+            discard_witnesses(gateway)
         if evidence == "downtime":
             gateway.config_file.write_text("max_spool_downtime_s = 1\n" + gateway.config_file.read_text())
             time.sleep(1)

@@ -359,6 +359,31 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
     assert (fleet.root / "ward/data").exists() == (spool == "sqlite")
 
 
+def test_a_gateway_keeps_the_replacement_of_every_pair_when_its_spool_is_restored(fleet, tmp_path):
+    old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
+    data_directory, address = fleet.root / "ward/data/gateway", fleet.variables["ward"]["ADDRESS"]
+    cache_directory = tmp_path / re.search("(?m)^CacheDirectory=(.*)", UNIT)[1]
+    cache_directory.mkdir(parents=True)
+    fleet.variables["ward"]["CACHE_DIRECTORY"] = str(cache_directory)
+    fleet.sign_pairs()
+    fleet.start_nodes(*old_names, "ward")
+    fleet.run_section("Stop a node", "ward")
+    shutil.copytree(data_directory, tmp_path / "backup")
+    fleet.run_section("Start a gateway", "ward")
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    fleet.apply_cluster_file(old_names)
+    fleet.start_nodes(*new_names)
+    wait_until(lambda: len(send_http_request(address, "/v1/status").json["pairs"]) == 2)
+    fleet.stop_nodes(*old_names)
+    fleet.run_section("Stop a node", "ward")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "backup", data_directory)
+    fleet.run_section("Start a gateway", "ward")
+    assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
+    wait_until(lambda: send_http_request(address, "/v2/health/ready").status == 200, 20)
+
+
 def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_another_cluster_id(
     fleet, run_twinfer, tmp_path
 ):

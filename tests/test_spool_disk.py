@@ -16,8 +16,10 @@ from small_models import write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
+    discard_witnesses,
     inject_fault,
     is_ready,
+    iterate_distinct_interruptions,
     kill_at_each_sync,
     list_hold_causes,
     read_start_error,
@@ -212,6 +214,7 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     gateway.cluster.kill_node("gateway0")
     gateway.spool_file.write_bytes(old_contents)
     gateway.spool_file.with_name("spool.sqlite-wal").unlink()
+    discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert list_hold_causes(gateway) == ["restored_spool"]
 
@@ -255,6 +258,27 @@ def test_recovery_reports_lost_results_also_when_it_is_repeated(gateway, has_ind
     assert ("is damaged" in gateway.send_request(f"/v1/requests/{request_id}").json["error"]) == has_index
 
 
+def test_recovery_can_be_killed_at_each_sync_and_repeated_after_a_correction_and_an_erasure(gateway):
+    wrong, erased, kept = (create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"]))
+    gateway.store_scans([wrong, erased, kept])
+    kept_request = list_requests(gateway)[0]
+    stop_gateway(gateway)
+    for _ in iterate_distinct_interruptions(gateway, "recover"):
+        gateway.cluster.restart_node("gateway0")
+        gateway.store_scans([change_scan(wrong, PatientID="RIGHT")])
+        gateway.run_requests_command("erase", "--patient-id", "ERASED")
+        assert not (gateway.data_directory / "recovery").exists()
+        gateway.cluster.kill_node("gateway0")
+        assert "recovered 3 requests" in run_spool_command(gateway, "recover").stdout
+        gateway.cluster.restart_node("gateway0")
+        assert gateway.wait_for_result(kept_request["request_id"]) == kept_request
+        assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": 2}
+        assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
+        gateway.cluster.kill_node("gateway0")
+        refuse_all_reports(gateway)
+        gateway.pacs.stored_reports.clear()
+
+
 def stop_with_expiring_request(gateway):
     stop_gateway(gateway)
     gateway.config_file.write_text("backfill_timeout_s = 5\n" + gateway.config_file.read_text())
@@ -289,8 +313,11 @@ def run_unready_gateway(gateway):
             process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recent snapshot of the volume equals a restart")
-def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
+NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a witness, it equals a restart")
+
+
+@pytest.mark.parametrize("has_witness", [True, pytest.param(False, marks=NO_WITNESS)])
+def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_witness):
     scan, gateway.cluster.database_url = create_scan(PatientID="WRONG"), None
     gateway.store_scans([scan])
     gateway.cluster.kill_node("gateway0")
@@ -299,6 +326,8 @@ def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
     gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
+    if not has_witness:
+        discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert "WRONG" not in deliver_reports(gateway)
 

@@ -12,12 +12,13 @@ from harness.postgres import start_postgres
 from mock_pacs import create_scan
 from spool_operations import (
     deliver_reports,
+    discard_witnesses,
     list_hold_causes,
     read_start_error,
     run_spool_command,
     set_database_url,
 )
-from test_gateway_resends import change_scan
+from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
     gateway,
     list_requests,
@@ -88,6 +89,42 @@ def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
     assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
 
 
+def set_access_log_file(gateway, path):
+    stop_gateway(gateway)
+    gateway.config_file.write_text(f"access_log_file = '{path}'\n{gateway.config_file.read_text()}")
+    gateway.cluster.restart_node("gateway0")
+
+
+@pytest.mark.parametrize("evidence", ["command", "witness"])
+def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(gateway, tmp_path, evidence):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
+    dropped_id = list_requests(gateway)[0]["request_id"]
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.database_url = None
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
+    gateway.send_request(f"/v1/reports/{dropped_id}/drop", method="POST")
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    if evidence == "command":
+        run_spool_command(gateway, "mark-restored")
+    gateway.cluster.restart_node("gateway0")
+    wait_until(lambda: gateway.send_request("/v1/reports/release", method="POST").json["report_count"])
+    assert deliver_reports(gateway) == ["KEPT"]
+    assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
+
+
+def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(gateway):
+    set_access_log_file(gateway, gateway.data_directory / "access.log")
+    request_id = submit_scan(gateway)
+    gateway.run_requests_command("erase", "--request-id", request_id)
+    for path in (gateway.data_directory / "access.log", gateway.config_file.with_name("log")):
+        assert any("erase" in line and request_id in line for line in path.read_text().splitlines())
+
+
 def test_backup_beside_a_later_write_ahead_log_is_refused(gateway):
     def pause_with_log():
         gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
@@ -121,6 +158,7 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
             shutil.rmtree(gateway.data_directory, ignore_errors=True)
             gateway.config_file.write_text(sqlite_text)
             set_database_url(gateway, url)
+            discard_witnesses(gateway)
             gateway.cluster.restart_node("gateway0")
             assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": server_index}
             gateway.store_scans([create_scan()])

@@ -18,11 +18,13 @@ from harness.dicom_files import write_dataset
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from spool_operations import (
     deliver_reports,
+    iterate_distinct_interruptions,
     iterate_interruptions,
     kill_at_each_sync,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
+    run_spool_command,
 )
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/spool_format1"
@@ -204,6 +206,25 @@ def test_damaged_spool_of_format_1_is_left_unchanged_and_can_be_recovered(stoppe
 def test_conversion_can_be_killed_at_each_sync(stopped_gateway):
     assert kill_at_each_sync(stopped_gateway, "mark-restored") == (0, "3 reports are held")
     check_old_requests(stopped_gateway)
+
+
+def test_killed_conversion_can_be_repeated_after_a_correction_and_an_erasure(stopped_gateway):
+    gateway = stopped_gateway
+    old_ids = {old["request_id"] for old in parse_json_lines((DATA_DIRECTORY / "requests.jsonl").read_text())}
+    for _ in iterate_distinct_interruptions(gateway, "mark-restored"):
+        gateway.cluster.restart_node("gateway0")
+        gateway.store_scans([create_old_scan(3, "CORRECT")])
+        erasure = json.loads(gateway.run_requests_command("erase", "--patient-id", "UNDELIVERED", "--json").stdout)
+        gateway.cluster.kill_node("gateway0")
+        run_spool_command(gateway, "mark-restored")
+        gateway.cluster.restart_node("gateway0")
+        missing_ids = {old_id for old_id in old_ids if gateway.send_request(f"/v1/requests/{old_id}").status == 404}
+        assert missing_ids == {erasure["requests"][0]["request_id"]}
+        gateway.send_request("/v1/reports/release", method="POST")
+        assert deliver_reports(gateway) == ["CORRECT", "INCORRECT"]
+        gateway.cluster.kill_node("gateway0")
+        refuse_all_reports(gateway)
+        gateway.pacs.stored_reports.clear()
 
 
 def check_old_requests(gateway):

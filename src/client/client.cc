@@ -119,6 +119,9 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
+  if (response.has_witness() && witness_listener_) {
+    witness_listener_(channel, response.witness());
+  }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
     resolver_.handle_answer({&channel, party}, response.model_answer(), payload);
@@ -212,7 +215,7 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
 }
 
 void Client::run_periodic_checks() {
-  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
+  pool_.update_channels(requests_.size(), needs_all_pairs_ || resolver_.needs_more_pairs());
   report_pending_versions();
   resolver_.advance_queries();
   for (auto next = requests_.begin(); next != requests_.end();) {

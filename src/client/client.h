@@ -114,6 +114,13 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // `listener` runs after each request that was not sent to a named pair has succeeded. It gets no logit.
   void set_scan_listener(ScanListener listener) { scan_listener_ = std::move(listener); }
 
+  // For a gateway: see src/gateway/restore_witness.h. `listener` gets the witness of each server that connects.
+  void set_witness_listener(Callback<void(PairChannel&, const std::string&)> listener) {
+    witness_listener_ = std::move(listener);
+  }
+  // While this is true, the client connects to every pair.
+  void set_needs_all_pairs(bool needs_all_pairs) { needs_all_pairs_ = needs_all_pairs; }
+
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
   // Ends the request `id` with `cause`, unless it has ended or a responsive pair has accepted it. Returns whether it
@@ -191,6 +198,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
   ScanListener scan_listener_;
+  Callback<void(PairChannel&, const std::string&)> witness_listener_;
+  bool needs_all_pairs_ = false;
   Lifetime lifetime_;
 };
 

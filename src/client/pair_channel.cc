@@ -121,6 +121,24 @@ bool PairChannel::supports_fleet_messages(Party party) const {
   return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
 }
 
+bool PairChannel::awaits_witness() const {
+  return std::ranges::any_of(links_, [](const Link& link) {
+    return link.connection
+               ? link.connection->get_protocol_version() >= wire::kWitnessVersion && !link.has_returned_witness
+               : !link.last_error;
+  });
+}
+
+void PairChannel::send_witness(const std::string& witness) {
+  wire::ClientRequest request;
+  request.set_witness(witness);
+  for (const Party party : kParties) {
+    if (get_link(party).has_returned_witness) {
+      send_request(party, request);
+    }
+  }
+}
+
 void PairChannel::send_demands(const admission::Demands& demands) {
   const bool is_due = demand_time_ ? demands.empty() || loop_.get_time() - *demand_time_ >= admission::kReportInterval
                                    : !demands.empty();
@@ -217,6 +235,8 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     link.last_error.reset();
   } else if (response->has_servable_versions()) {
     link.servable_versions = response->servable_versions();
+  } else if (response->has_witness()) {
+    link.has_returned_witness = true;
   }
   observer_.handle_response(*this, party, *response, std::move(message.payload));
 }

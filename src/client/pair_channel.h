@@ -71,6 +71,10 @@ class PairChannel {
   // Those that both servers can serve. Empty unless the pair is ready, and the client has sent its description.
   std::vector<ModelVersionId> list_servable_versions() const;
   bool supports_fleet_messages(Party party) const;
+  // A server that has not failed may still answer a gateway's description with a witness.
+  bool awaits_witness() const;
+  // To each server that has answered with one.
+  void send_witness(const std::string& witness);
 
   // Sends the first demand and the end of all demands at once, and otherwise one update per admission::kReportInterval.
   void send_demands(const admission::Demands& demands);
@@ -100,6 +104,7 @@ class PairChannel {
     std::optional<Error> last_error;
     std::optional<wire::LoadReport> load;
     wire::ServableVersions servable_versions;
+    bool has_returned_witness = false;
     TimePoint load_time;
     TimePoint last_message_time;
   };

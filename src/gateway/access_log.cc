@@ -83,6 +83,8 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
     } else if (const Status status = append_line(path_, line, event.is_synced); !status.is_ok()) {
       spdlog::error("{}", status.get_error().message);
       write_to_process_log(line);
+    } else if (is_copied_) {
+      write_to_process_log(line);
     }
   } while (index < event.request_ids.size());
 }

@@ -32,8 +32,8 @@ std::string format_time(WallTime time);
 class AccessLog {
  public:
   // Entries go to the process's log if `path` is empty or cannot be written. The file is opened for each entry, so it
-  // can be rotated at any time.
-  explicit AccessLog(std::filesystem::path path) : path_(std::move(path)) {}
+  // can be rotated at any time. With `is_copied`, they go to both.
+  explicit AccessLog(std::filesystem::path path, bool is_copied = false) : path_(std::move(path)), is_copied_(is_copied) {}
 
   Status create_file() const;
   void record_event(const Caller& caller, const AccessEvent& event) const;
@@ -47,6 +47,7 @@ class AccessLog {
   };
 
   const std::filesystem::path path_;
+  const bool is_copied_;
   std::mutex mutex_;
   std::map<Caller, Listing> listings_;
 };

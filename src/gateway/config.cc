@@ -47,6 +47,12 @@ Result<std::vector<ClientToken>> read_tokens(const std::filesystem::path& path) 
   return tokens;
 }
 
+bool is_in_directory(const std::filesystem::path& path, const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::path relative_path = std::filesystem::relative(path, directory, error);
+  return !directory.empty() && !relative_path.empty() && *relative_path.begin() != "..";
+}
+
 void read_pinned_versions(config::TableReader table, client::ClientOptions& client) {
   for (const std::string& name : table.get_keys()) {
     if (const Status status = model::validate_model_name(name); !status.is_ok()) {
@@ -114,6 +120,8 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   }
   if (table.has_key("access_log_file")) {
     gateway.service.access_log_file = table.read_path("access_log_file");
+    gateway.service.is_access_log_in_data_directory =
+        is_in_directory(gateway.service.access_log_file, gateway.spool.data_directory);
   }
   table.read_number("canary_fraction", gateway.canary_fraction, 0, 1);
   read_pinned_versions(table.read_table("pinned_versions"), gateway.client);

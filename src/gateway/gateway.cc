@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/http/routes.h"
+#include "gateway/logged_changes.h"
 #include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
@@ -22,11 +23,13 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
   TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
+  TWINFER_RETURN_IF_ERROR(repeat_logged_changes(spool->get_database(), config.service.access_log_file));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
   }
   TWINFER_RETURN_IF_ERROR(restore_pair_update(*spool, cluster_owner));
+  PairUpdateCache::apply_cached_update(cluster_owner);
   TWINFER_ASSIGN_OR_RETURN(auto client, client::Client::create(loop, network, get_system_random(), verifier,
                                                                cluster_owner.get_cluster().pairs, config.client));
   client->follow_pair_updates(cluster_owner, config.node.identity.name);
@@ -42,6 +45,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(gateway->canary_service_.start_synchronization());
   TWINFER_RETURN_IF_ERROR(gateway->decoders_.start_processes());
   gateway->spool_usage_ = usage;
+  gateway->restore_witness_.start_exchange();
   gateway->run_periodic_checks();
   gateway->maintain_spool_periodically();
   TWINFER_RETURN_IF_ERROR(gateway->start_interfaces());
@@ -56,6 +60,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       disk_executor_(disk_executor),
       spool_(std::move(spool)),
       client_(std::move(client)),
+      restore_witness_(loop, disk_executor, *client_, spool_, config.service.access_log_file),
+      pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
       canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction),
       telemetry_(metrics),
@@ -126,6 +132,7 @@ void Gateway::start_draining(Task on_drained) {
 
 void Gateway::run_periodic_checks() {
   publish_state();
+  pair_update_cache_.store_new_update(disk_executor_, loop_);
   const Status health = spool_->get_database().get_health();
   if (!health.is_ok() && !has_spool_failed_) {
     spdlog::error("the spool fails, retrying: {}", health.get_error().message);

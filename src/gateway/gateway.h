@@ -4,7 +4,9 @@
 #include "gateway/canary_service.h"
 #include "gateway/deployment_checks.h"
 #include "gateway/dicom/dicom_service.h"
+#include "gateway/pair_update_cache.h"
 #include "gateway/record_storage.h"
+#include "gateway/restore_witness.h"
 
 namespace twinfer::gateway {
 
@@ -43,6 +45,8 @@ class Gateway {
   Executor& disk_executor_;
   const std::shared_ptr<Spool> spool_;
   const std::unique_ptr<client::Client> client_;
+  RestoreWitness restore_witness_;
+  PairUpdateCache pair_update_cache_;
   RecordStorage record_storage_;
   CanaryService canary_service_;
   Telemetry telemetry_;

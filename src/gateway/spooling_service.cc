@@ -35,7 +35,7 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
       spool_(std::move(spool)),
       telemetry_(telemetry),
       decoder_quota_(options.decoder_process_count),
-      access_log_(options.access_log_file),
+      access_log_(options.access_log_file, options.is_access_log_in_data_directory),
       dispatcher_(loop, disk_executor, get_system_random(), client, spool_,
                   [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {
   poll_receipt_clock();

@@ -19,6 +19,7 @@ struct ServiceOptions {
   imaging::SiteFilter site_filter;
   std::vector<std::string> filtered_model_names;
   std::filesystem::path access_log_file;
+  bool is_access_log_in_data_directory = false;  // A restore then replaces it.
 };
 
 // Created and destroyed on the event loop's thread. The references outlive it.

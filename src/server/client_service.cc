@@ -15,6 +15,8 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
+constexpr size_t kMaxWitnessBytes = 256;
+constexpr size_t kMaxWitnessCountPerHospital = 256;
 constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
@@ -227,6 +229,9 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
   if (request.has_description()) {
     return handle_description(client, request.description());
   }
+  if (request.has_witness()) {
+    return store_witness(client, request.witness());
+  }
   if (request.has_usage_counter()) {
     return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
   }
@@ -254,12 +259,43 @@ Status ClientService::handle_description(Client& client, const wire::ClientDescr
   const bool is_first = !std::exchange(client.description, description);
   if (is_first) {
     send_servable_versions(client);
+    send_witness(client);
   }
   // A later description with an error answers an update, which is not repeated.
   if (is_first || description.pair_update_error().empty()) {
     send_pair_update(client);
   }
   return {};
+}
+
+Status ClientService::store_witness(const Client& client, const std::string& witness) {
+  if (witness.size() > kMaxWitnessBytes) {
+    return make_error(ErrorCode::kProtocolViolation, "the witness has {} bytes, above the limit of {}", witness.size(),
+                      kMaxWitnessBytes);
+  }
+  const auto& peer = client.connection->get_peer();
+  auto& witnesses = hospitals_.at(peer.organisation).witnesses;
+  std::erase_if(witnesses, [&](const auto& entry) { return entry.first == peer.name; });
+  if (witnesses.size() == kMaxWitnessCountPerHospital) {
+    witnesses.erase(witnesses.begin());
+  }
+  witnesses.emplace_back(peer.name, witness);
+  return {};
+}
+
+void ClientService::send_witness(const Client& client) const {
+  if (client.description->gateway_name().empty() || client.connection->get_protocol_version() < wire::kWitnessVersion) {
+    return;
+  }
+  const auto& peer = client.connection->get_peer();
+  wire::ClientResponse response;
+  response.set_witness("");
+  for (const auto& [name, witness] : hospitals_.at(peer.organisation).witnesses) {
+    if (name == peer.name) {
+      response.set_witness(witness);
+    }
+  }
+  client.connection->send_message(response);
 }
 
 void ClientService::handle_cluster_change() {

@@ -177,6 +177,9 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
     lock.unlock();
     auto report = database_.run_write([&](Transaction& transaction) -> Result<std::optional<LeasedReport>> {
       std::optional<LeasedReport> leased;
+      if (is_paused_) {
+        return leased;
+      }
       for (size_t count = 0; !leased && count < kMaxDamagedCount && transaction.get_state().undelivered_count() > 0;
            ++count) {
         const std::optional<SqlRow> row = find_due_report(transaction, filter);
@@ -343,6 +346,12 @@ void ReportQueue::repair_schedules(Transaction& transaction) {
        kMaxRefusalCount});
 }
 
+void ReportQueue::set_paused(bool is_paused) {
+  if (is_paused_.exchange(is_paused) && !is_paused) {
+    notify_waiters();
+  }
+}
+
 void ReportQueue::notify_waiters() {
   const std::lock_guard lock(mutex_);
   ++change_count_;
@@ -386,10 +395,12 @@ void ReportQueue::hold_report(Transaction& transaction, const std::string& id, H
   hold_reports(transaction, "request_id = ?1 AND coalesce(hold_cause, 0) < " + std::to_string(int(cause)), id, cause);
 }
 
-void ReportQueue::hold_all_reports(Transaction& transaction) {
+void ReportQueue::hold_all_reports(Transaction& transaction, uint64_t last_number) {
   constexpr HoldCause kCause = HoldCause::kRestoredSpool;
-  if (const size_t count =
-          hold_reports(transaction, "coalesce(hold_cause, CAST(0 AS BIGINT)) < ?1", uint64_t(kCause), kCause)) {
+  const std::string condition = fmt::format(
+      "coalesce(hold_cause, 0) < {} AND NOT EXISTS (SELECT 1 FROM requests WHERE id = request_id AND number > ?1)",
+      int(kCause));
+  if (const size_t count = hold_reports(transaction, condition, last_number, kCause)) {
     spdlog::warn("holding {} reports, which a later correction may have withdrawn; see /v1/reports/held", count);
   }
 }

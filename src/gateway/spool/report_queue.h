@@ -3,6 +3,7 @@
 // A report that may name the wrong patient is held: it leaves only after a person or an equal resend has released it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <stop_token>
 
@@ -102,6 +103,8 @@ class ReportQueue {
   // Holds every undelivered report in that study, with kPossibleCorrection.
   Status hold_study(std::string_view study_instance_uid);
 
+  // While the queue is paused, this process claims no report. Does not block.
+  void set_paused(bool is_paused);
   // Wakes the waiting calls of claim_report(). Does not block.
   void notify_waiters();
 
@@ -116,8 +119,8 @@ class ReportQueue {
   static void repair_schedules(Transaction& transaction);
   // Also ends the report's lease. A cause replaces only a lower one.
   static void hold_report(Transaction& transaction, const std::string& id, HoldCause cause);
-  // With kRestoredSpool.
-  static void hold_all_reports(Transaction& transaction);
+  // With kRestoredSpool, for the requests up to the event `last_number`.
+  static void hold_all_reports(Transaction& transaction, uint64_t last_number);
   // Returns whether the report was held.
   static bool release_hold(Transaction& transaction, const std::string& id);
   // Returns whether there was one. Also updates the request's record, so an earlier copy of that is stale.
@@ -128,6 +131,7 @@ class ReportQueue {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   uint64_t change_count_ = 0;
+  std::atomic<bool> is_paused_ = false;
 };
 
 }  // namespace twinfer::gateway

@@ -125,6 +125,7 @@ Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& cre
   for (size_t attempt_count = 1;; ++attempt_count) {
     Status status = commit_transaction([&] { prepare_tables(max_downtime, creation_permission); });
     if (status.is_ok() || is_disk_error(status) || attempt_count >= transaction_.connection_->get_server_count()) {
+      initial_state_ = get_committed_state();
       return status;
     }
   }
@@ -199,6 +200,13 @@ Status SpoolDatabase::declare_restored(std::string_view evidence) {
       transaction_.state_.add_abandoned_move_ids(transaction_.state_.move_id());
     }
     transaction_.state_.clear_move_id();
+    return Status();
+  });
+}
+
+Status SpoolDatabase::declare_restored_before_opening(std::string_view evidence) {
+  return run_write([&](Transaction&) {
+    mark_restored(evidence, initial_state_.event_count());
     return Status();
   });
 }
@@ -321,6 +329,11 @@ Watermark SpoolDatabase::get_watermark() const {
   return watermark_;
 }
 
+wire::SpoolState SpoolDatabase::get_committed_state() const {
+  const std::lock_guard lock(mutex_);
+  return committed_state_;
+}
+
 SpoolPosition SpoolDatabase::get_position() const {
   const std::lock_guard lock(mutex_);
   return {watermark_.event_count, committed_clock_us_};
@@ -400,6 +413,9 @@ Status SpoolDatabase::commit_transaction(const std::function<void()>& body) {
   if (status.is_ok()) {
     watermark_ = {transaction_.state_.spool_id(), transaction_.state_.event_count()};
     committed_clock_us_ = transaction_.get_clock_us();
+    if (transaction_.has_writes_) {
+      committed_state_ = transaction_.state_;
+    }
   } else {
     transaction_.versions_.clear();
     transaction_.renewal_deadline_us_ = 0;
@@ -491,22 +507,24 @@ void SpoolDatabase::rebuild_state() {
   transaction_.has_writes_ = true;
 }
 
-void SpoolDatabase::mark_restored(std::string_view evidence) {
+void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_number) {
   spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
-  transaction_.state_.set_restored_event_count(transaction_.state_.event_count());
+  transaction_.state_.set_restored_event_count(
+      std::min(std::max(last_number, transaction_.state_.restored_event_count()), transaction_.state_.event_count()));
   transaction_.state_.set_clock_us(get_retention_start_us(transaction_) +
                                    1);  // Orders the restore among the deliveries.
   transaction_.state_.set_restore_clock_us(transaction_.get_clock_us());
-  hold_all_reports();
+  hold_all_reports(last_number);
   transaction_.renewal_deadline_us_ = 0;
   transaction_.versions_.clear();
   transaction_.has_writes_ = true;
 }
 
-void SpoolDatabase::hold_all_reports() {
-  ReportQueue::hold_all_reports(transaction_);
+void SpoolDatabase::hold_all_reports(uint64_t last_number) {
+  ReportQueue::hold_all_reports(transaction_, last_number);
   transaction_.state_.set_holds_format1_reports(true);
-  transaction_.state_.set_uncertain_event_count(transaction_.state_.event_count());
+  transaction_.state_.set_uncertain_event_count(
+      std::min(std::max(last_number, transaction_.state_.uncertain_event_count()), transaction_.state_.event_count()));
 }
 
 void SpoolDatabase::store_state() {

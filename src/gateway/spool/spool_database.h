@@ -108,6 +108,8 @@ class SpoolDatabase {
   Status initialize_tables(Duration max_downtime, const Status& creation_permission);
   // Treats the spool as a restored copy, which abandons its move. `evidence` completes "since" in the log.
   Status declare_restored(std::string_view evidence);
+  // Treats the spool as having been a restored copy when it was opened. Later requests are not affected.
+  Status declare_restored_before_opening(std::string_view evidence);
 
   // Return the Status or Result of `operation(Transaction&)`, which may run on another caller's thread. Its own error
   // does not undo its writes.
@@ -133,6 +135,10 @@ class SpoolDatabase {
   void check_recovery();
   void update_watermark_file();
   Watermark get_watermark() const;
+  // The states that initialize_tables() and the last write have committed. Neither call blocks.
+  const wire::SpoolState& get_initial_state() const { return initial_state_; }
+  wire::SpoolState get_committed_state() const;
+  const SpoolKey& get_key() const { return transaction_.key_; }
   SpoolPosition get_position() const;
 
  private:
@@ -171,8 +177,9 @@ class SpoolDatabase {
   // Returns false if the spool's row is missing or has another format or key, which is in `state_status_`.
   bool load_state();
   void rebuild_state();
-  void mark_restored(std::string_view evidence);
-  void hold_all_reports();
+  // Both affect the requests up to the event `last_number`.
+  void mark_restored(std::string_view evidence, uint64_t last_number = INT64_MAX);
+  void hold_all_reports(uint64_t last_number = INT64_MAX);
   void store_state();
 
   mutable std::mutex mutex_;
@@ -185,6 +192,8 @@ class SpoolDatabase {
   std::chrono::steady_clock::time_point disk_error_time_;
   std::optional<TimePoint> call_start_time_;  // Of monitor_call().
   uint64_t committed_clock_us_ = 0;
+  wire::SpoolState committed_state_;
+  wire::SpoolState initial_state_;
 
   std::mutex transaction_mutex_;
   Transaction transaction_;

@@ -121,6 +121,9 @@ Result<std::unique_ptr<storage::SqlConnection>> open_spool_connection(const Spoo
   }
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   TWINFER_ASSIGN_OR_RETURN(storage::SqliteDatabase database, open_database(path));
+  // An interrupted recovery leaves a copy of the rows, which no erasure would reach. A running one locks the file.
+  std::error_code error;
+  std::filesystem::remove_all(options.data_directory / kRecoveryDirectoryName, error);
   const storage::UnixClock system_clock = [] { return get_wall_time().time_since_epoch(); };
   return storage::create_sqlite_connection(std::move(database), path,
                                            options.sqlite_clock ? options.sqlite_clock : system_clock);

@@ -293,7 +293,7 @@ Status salvage_file(const fs::path& path, const fs::path& key_file, bool may_cre
 }
 
 Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs::path& path) {
-  const fs::path work_directory = options.data_directory / "recovery";
+  const fs::path work_directory = options.data_directory / kRecoveryDirectoryName;
   const fs::path key_file = get_key_path(options);
   TWINFER_RETURN_IF_ERROR(storage::apply_write_ahead_log(path, kSpoolPageBytes));
   std::error_code error;

@@ -1,0 +1,86 @@
+#include "gateway/logged_changes.h"
+
+#include <spdlog/spdlog.h>
+
+#include <fstream>
+
+#include "gateway/http/response.h"
+#include "gateway/spool/request_search.h"
+
+namespace twinfer::gateway {
+namespace {
+
+enum LoggedAction : uint8_t { kDrop, kCancel, kErase };
+constexpr std::array<std::string_view, 3> kLoggedActionNames = {"drop_report", "cancel", "erase"};
+
+// By LoggedAction: the client's name, by request id. Omits a change that has failed and was not repeated.
+std::array<std::map<RequestId, std::string>, 3> read_logged_changes(const std::filesystem::path& path) {
+  std::array<std::map<RequestId, std::string>, 3> changes;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    const auto is_mentioned = [&](std::string_view name) { return line.find(name) != std::string::npos; };
+    Json entry = std::ranges::any_of(kLoggedActionNames, is_mentioned)
+                     ? Json::parse(line, nullptr, /*allow_exceptions=*/false)
+                     : Json();
+    if (!entry.is_object() || !entry["action"].is_string() || !entry["client"].is_string()) {
+      continue;
+    }
+    const auto* action = std::ranges::find(kLoggedActionNames, entry["action"].get<std::string>());
+    for (const Json& text : entry["request_ids"]) {
+      const Result<RequestId> id = RequestId::parse_hex(text.is_string() ? text.get<std::string>() : "");
+      if (action == kLoggedActionNames.end() || !id.is_ok()) {
+        continue;
+      }
+      auto& clients = changes[size_t(action - kLoggedActionNames.begin())];
+      if (entry["outcome"] == "ok") {
+        clients[*id] = entry["client"].get<std::string>();
+      } else if (entry["outcome"] == "incomplete") {
+        clients.erase(*id);
+      }
+    }
+  }
+  return changes;
+}
+
+}  // namespace
+
+Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::path& access_log_file) {
+  if (std::error_code error; !std::filesystem::is_regular_file(access_log_file, error)) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const bool has_restored_requests, database.run_read([](Transaction& transaction) -> Result<bool> {
+    return !transaction
+                .query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1", {transaction.get_state().uncertain_event_count()})
+                .empty();
+  }));
+  if (!has_restored_requests) {
+    return {};
+  }
+  const auto changes = read_logged_changes(access_log_file);
+  SearchResult erased;
+  for (const LoggedAction action : {kDrop, kCancel, kErase}) {
+    for (const auto& [id, client_name] : changes[action]) {
+      TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
+      if (matches.requests.empty() || (action != kErase && !matches.requests[0].report && !matches.requests[0].is_pending())) {
+        continue;
+      }
+      spdlog::warn("repeating the access log's entry '{}' for request {} in the restored spool", kLoggedActionNames[action], id.to_hex());
+      if (action == kErase) {
+        erased.requests.push_back(matches.requests[0]);
+      } else if (action == kCancel) {
+        TWINFER_RETURN_IF_ERROR(cancel_requests(database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", client_name)));
+      } else if (matches.requests[0].report) {
+        const Status status = ReportQueue(database).drop_report(id);
+        if (!status.is_ok() && status.get_error().code != ErrorCode::kNotFound) {
+          return status;
+        }
+      }
+    }
+  }
+  if (!erased.requests.empty()) {
+    TWINFER_RETURN_IF_ERROR(erase_requests(database, erased));
+  }
+  return {};
+}
+
+}  // namespace twinfer::gateway

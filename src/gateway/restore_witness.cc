@@ -1,0 +1,115 @@
+#include "gateway/restore_witness.h"
+
+#include "gateway/logged_changes.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr std::string_view kWitnessTable = "witness";
+constexpr Duration kWitnessInterval = std::chrono::seconds(1);
+constexpr Duration kCollectionCheckInterval = std::chrono::milliseconds(20);
+
+std::string get_witness_row_key(const SpoolDatabase& database) {
+  return std::to_string(database.get_initial_state().spool_id());
+}
+
+}  // namespace
+
+std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness) {
+  return database.get_key().seal_value(kWitnessTable, get_witness_row_key(database), witness.SerializeAsString());
+}
+
+wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id) {
+  const wire::SpoolState state = database.get_committed_state();
+  wire::SpoolWitness witness;
+  witness.set_commit_count(state.commit_count());
+  witness.set_database_time_us(state.database_time_us());
+  witness.set_restore_clock_us(state.restore_clock_us());
+  witness.set_process_id(process_id);
+  return witness;
+}
+
+std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id) {
+  const SpoolDatabase& database = spool.get_database();
+  const auto serialized = database.get_key().open_value(kWitnessTable, get_witness_row_key(database), sealed);
+  wire::SpoolWitness witness;
+  if (!serialized || !witness.ParseFromString(*serialized)) {
+    return std::nullopt;
+  }
+  const wire::SpoolState& initial = database.get_initial_state();
+  // Gateways of one database may share a certificate.
+  const bool follows_opening = witness.process_id() == process_id ||
+                               (spool.is_shared() && witness.database_time_us() >= initial.database_time_us());
+  const bool is_lost = witness.commit_count() >= initial.commit_count() && !follows_opening &&
+                       witness.restore_clock_us() >= database.get_committed_state().restore_clock_us();
+  return is_lost ? std::optional(witness) : std::nullopt;
+}
+
+void RestoreWitness::start_exchange() {
+  client_.set_witness_listener(lifetime_.bind_callback(
+      [this](client::PairChannel& channel, const std::string& sealed) { handle_witness(channel, sealed); }));
+  // Also without a report, which the servers must not learn. The previous process may have used any pair.
+  client_.set_needs_all_pairs(true);
+  collection_deadline_ = loop_.get_time() + kCollectionTimeout;
+  update_pause();
+  check_collection();
+  send_witnesses_periodically();
+}
+
+void RestoreWitness::handle_witness(client::PairChannel& channel, const std::string& sealed) {
+  if (!has_found_restore_ && (lost_witness_ = open_lost_witness(*spool_, sealed, process_id_))) {
+    has_found_restore_ = true;
+    update_pause();
+    declare_restore();
+  }
+  send_witness(channel);
+}
+
+// The servers keep the evidence until the spool has it.
+void RestoreWitness::send_witness(client::PairChannel& channel) const {
+  const SpoolDatabase& database = spool_->get_database();
+  channel.send_witness(seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_))));
+}
+
+void RestoreWitness::send_witnesses_periodically() {
+  for (client::PairChannel* channel : client_.get_pair_pool().get_channels()) {
+    send_witness(*channel);
+  }
+  loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
+}
+
+void RestoreWitness::check_collection() {
+  const client::PairPool& pool = client_.get_pair_pool();
+  const std::vector<client::PairChannel*> channels = pool.get_channels();
+  const bool is_complete = channels.size() == pool.get_fleet_size() && !pool.list_reachable_servers().empty() &&
+                           std::ranges::none_of(channels, &client::PairChannel::awaits_witness);
+  if (!is_complete && loop_.get_time() < collection_deadline_) {
+    loop_.post_after(kCollectionCheckInterval, lifetime_.bind_callback([this] { check_collection(); }));
+    return;
+  }
+  collection_deadline_.reset();
+  client_.set_needs_all_pairs(false);
+  update_pause();
+}
+
+void RestoreWitness::declare_restore() {
+  run_in_background(
+      disk_executor_, 0, loop_,
+      [spool = spool_, access_log_file = access_log_file_]() -> Status {
+        SpoolDatabase& database = spool->get_database();
+        TWINFER_RETURN_IF_ERROR(database.declare_restored_before_opening("a server has witnessed a commit that it lacks"));
+        return repeat_logged_changes(database, access_log_file);
+      },
+      lifetime_.bind_callback([this](const Status& status) {
+        if (status.is_ok()) {
+          lost_witness_.reset();
+          update_pause();
+        } else {
+          loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { declare_restore(); }));
+        }
+      }));
+}
+
+void RestoreWitness::update_pause() { spool_->get_reports().set_paused(collection_deadline_ || lost_witness_); }
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,50 @@
+// Recognises a restored snapshot that includes the data directory, which nothing on the gateway's machine can.
+//
+// Each connected server keeps the gateway's last witness, which names a durable commit, and returns it to the next
+// connection. A witness of a commit that the spool lacked when it was opened shows a restore. A witness is encrypted,
+// has a fixed size, and is sent at a connection's start and on a timer, so that it tells a server nothing.
+#pragma once
+
+#include "client/client.h"
+#include "gateway/spool/spool.h"
+
+namespace twinfer::gateway {
+
+std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness);
+wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id);
+// Absent unless `sealed` is this spool's witness of a lost commit, and no restore has been recorded after that commit.
+std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id);
+
+// Used on the event loop's thread. The references outlive it.
+class RestoreWitness {
+ public:
+  // The longest time for which reports wait for the servers' witnesses at a start.
+  static constexpr Duration kCollectionTimeout = std::chrono::seconds(5);
+
+  RestoreWitness(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool, std::filesystem::path access_log_file)
+      : loop_(loop), disk_executor_(disk_executor), client_(client), spool_(std::move(spool)), access_log_file_(std::move(access_log_file)) {}
+
+  // Precedes the first claim of a report, and the client's first connection.
+  void start_exchange();
+
+ private:
+  void handle_witness(client::PairChannel& channel, const std::string& sealed);
+  void send_witness(client::PairChannel& channel) const;
+  void send_witnesses_periodically();
+  void check_collection();
+  void declare_restore();
+  void update_pause();
+
+  EventLoop& loop_;
+  Executor& disk_executor_;
+  client::Client& client_;
+  const std::shared_ptr<Spool> spool_;
+  const std::filesystem::path access_log_file_;
+  const uint64_t process_id_ = get_system_random().generate_uint64();
+  std::optional<TimePoint> collection_deadline_;
+  std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
+  bool has_found_restore_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::gateway

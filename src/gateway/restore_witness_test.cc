@@ -1,0 +1,67 @@
+#include "gateway/restore_witness.h"
+
+#include "base/file.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+class RestoreWitnessTest : public testing::SpoolFixture {
+ protected:
+  std::string seal_present_witness(uint64_t process_id = 1) {
+    return seal_witness(spool_->get_database(), create_witness(spool_->get_database(), process_id));
+  }
+  bool shows_restore(const std::string& sealed) { return open_lost_witness(*spool_, sealed, 2).has_value(); }
+
+  // Returns the witness of a commit that the spool then lacks.
+  std::string restore_snapshot() {
+    spool_.reset();
+    const std::string spool_file = *read_file(directory_ / kSpoolFileName, SIZE_MAX);
+    const Watermark watermark = load_watermark(directory_);
+    reopen_spool();
+    std::string witness = seal_present_witness();
+    spool_.reset();
+    TWINFER_CHECK(write_file_durably(directory_ / kSpoolFileName, spool_file).is_ok());
+    save_watermark(directory_, watermark);
+    reopen_spool();
+    return witness;
+  }
+};
+
+TEST_F(RestoreWitnessTest, WitnessesHaveOneSizeAndNeverRepeat) {
+  const std::string first = seal_present_witness(0);
+  EXPECT_NE(seal_present_witness(0), first);
+  add_request();
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test declares it").is_ok());
+  EXPECT_EQ(seal_present_witness(UINT64_MAX).size(), first.size());
+}
+
+TEST_F(RestoreWitnessTest, RestartAndReconnectionShowNoRestore) {
+  add_request();
+  EXPECT_FALSE(claim_report());  // A transaction without a write.
+  const std::string witness = seal_present_witness();
+  reopen_spool();
+  EXPECT_FALSE(shows_restore(witness));
+  add_request();
+  EXPECT_FALSE(shows_restore(seal_present_witness(2)));
+  EXPECT_FALSE(shows_restore(""));
+}
+
+TEST_F(RestoreWitnessTest, LostCommitHoldsOnlyTheReportsFromBeforeTheOpeningAndOnlyOnce) {
+  add_request({.delivery_context = "old"});
+  std::string witness = restore_snapshot();
+  add_request({.delivery_context = "new"});
+  ASSERT_TRUE(shows_restore(witness));
+  witness.back() ^= 1;
+  EXPECT_FALSE(shows_restore(witness));
+  witness.back() ^= 1;
+  ASSERT_TRUE(spool_->get_database().declare_restored_before_opening("of a witness").is_ok());
+  EXPECT_FALSE(shows_restore(witness));
+  spool_->get_reports().set_paused(true);
+  EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
+  spool_->get_reports().set_paused(false);
+  EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("new"));
+}
+
+}  // namespace
+}  // namespace twinfer::gateway
