@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Test.** `test_move_keeps_the_mark_of_a_restore`. It replaces a script that expected a 404.
+**Test.** `test_move_keeps_the_mark_of_a_restore`. It replaces a script that expected a 404. It checks the error, the hold, and that
+the PACS, which has the scores, is offered nothing more.

@@ -1,18 +1,36 @@
-# A recent snapshot passes for a restart, and a long outage for a snapshot
+# A recent snapshot passed for a restart, and a long outage passes for a snapshot
 
 **Found by.** A reader of the code and the journal (a model).
 
-**Symptom.** Without `spool mark-restored`, a restored snapshot of the whole volume that is younger than `max_spool_downtime_s`
-sends withdrawn reports. After a longer outage, every undelivered report waits for a person. Both are open.
+**Symptom.** Without `spool mark-restored`, a restored snapshot of the whole volume that was younger than `max_spool_downtime_s`
+sent withdrawn reports. After a longer outage, every undelivered report waits for a person.
 
 **Cause.** A snapshot that is restored after a time has the same bytes, inodes and clock as a crash followed by an outage of
-that length. So no rule over the gateway's own state can treat them differently: closing one bug widens the other.
+that length. So no rule over the gateway's own state can treat them differently.
 
-**Attempts.** Holding the reports at every start closes the first, and makes each crash or reboot need a person, who would then
-release them unread. A small `max_spool_downtime_s` already gives that. A witness on the servers must advance with each
-correction before it is confirmed, which tells the operators its time and makes acceptance depend on a pair. One that advances
-on a timer tells them nothing, but misses the corrections of a period without a pair, so it could only narrow both bugs. It
-needs a protocol change and a review against `docs/security.md`, and is not built. With PostgreSQL, each gateway's watermark
-already is such a witness.
+**Fix.** The servers keep an encrypted [witness](../docs/security.md#the-restore-witness) of the gateway's last commit. A running
+gateway commits every second, so the witness need not follow the corrections: any later commit shows that the spool is old. At a
+start, reports wait until every pair has answered or failed, for at most 5 s. A later answer still holds what has not left.
 
-**Tests.** The two expected failures in `tests/test_spool_disk.py`.
+| Option | Why not |
+|---|---|
+| Hold at every start | Each crash or reboot would need a person, who would release the reports unread |
+| A witness before each confirmation | It tells the operators when corrections happen, and makes acceptance depend on a pair |
+| The event count as the witness | It misses a correction in the last second before the gateway stops |
+| The time at which a server last saw the gateway | It needs a tolerance, and takes a stalled disk for a restore |
+| Wait for a witness without a limit | A restart during the servers' outage would stop all reports, and that outage leaves no witness anyway |
+| Ask only the pairs that the gateway happens to use | The previous process used another random subset |
+
+**Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
+if those servers have restarted since. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
+that ran without servers after the snapshot, and took a correction, leaves exactly the same evidence. Releasing would trade a delay
+for a wrong patient's report.
+
+**Cost.** Client protocol 9. One message of 64 bytes per second and server. Each start connects to every pair, and delays reports by
+a handshake, or by 5 s if a server hangs or none answers. SQLite gateways that share a certificate and were cloned hold reports at a
+restart.
+
+**Tests.** `test_recent_snapshot_of_the_volume_sends_no_withdrawn_report`, the case `witness` of
+`test_restored_spool_holds_a_report_that_a_correction_had_withdrawn`, and `RestoreWitnessTest`. The tests of the other evidence
+now restart the servers, so that the witness cannot pass them. The open cases are the two expected failures in
+`tests/test_spool_disk.py`.

@@ -28,16 +28,8 @@ SCRIPTS = {
     "upgrade_refuses_cancel_of_one_study": DETERMINISTIC,
     "upgrade_turns_scores_into_failure": DETERMINISTIC,
     # The spool
-    "move_ignores_correction_to_former_study_url": DETERMINISTIC,
-    "move_ignores_rejection_note": DETERMINISTIC,
-    "move_refuses_cloned_gateway": DETERMINISTIC,
-    "refused_start_deletes_write_ahead_log": DETERMINISTIC,
     "resend_after_restore_delivers_withdrawn_report": TIMING_DEPENDENT,
-    "restore_discards_pair_update": DETERMINISTIC,
-    "restore_replaces_access_log": DETERMINISTIC,
     "restore_steps_undo_erasure": DETERMINISTIC,
-    "second_replica_counts_as_standby": TIMING_DEPENDENT,
-    "watermark_misses_rejection_note": TIMING_DEPENDENT,
     # Models
     "new_leader_addresses_undo_rollback": TIMING_DEPENDENT,
     "restore_readmits_dropped_pair": TIMING_DEPENDENT,
