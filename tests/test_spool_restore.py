@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
@@ -15,6 +16,7 @@ from spool_operations import (
     discard_witnesses,
     list_hold_causes,
     read_start_error,
+    restart_with_library,
     run_spool_command,
     set_database_url,
 )
@@ -123,6 +125,24 @@ def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(ga
     gateway.run_requests_command("erase", "--request-id", request_id)
     for path in (gateway.data_directory / "access.log", gateway.config_file.with_name("log")):
         assert any("erase" in line and request_id in line for line in path.read_text().splitlines())
+
+
+def test_stalled_access_log_delays_no_scan_for_long_and_loses_no_entry(gateway, tmp_path):
+    (log_directory := tmp_path / "logs/data").mkdir(parents=True)
+    set_access_log_file(gateway, log_directory / "access.log")
+    restart_with_library(gateway, "disk_fault_shim")
+    erased_id = submit_scan(gateway)
+    with ThreadPoolExecutor() as pool:
+        (fault_file := tmp_path / "logs/disk_fault").write_text("stalled")
+        try:
+            pool.submit(gateway.run_requests_command, "erase", "--request-id", erased_id).result(20)
+            request_id = pool.submit(submit_scan, gateway).result(20)
+        finally:
+            fault_file.unlink()
+    lines = gateway.config_file.with_name("log").read_text().splitlines()
+    assert any("erase" in line and erased_id in line for line in lines)
+    assert any("submit" in line and request_id in line for line in lines)
+    wait_until(lambda: submit_scan(gateway) in (log_directory / "access.log").read_text())
 
 
 def test_backup_beside_a_later_write_ahead_log_is_refused(gateway):

@@ -17,6 +17,7 @@ namespace {
 constexpr size_t kMaxIdCountPerLine = 1000;
 // A later poll counts as a new read of every result.
 constexpr Duration kMaxPollInterval = std::chrono::minutes(1);
+constexpr Duration kLineWriteTimeout = std::chrono::seconds(2);
 
 Status append_text(const std::filesystem::path& path, std::string_view text, bool is_synced) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
@@ -43,8 +44,6 @@ bool ends_within_line(const std::filesystem::path& path) {
 }
 
 Status append_line(const std::filesystem::path& path, const std::string& line, bool is_synced) {
-  static std::mutex mutex;  // The size of a file grows in steps during one write.
-  const std::lock_guard lock(mutex);
   return append_text(path, (ends_within_line(path) ? "\n" : "") + line + '\n', is_synced);
 }
 
@@ -65,6 +64,25 @@ std::string format_time(WallTime time) {
 
 Status AccessLog::create_file() const { return path_.empty() ? Status() : append_text(path_, "", /*is_synced=*/false); }
 
+Status AccessLog::write_line(const std::string& line, bool is_synced) const {
+  std::unique_lock lock(mutex_);
+  if (!stalled_write_.valid() || stalled_write_.wait_for(Duration()) == std::future_status::ready) {
+    lock.unlock();
+    std::promise<Status> promise;
+    const std::shared_future<Status> write = promise.get_future();
+    writer_.submit(0, [path = path_, line, is_synced, promise = std::move(promise)]() mutable {
+      promise.set_value(append_line(path, line, is_synced));
+    });
+    if (write.wait_for(kLineWriteTimeout) == std::future_status::ready) {
+      return write.get();
+    }
+    lock.lock();
+    stalled_write_ = write;
+  }
+  return make_error(ErrorCode::kUnavailable, "a write to access_log_file {} has not ended within {:g} s", path_.string(),
+                    to_seconds(kLineWriteTimeout));
+}
+
 void AccessLog::record_event(const Caller& caller, const AccessEvent& event) const {
   Json entry = {{"time", format_time(get_wall_time())}, {"client", caller.name},  {"address", caller.address},
                 {"protocol", caller.protocol},          {"action", event.action}, {"outcome", event.outcome}};
@@ -80,7 +98,7 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
     const std::string line = format_json(entry);
     if (path_.empty()) {
       write_to_process_log(line);
-    } else if (const Status status = append_line(path_, line, event.is_synced); !status.is_ok()) {
+    } else if (const Status status = write_line(line, event.is_synced); !status.is_ok()) {
       spdlog::error("{}", status.get_error().message);
       write_to_process_log(line);
     } else if (is_copied_) {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <map>
 #include <mutex>
 
+#include "base/worker_pool.h"
 #include "gateway/request.h"
 
 namespace twinfer::gateway {
@@ -31,7 +33,7 @@ std::string format_time(WallTime time);
 // Thread-safe.
 class AccessLog {
  public:
-  // Entries go to the process's log if `path` is empty or cannot be written. The file is opened for each entry, so it
+  // Entries go to the process's log if `path` is empty, cannot be written or stalls. The file is opened for each entry, so it
   // can be rotated at any time. With `is_copied`, they go to both.
   explicit AccessLog(std::filesystem::path path, bool is_copied = false) : path_(std::move(path)), is_copied_(is_copied) {}
 
@@ -46,10 +48,15 @@ class AccessLog {
     std::vector<RequestId> request_ids;
   };
 
+  // Fails after a timeout, and then at once until that write has ended.
+  Status write_line(const std::string& line, bool is_synced) const;
+
   const std::filesystem::path path_;
   const bool is_copied_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<Caller, Listing> listings_;
+  mutable std::shared_future<Status> stalled_write_;
+  mutable WorkerPool writer_{1};
 };
 
 }  // namespace twinfer::gateway

@@ -47,6 +47,36 @@ class OverlayStorageTest : public testing::SpoolFixture {
   }
 };
 
+TEST_F(OverlayStorageTest, BacklogWhoseHeatMapsExceedItsInputsStaysWithinItsPartOfTheLimit) {
+  options_.limit_bytes = 256 << 10;
+  reopen_spool();
+  model::Manifest manifest = models_[0].version->manifest;
+  for (size_t index = 0; index < 12; ++index) {
+    manifest.program.outputs.push_back({.tensor = 0});
+    manifest.outputs.push_back({.map_labels = {fmt::format("map{}", index)}});
+  }
+  const auto version = *model::create_version(manifest, {});
+  const auto submit_backfill = [&](size_t sender_index) {
+    NewRequest request = create_request({.priority = Priority::kBackfill, .sender = std::to_string(sender_index)});
+    request.record.version = version;
+    return spool_->add_request(request).is_ok();
+  };
+  for (size_t index = 0; submit_backfill(index); ++index) {
+    if (index == 20) {
+      reopen_spool();
+    }
+  }
+  for (std::vector<LeasedRequest> requests; !(requests = claim_requests()).empty();) {
+    for (const LeasedRequest& request : requests) {
+      ASSERT_TRUE(store_outcome(request, Logits(model::get_output_element_count(manifest.program), 1)));
+    }
+  }
+  const double used_fraction = double(spool_->run_maintenance()->used_bytes) / double(options_.limit_bytes);
+  EXPECT_GT(used_fraction, 0.5);
+  EXPECT_LT(used_fraction, Spool::kCapacityFractions[size_t(Priority::kBackfill)]);
+  EXPECT_TRUE(submit_request({.priority = Priority::kUrgent}).is_ok());
+}
+
 TEST_F(OverlayStorageTest, PreviewLeavesWithADeliveredDroppedOrCorrectedReport) {
   const RequestId dropped_id = submit_image("dropped", 'a')->record.id;
   ASSERT_TRUE(submit_image("corrected", 'b').is_ok());

@@ -158,6 +158,9 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
       {contents.id, number, queue.priority, queue.version_id, queue.sender, input.size(), now_us + stored.timeout_us(),
        acceptor_token, acceptor_token == 0 ? 0 : now_us + to_microseconds(kAcceptorPreference)});
   adjust_queue(transaction, queue, 1, input.size());
+  if (get_result_bytes(contents.version) > input.size()) {
+    transaction.get_state().set_has_large_results(true);
+  }
   transaction.add_used_bytes(int64_t(input.size()));
 }
 
@@ -333,6 +336,10 @@ bool has_unindexed_requests(Transaction& transaction) {
   const uint64_t last_number = transaction.get_state().unindexed_event_count();
   return last_number > 0 &&
          !transaction.query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1", {last_number}).empty();
+}
+
+uint64_t get_result_bytes(const std::shared_ptr<const model::ModelVersion>& version) {
+  return version == nullptr ? 0 : model::get_output_element_count(version->manifest.program) * sizeof(int32_t);
 }
 
 QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored) {

@@ -83,6 +83,9 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
 
 bool has_unindexed_requests(Transaction& transaction);
 
+// What the outputs add to the record of a request that succeeds. 0 for a null `version`.
+uint64_t get_result_bytes(const std::shared_ptr<const model::ModelVersion>& version);
+
 QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored);
 std::vector<Queue> list_queues(Transaction& transaction);
 // Of the oldest pending request, or zero.

@@ -196,25 +196,30 @@ Result<std::set<std::string>> Spool::list_models_of_instance(Interface interface
 
 Status Spool::check_capacity(Transaction& transaction, const RequestContents& contents) const {
   const auto priority = Priority(contents.stored.priority());
-  const double volume_bytes = double(transaction.get_state().used_bytes()) +
-                              double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
+  const wire::SpoolState& state = transaction.get_state();
+  const double volume_bytes =
+      double(state.used_bytes()) + double(transaction.get_connection().read_available_bytes().value_or(UINT64_MAX));
   const double limit_bytes =
       std::min(double(options_.limit_bytes), volume_bytes) * kCapacityFractions[size_t(priority)];
-  const int64_t free_bytes =
-      int64_t(limit_bytes) - transaction.get_state().used_bytes() - kRowOverheadBytes -
-      int64_t(contents.encoded_input.size() + contents.delivery_context.size() + contents.preview.size());
-  if (free_bytes > int64_t(limit_bytes) / 2) {  // No share can be exceeded.
+  // A result replaces its input, and heat maps can make it the larger of the two.
+  int64_t free_bytes = int64_t(limit_bytes) - state.used_bytes() - kRowOverheadBytes -
+                       int64_t(std::max(contents.encoded_input.size(), get_result_bytes(contents.version)) +
+                               contents.delivery_context.size() + contents.preview.size());
+  if (!state.has_large_results() && free_bytes > int64_t(limit_bytes) / 2) {  // No share can be exceeded.
     return {};
   }
   const QueueKey own_key = get_queue_key(transaction, contents.stored);
   int64_t version_bytes = 0;
   int64_t sender_bytes = 0;
-  for (const auto& [key, request_count, byte_count] : list_queues(transaction)) {
+  for (const auto& [key, request_count, input_bytes] : list_queues(transaction)) {
+    const auto byte_count =
+        int64_t(std::max(input_bytes, request_count * get_result_bytes(transaction.read_version(key.version_id))));
+    free_bytes -= byte_count - int64_t(input_bytes);
     if (key.priority == own_key.priority && key.version_id == own_key.version_id) {
-      version_bytes += int64_t(byte_count);
+      version_bytes += byte_count;
     }
     if (key.priority == own_key.priority && key.sender == own_key.sender) {
-      sender_bytes += int64_t(byte_count);
+      sender_bytes += byte_count;
     }
   }
   // Only another version can use what a version leaves free, and only another sender what a sender leaves free. So a
