@@ -21,6 +21,10 @@ start, reports wait until every pair has answered or failed, for at most 5 s. A 
 | Wait for a witness without a limit | A restart during the servers' outage would stop all reports, and that outage leaves no witness anyway |
 | Ask only the pairs that the gateway happens to use | The previous process used another random subset |
 
+An independent privacy review (a model) agreed that the design tells an operator nothing new, and found two faults in the first code. The
+gateway answered every witness of a server, which gave that server an echo for timing and an encryption oracle. It also sealed once per
+channel under the key of the patients' rows. It now answers once per connection, and seals once a second under a derived key.
+
 **Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
 if those servers have restarted since. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
 that ran without servers after the snapshot, and took a correction, leaves exactly the same evidence. Releasing would trade a delay

@@ -78,6 +78,13 @@ def test_stalled_disk_makes_the_gateway_unready_until_it_syncs_again(gateway):
     assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"
 
 
+def test_poll_that_starts_early_in_a_stall_is_answered_during_it(gateway):
+    restart_with_library(gateway, "disk_fault_shim")
+    path = f"/v1/requests/{submit_scan(gateway)}"
+    with ThreadPoolExecutor() as pool, inject_fault(gateway, "disk_fault", "stalled"):
+        pool.submit(wait_until, lambda: gateway.send_request(path).status == 503, 20).result(25)
+
+
 def test_failed_read_is_no_lasting_damage(gateway_without_pair):
     gateway = gateway_without_pair
     for _ in range(200):  # More than SQLite's cache holds.

@@ -28,7 +28,7 @@ class PairChannel {
    public:
     virtual ~Observer() = default;
 
-    // Every message except a connection error. The channel has already applied a load report.
+    // Every message except a connection error or a repeated witness. The channel has already applied a load report.
     virtual void handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response,
                                  Buffer payload) = 0;
     virtual void handle_connection(PairChannel& channel, Party party) = 0;

@@ -79,8 +79,8 @@ Status AccessLog::write_line(const std::string& line, bool is_synced) const {
     lock.lock();
     stalled_write_ = write;
   }
-  return make_error(ErrorCode::kUnavailable, "a write to access_log_file {} has not ended within {:g} s", path_.string(),
-                    to_seconds(kLineWriteTimeout));
+  return make_error(ErrorCode::kUnavailable, "a write to access_log_file {} has not ended within {:g} s",
+                    path_.string(), to_seconds(kLineWriteTimeout));
 }
 
 void AccessLog::record_event(const Caller& caller, const AccessEvent& event) const {
@@ -96,12 +96,11 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
       ids.push_back(event.request_ids[index].to_hex());
     }
     const std::string line = format_json(entry);
-    if (path_.empty()) {
-      write_to_process_log(line);
-    } else if (const Status status = write_line(line, event.is_synced); !status.is_ok()) {
+    const Status status = path_.empty() ? Status() : write_line(line, event.is_synced);
+    if (!status.is_ok()) {
       spdlog::error("{}", status.get_error().message);
-      write_to_process_log(line);
-    } else if (is_copied_) {
+    }
+    if (path_.empty() || !status.is_ok() || is_copied_) {
       write_to_process_log(line);
     }
   } while (index < event.request_ids.size());

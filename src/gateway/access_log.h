@@ -33,9 +33,10 @@ std::string format_time(WallTime time);
 // Thread-safe.
 class AccessLog {
  public:
-  // Entries go to the process's log if `path` is empty, cannot be written or stalls. The file is opened for each entry, so it
-  // can be rotated at any time. With `is_copied`, they go to both.
-  explicit AccessLog(std::filesystem::path path, bool is_copied = false) : path_(std::move(path)), is_copied_(is_copied) {}
+  // Entries go to the process's log if `path` is empty, cannot be written or stalls. The file is opened for each entry,
+  // so it can be rotated at any time. With `is_copied`, they go to both.
+  explicit AccessLog(std::filesystem::path path, bool is_copied = false)
+      : path_(std::move(path)), is_copied_(is_copied) {}
 
   Status create_file() const;
   void record_event(const Caller& caller, const AccessEvent& event) const;

@@ -48,11 +48,13 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
   if (std::error_code error; !std::filesystem::is_regular_file(access_log_file, error)) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const bool has_restored_requests, database.run_read([](Transaction& transaction) -> Result<bool> {
-    return !transaction
-                .query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1", {transaction.get_state().uncertain_event_count()})
-                .empty();
-  }));
+  TWINFER_ASSIGN_OR_RETURN(const bool has_restored_requests,
+                           database.run_read([](Transaction& transaction) -> Result<bool> {
+                             return !transaction
+                                         .query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1",
+                                                     {transaction.get_state().uncertain_event_count()})
+                                         .empty();
+                           }));
   if (!has_restored_requests) {
     return {};
   }
@@ -60,17 +62,21 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
   SearchResult erased;
   for (const LoggedAction action : {kDrop, kCancel, kErase}) {
     for (const auto& [id, client_name] : changes[action]) {
-      TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
-      if (matches.requests.empty() || (action != kErase && !matches.requests[0].report && !matches.requests[0].is_pending())) {
+      TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
+                               find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
+      if (matches.requests.empty() ||
+          (action != kErase && !matches.requests[0].report && !matches.requests[0].is_pending())) {
         continue;
       }
-      spdlog::warn("repeating the access log's entry '{}' for request {} in the restored spool", kLoggedActionNames[action], id.to_hex());
+      spdlog::warn("repeating the access log's entry '{}' for request {} in the restored spool",
+                   kLoggedActionNames[action], id.to_hex());
       if (action == kErase) {
         erased.requests.push_back(matches.requests[0]);
       } else if (action == kCancel) {
-        TWINFER_RETURN_IF_ERROR(cancel_requests(database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", client_name)));
+        TWINFER_RETURN_IF_ERROR(cancel_requests(
+            database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", client_name)));
       } else if (matches.requests[0].report) {
-        const Status status = ReportQueue(database).drop_report(id);
+        Status status = ReportQueue(database).drop_report(id);
         if (!status.is_ok() && status.get_error().code != ErrorCode::kNotFound) {
           return status;
         }

@@ -16,7 +16,8 @@ std::string get_witness_row_key(const SpoolDatabase& database) {
 }  // namespace
 
 std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness) {
-  return database.get_key().seal_value(kWitnessTable, get_witness_row_key(database), witness.SerializeAsString());
+  return database.get_key().create_witness_key().seal_value(kWitnessTable, get_witness_row_key(database),
+                                                            witness.SerializeAsString());
 }
 
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id) {
@@ -31,7 +32,8 @@ wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t proces
 
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id) {
   const SpoolDatabase& database = spool.get_database();
-  const auto serialized = database.get_key().open_value(kWitnessTable, get_witness_row_key(database), sealed);
+  const auto serialized =
+      database.get_key().create_witness_key().open_value(kWitnessTable, get_witness_row_key(database), sealed);
   wire::SpoolWitness witness;
   if (!serialized || !witness.ParseFromString(*serialized)) {
     return std::nullopt;
@@ -62,18 +64,15 @@ void RestoreWitness::handle_witness(client::PairChannel& channel, const std::str
     update_pause();
     declare_restore();
   }
-  send_witness(channel);
-}
-
-// The servers keep the evidence until the spool has it.
-void RestoreWitness::send_witness(client::PairChannel& channel) const {
-  const SpoolDatabase& database = spool_->get_database();
-  channel.send_witness(seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_))));
+  channel.send_witness(sealed_witness_);
 }
 
 void RestoreWitness::send_witnesses_periodically() {
+  const SpoolDatabase& database = spool_->get_database();
+  // The servers keep the evidence until the spool has it.
+  sealed_witness_ = seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_)));
   for (client::PairChannel* channel : client_.get_pair_pool().get_channels()) {
-    send_witness(*channel);
+    channel->send_witness(sealed_witness_);
   }
   loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
 }
@@ -97,7 +96,8 @@ void RestoreWitness::declare_restore() {
       disk_executor_, 0, loop_,
       [spool = spool_, access_log_file = access_log_file_]() -> Status {
         SpoolDatabase& database = spool->get_database();
-        TWINFER_RETURN_IF_ERROR(database.declare_restored_before_opening("a server has witnessed a commit that it lacks"));
+        TWINFER_RETURN_IF_ERROR(
+            database.declare_restored_before_opening("a server has witnessed a commit that it lacks"));
         return repeat_logged_changes(database, access_log_file);
       },
       lifetime_.bind_callback([this](const Status& status) {

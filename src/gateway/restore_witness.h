@@ -21,15 +21,19 @@ class RestoreWitness {
   // The longest time for which reports wait for the servers' witnesses at a start.
   static constexpr Duration kCollectionTimeout = std::chrono::seconds(5);
 
-  RestoreWitness(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool, std::filesystem::path access_log_file)
-      : loop_(loop), disk_executor_(disk_executor), client_(client), spool_(std::move(spool)), access_log_file_(std::move(access_log_file)) {}
+  RestoreWitness(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool,
+                 std::filesystem::path access_log_file)
+      : loop_(loop),
+        disk_executor_(disk_executor),
+        client_(client),
+        spool_(std::move(spool)),
+        access_log_file_(std::move(access_log_file)) {}
 
   // Precedes the first claim of a report, and the client's first connection.
   void start_exchange();
 
  private:
   void handle_witness(client::PairChannel& channel, const std::string& sealed);
-  void send_witness(client::PairChannel& channel) const;
   void send_witnesses_periodically();
   void check_collection();
   void declare_restore();
@@ -43,6 +47,7 @@ class RestoreWitness {
   const uint64_t process_id_ = get_system_random().generate_uint64();
   std::optional<TimePoint> collection_deadline_;
   std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
+  std::string sealed_witness_;                      // Of this second.
   bool has_found_restore_ = false;
   Lifetime lifetime_;
 };

@@ -154,7 +154,8 @@ class PostgresConnection final : public SqlConnection {
     send_statement(kSoleClientQuery, {}, &client_after);
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
       const uint64_t process_id = client_after.empty() ? 0 : client_after[0][0].integer;
-      const bool is_unchanged = process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
+      const bool is_unchanged =
+          process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
       status_ = status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0) : status_;
     }
     if (!status_.is_ok()) {
@@ -236,8 +237,8 @@ class PostgresConnection final : public SqlConnection {
   }
 
   // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits, and may have
-  // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0. Once
-  // the standby has received such a commit, that client is known to be the standby.
+  // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0.
+  // Once the standby has received such a commit, that client is known to be the standby.
   Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
     const bool is_synchronous = replication[kIsSynchronous].integer != 0;
     if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {

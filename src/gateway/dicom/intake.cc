@@ -87,8 +87,10 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   // A spool that moves into this one later may have the image.
   if (correction_status.is_ok() && outcome.status == StoreStatus::kWrongStudy) {
     correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment});
-  } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered && is_wrong_patient_note(*attributes)) {
-    correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)});
+  } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered &&
+             is_wrong_patient_note(*attributes)) {
+    correction_status =
+        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)});
   }
   if (!correction_status.is_ok()) {
     outcome = refuse_instance(correction_status.get_error());

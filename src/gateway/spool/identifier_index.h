@@ -10,7 +10,8 @@ enum class IdentifierKind : uint8_t { kPatientId = 0, kStudyInstanceUid = 1, kAc
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
 // The cause of a note that rejects images of its study as another patient's. Stored in the spool.
-inline constexpr std::string_view kRejectionNoteCause = "the instance is a rejection note, which holds its study's reports";
+inline constexpr std::string_view kRejectionNoteCause =
+    "the instance is a rejection note, which holds its study's reports";
 
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);

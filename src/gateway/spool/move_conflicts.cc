@@ -11,9 +11,8 @@ using StoredRequests = std::map<std::string, wire::SpooledRequest>;
 // The instance's requests that have no successor, except those of the same move, which their spool has compared.
 StoredRequests load_foreign_requests(Transaction& transaction, const std::string& instance_digest, uint64_t move_id) {
   StoredRequests requests;
-  for (const SqlRow& row :
-       transaction.query_rows("SELECT id, record FROM requests WHERE instance_digest = ?1",
-                              {transaction.get_key().compute_keyed_digest(instance_digest)})) {
+  for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM requests WHERE instance_digest = ?1",
+                                                  {transaction.get_key().compute_keyed_digest(instance_digest)})) {
     Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
     if (stored.is_ok() && stored->move_id() != move_id && stored->superseding_id().empty()) {
       requests.emplace(row[0].bytes, *std::move(stored));
@@ -39,12 +38,14 @@ bool has_correction_for_other_model(Transaction& transaction, const RequestConte
   const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
   const std::string& uid = image.sop_instance_uid();
   return std::ranges::any_of(model_names, [&](const std::string& name) {
-    const std::string digest = compute_resend_key(Interface::kDicom, name, {.key = uid, .instance = uid}).instance_digest;
+    const std::string digest =
+        compute_resend_key(Interface::kDicom, name, {.key = uid, .instance = uid}).instance_digest;
     return digest != request.stored.instance_digest() &&
-           std::ranges::any_of(load_foreign_requests(transaction, digest, request.stored.move_id()), [&](const auto& entry) {
-             return entry.second.contents_digest() != request.stored.contents_digest() ||
-                    !are_in_same_study(entry.second.origin().identifiers(), image);
-           });
+           std::ranges::any_of(load_foreign_requests(transaction, digest, request.stored.move_id()),
+                               [&](const auto& entry) {
+                                 return entry.second.contents_digest() != request.stored.contents_digest() ||
+                                        !are_in_same_study(entry.second.origin().identifiers(), image);
+                               });
   });
 }
 
@@ -62,9 +63,11 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
       continue;
     }
     if (!foreign_requests.contains(moved.instance_digest())) {
-      foreign_requests[moved.instance_digest()] = load_foreign_requests(transaction, moved.instance_digest(), moved.move_id());
+      foreign_requests[moved.instance_digest()] =
+          load_foreign_requests(transaction, moved.instance_digest(), moved.move_id());
     }
-    bool has_conflict = is_excluded(*request) || (!request->delivery_context.empty() && has_correction_for_other_model(transaction, *request, model_names));
+    bool has_conflict = is_excluded(*request) || (!request->delivery_context.empty() &&
+                                                  has_correction_for_other_model(transaction, *request, model_names));
     for (const auto& [id, foreign] : foreign_requests[moved.instance_digest()]) {
       if (!are_equal_images(moved, foreign)) {
         has_conflict = true;

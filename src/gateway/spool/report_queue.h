@@ -31,7 +31,7 @@ struct LeasedReport {
 enum class HoldCause : uint8_t {
   kRestoredSpool = 1,       // The spool may lack a later correction.
   kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or a note rejects an image.
-  kLostOutcome = 3,         // A failure report, of a request that may have succeeded in the lost part of a restored spool.
+  kLostOutcome = 3,  // A failure report, of a request that may have succeeded in the lost part of a restored spool.
 };
 
 inline const char* get_name(HoldCause cause) {

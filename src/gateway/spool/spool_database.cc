@@ -340,11 +340,12 @@ SpoolPosition SpoolDatabase::get_position() const {
 }
 
 Status SpoolDatabase::read_directly(const Body& body) {
-  {
+  std::unique_lock lock(transaction_mutex_, std::defer_lock);
+  do {
     std::unique_lock health_lock(mutex_);
     TWINFER_RETURN_IF_ERROR(wait_unless_stalled(health_lock, [&] { return check_progress().is_ok(); }));
-  }
-  const std::lock_guard lock(transaction_mutex_);
+    // ThreadSanitizer does not intercept the wait for a mutex on the steady clock.
+  } while (!lock.try_lock_until(std::chrono::system_clock::now() + kStallCheckInterval));
   const Status status = transaction_.connection_->run_read([&] {
     if (load_state()) {
       body(transaction_);
@@ -497,8 +498,8 @@ void SpoolDatabase::rebuild_state() {
   state.set_storage_identity(transaction_.connection_->read_storage_identity("spool"));
   state.set_clock_us(std::max(query_integer("max(retention_start_us)", "requests"),
                               query_integer("max(due_us)", "reports WHERE refusal_count = 0")));
-  state.set_event_count(std::max({query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests"),
-                                  int64_t(watermark_.event_count)}));
+  state.set_event_count(std::max({query_integer("max(number)", "requests"),
+                                  query_integer("max(end_number)", "requests"), int64_t(watermark_.event_count)}));
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
                        query_integer("sum(length(preview))", "previews"));

@@ -195,7 +195,7 @@ class SpoolDatabase {
   wire::SpoolState committed_state_;
   wire::SpoolState initial_state_;
 
-  std::mutex transaction_mutex_;
+  std::timed_mutex transaction_mutex_;
   Transaction transaction_;
   Status state_status_;
   int64_t idle_time_us_ = 0;  // Between the last write and load_state(), by the database's clock.

@@ -55,6 +55,14 @@ Result<SpoolKey> SpoolKey::load_file(const std::filesystem::path& path) {
   SpoolKey key;
   key.encryption_key_ = compute_hmac(view_as_bytes(secret), "twinfer spool encryption");
   key.digest_key_ = compute_hmac(view_as_bytes(secret), "twinfer spool digests");
+  key.witness_key_ = compute_hmac(view_as_bytes(secret), "twinfer restore witness");
+  return key;
+}
+
+SpoolKey SpoolKey::create_witness_key() const {
+  SpoolKey key;
+  key.encryption_key_ = Buffer(kKeyBytes);
+  std::copy_n(witness_key_.data(), kKeyBytes, key.encryption_key_.data());
   return key;
 }
 

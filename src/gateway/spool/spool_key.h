@@ -27,10 +27,13 @@ class SpoolKey {
                                         std::string_view sealed) const;
   // The first 16 bytes of HMAC-SHA-256. Empty for empty `data`.
   std::string compute_keyed_digest(std::string_view data) const;
+  // A key whose seal_value() is for values that leave the hospital. It has no digests.
+  SpoolKey create_witness_key() const;
 
  private:
   Buffer encryption_key_;
   Buffer digest_key_;
+  Buffer witness_key_;
 };
 
 }  // namespace twinfer::gateway

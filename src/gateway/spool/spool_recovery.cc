@@ -120,8 +120,8 @@ void add_row(const SpoolKey& key, SqlRow row, SalvagedSpool& spool) {
     contents.delivery_context = *std::move(context);
     contents.hold_cause = std::max(contents.hold_cause.value_or(HoldCause::kRestoredSpool), HoldCause(row[7].integer));
   } else if (const auto excluded = open_column("exclusions", 4, 3)) {
-    if (wire::Exclusion copy;
-        copy.ParseFromString(*excluded) && copy.submission_count() > spool.exclusions[row[1].integer].submission_count()) {
+    if (wire::Exclusion copy; copy.ParseFromString(*excluded) &&
+                              copy.submission_count() > spool.exclusions[row[1].integer].submission_count()) {
       spool.exclusions[row[1].integer] = std::move(copy);
     }
   } else if (row.size() == 3 && key.open_value("documents", id + row[1].bytes, row[2].bytes)) {
@@ -251,7 +251,8 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
       }
     }
     for (const auto& [number, exclusion] : spool.exclusions) {
-      state.set_exclusion_count(std::max(state.exclusion_count(), std::min(number - 1, previous_state.exclusion_count())));
+      state.set_exclusion_count(
+          std::max(state.exclusion_count(), std::min(number - 1, previous_state.exclusion_count())));
       store_exclusion(transaction, exclusion);
     }
     for (const SqlRow& row : spool.documents) {

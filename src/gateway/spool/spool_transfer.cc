@@ -214,9 +214,9 @@ Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t mo
     std::vector<wire::Exclusion> batch;
     const uint64_t previous_number = last_number;
     TWINFER_RETURN_IF_ERROR(source.run_read([&](Transaction& transaction) {
-      for (const SqlRow& row :
-           transaction.query_rows("SELECT id, record, number FROM exclusions WHERE number > ?1 ORDER BY number LIMIT ?2",
-                                  {last_number, kCopyBatchSize})) {
+      for (const SqlRow& row : transaction.query_rows(
+               "SELECT id, record, number FROM exclusions WHERE number > ?1 ORDER BY number LIMIT ?2",
+               {last_number, kCopyBatchSize})) {
         last_number = row[2].integer;
         if (std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes)) {
           batch.push_back(*std::move(exclusion));
