@@ -305,6 +305,19 @@ def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
         assert gateway.wait_for_result(request_id)["status"] == "failed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result is in no file")
+def test_restored_request_that_had_succeeded_never_shows_failed(gateway):
+    request_id, gateway.cluster.database_url = stop_with_expiring_request(gateway), None
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.restart_nodes(["pair0-party0", "gateway0"])
+    gateway.wait_for_result(request_id)
+    gateway.cluster.stop_nodes(["gateway0", "pair0-party0"], signal.SIGKILL)
+    restore_snapshot(includes_watermark=True)
+    run_spool_command(gateway, "mark-restored")
+    with run_unready_gateway(gateway):
+        assert gateway.wait_for_result(request_id)["status"] != "failed"
+
+
 @contextlib.contextmanager
 def run_unready_gateway(gateway):
     def is_listening():
