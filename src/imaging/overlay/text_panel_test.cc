@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <future>
+
 namespace twinfer::imaging {
 namespace {
 
@@ -12,6 +15,20 @@ TEST(TextPanelTest, ShowsTheLastWordOfALongLabel) {
     return render_text_panel({&row, 1}, 512)->samples;
   };
   EXPECT_NE(render_label("left"), render_label("right"));
+}
+
+TEST(TextPanelTest, ConcurrentThreadsDrawTheSamePixels) {
+  const auto render_names = [] {
+    const std::vector<TextRow> rows = {{.text = "Müller^Иван", .value = "0.912", .is_bold = true},
+                                       {.text = "محمد שרה 山田", .font_size = 14}};
+    return render_text_panel(rows, 512)->samples;
+  };
+  std::vector<std::future<decltype(render_names())>> panels(16);
+  std::ranges::generate(panels, [&] { return std::async(std::launch::async, render_names); });
+  const auto expected = render_names();
+  for (auto& panel : panels) {
+    EXPECT_EQ(panel.get(), expected);
+  }
 }
 
 }  // namespace
