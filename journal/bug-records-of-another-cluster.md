@@ -17,8 +17,8 @@ the spool, and applies once a server sends it too.
 rolled-back version. Refusing every record from hospitals is simpler, but a stale pair would no longer learn of a rollback
 while the other pairs are down. The `cluster_id` alone is optional, so the leaders' addresses stand in for it.
 
-**Cost.** A record is about twice as large. Hospitals cannot forward the records of a vendor's earlier release. Until its
-first answer after the upgrade, a gateway trusts the servers that it reaches. Two clusters without ids at the same addresses
+**Cost.** A record is about twice as large. Hospitals cannot forward the records of a vendor's earlier release. A record of an
+unknown cluster is [unconfirmed](bug-unconfirmed-records.md). Two clusters without ids at the same addresses
 count as one. A deviating server can still pass on another cluster's record, since records without a scope must stay valid
 between servers.
 

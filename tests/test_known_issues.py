@@ -38,11 +38,6 @@ SCRIPTS = {
     "restore_steps_undo_erasure": DETERMINISTIC,
     "second_replica_counts_as_standby": TIMING_DEPENDENT,
     "watermark_misses_rejection_note": TIMING_DEPENDENT,
-    # Models
-    "new_leader_addresses_undo_rollback": TIMING_DEPENDENT,
-    "restore_readmits_dropped_pair": TIMING_DEPENDENT,
-    "upgrade_during_outage_refuses_scans": DETERMINISTIC,
-    "upgraded_gateway_forgets_rollback": TIMING_DEPENDENT,
     # Servers
     "backfill_starves_other_model": TIMING_DEPENDENT,
     "unloaded_model_counts_as_served": DETERMINISTIC,

@@ -104,7 +104,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // For a gateway, which stores the signed lifecycle records so that it never returns to an earlier version.
   void restore_records(const std::vector<wire::SignedRecord>& records) { resolver_.restore_records(records); }
   void clear_records() { resolver_.clear_records(); }
-  void follow_name(const std::string& name) { resolver_.follow_name(name); }
+  void add_unconfirmed_record(const wire::SignedRecord& record) { resolver_.add_unconfirmed_record(record); }
+  std::set<std::string> take_refuted_keys() { return resolver_.take_refuted_keys(); }
   std::map<std::string, wire::SignedRecord> list_records() const { return resolver_.list_records(); }
   bool is_retired(const model::ModelVersion& version) const { return resolver_.find_retirement(version) != nullptr; }
   // The versions of a gateway's accepted requests that have no outcome. The client follows their retirements, keeps

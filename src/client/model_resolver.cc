@@ -63,8 +63,61 @@ void ModelResolver::follow_version(const std::shared_ptr<const model::ModelVersi
 void ModelResolver::clear_records() {
   records_ = {};
   rejected_activations_.clear();
+  unconfirmed_records_.clear();
+  refuted_keys_.clear();
   for (auto& [query, entry] : entries_) {
     entry.is_resolved = false;
+  }
+}
+
+void ModelResolver::verify_records() {
+  records_ = records_.verify_records(verifier_);
+  records_.remove_revoked_records();
+  for (const auto& [key, unconfirmed] : std::exchange(unconfirmed_records_, {})) {
+    add_unconfirmed_record(unconfirmed.signed_record);
+  }
+}
+
+void ModelResolver::add_unconfirmed_record(const wire::SignedRecord& signed_record) {
+  const Result<model::VerifiedRecord> record = model::verify_lifecycle_record(signed_record, verifier_);
+  if (record.is_ok() && record->has_version() && records_.check_record(*record, verifier_).is_ok()) {
+    unconfirmed_records_[model::get_record_key(*record)] = {signed_record, *record};
+    use_entry({record->model_name, std::nullopt});
+  }
+}
+
+bool ModelResolver::changes_result(const model::LifecycleRecord& record, const Query& query) const {
+  const auto& [name, queried_id] = query;
+  if (record.model_name != name) {
+    return false;
+  }
+  const model::VerifiedRecord* activation = records_.find_activation(name);
+  if (record.kind == model::RecordKind::kActivation) {
+    return !queried_id && (activation == nullptr ||
+                           (record.sequence >= activation->sequence && record.version_id != activation->version_id));
+  }
+  const bool is_selected = queried_id ? record.version_id == queried_id
+                                      : activation != nullptr && record.version_id == activation->version_id;
+  return is_selected && records_.find_retirement(name, record.version_id) == nullptr;
+}
+
+void ModelResolver::refute_records(const Server& server, const Query& query, const wire::ModelAnswer& answer) {
+  if (answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable) {
+    return;  // The server may still be loading or copying its records.
+  }
+  for (auto next = unconfirmed_records_.begin(); next != unconfirmed_records_.end();) {
+    const auto position = next++;
+    auto& [key, unconfirmed] = *position;
+    if (!changes_result(unconfirmed.record, query)) {
+      continue;
+    }
+    unconfirmed.refuting_servers.emplace(server.first->get_pair().id, server.second);
+    // The pool has two servers per channel.
+    if (unconfirmed.refuting_servers.size() > pool_.get_channels().size()) {
+      spdlog::warn("dropping {}, which a majority of the servers lack", model::describe_record(unconfirmed.record));
+      refuted_keys_.insert(key);
+      unconfirmed_records_.erase(position);
+    }
   }
 }
 
@@ -81,7 +134,10 @@ std::map<std::string, wire::SignedRecord> ModelResolver::list_records() const {
     const auto entry = entries_.find({record.model_name, std::nullopt});
     const bool is_owner_unknown =
         entry != entries_.end() && entry->second.resolution && entry->second.resolution->is_owner_unknown;
-    if (!record.signer.is_revoked && !is_owner_unknown) {
+    const auto unconfirmed = unconfirmed_records_.find(key);
+    const bool may_be_stale = unconfirmed != unconfirmed_records_.end() &&
+                              changes_result(unconfirmed->second.record, {record.model_name, std::nullopt});
+    if (!record.signer.is_revoked && !is_owner_unknown && !may_be_stale) {
       records.emplace(key, record.signed_record);
     }
   }
@@ -121,6 +177,7 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
   }
   Entry& entry = position->second;
   track_rejected_activation(server, answer);
+  refute_records(server, query, answer);
   std::optional<Error> denial;
   if (const Result<ModelVersionId> version_id = select_version(query); answer.has_error()) {
     const Error error = decode_error(answer.error());
@@ -239,6 +296,14 @@ void ModelResolver::exchange_records(const Server& server, const model::ModelVer
 
 Result<ModelVersionId> ModelResolver::select_version(const Query& query) const {
   const auto& [name, queried_id] = query;
+  for (const auto& [key, unconfirmed] : unconfirmed_records_) {
+    if (changes_result(unconfirmed.record, query)) {
+      return make_error(ErrorCode::kUnavailable,
+                        "too few servers are reachable to show whether {}, which this gateway has stored, applies to "
+                        "this cluster",
+                        model::describe_record(unconfirmed.record));
+    }
+  }
   const model::VerifiedRecord* activation = records_.find_activation(name);
   if (!queried_id && activation == nullptr) {
     return make_error(ErrorCode::kNotFound,
@@ -297,7 +362,7 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
   }
   const bool is_denied = has_enough_answers && !resolution.unavailability;
   if (const Result<ModelVersionId> version_id = select_version(query);
-      !version_id.is_ok() && (is_denied || query.second)) {
+      !version_id.is_ok() && (is_denied || (query.second && version_id.get_error().code != ErrorCode::kUnavailable))) {
     const Error& error = version_id.get_error();
     return resolution.rejection
                ? make_error(error.code, "{} (a record is rejected: {})", error.message, resolution.rejection->message)

@@ -10,11 +10,16 @@
 //
 // A name is unavailable while servers of both parties have a later activation of another version that this client
 // cannot verify, as after the replacement of the vendor's CA. One server alone could have forged it.
+//
+// An unconfirmed record is a stored one that may belong to another cluster. It selects no version and goes to no
+// server. A query whose result it would change is unavailable until a server sends that record or a later one, or until
+// a majority of the pool's servers have answered without it.
 #pragma once
 
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -59,18 +64,17 @@ class ModelResolver {
 
   // Polls for the retirement of `version`, as if it had just been resolved.
   void follow_version(const std::shared_ptr<const model::ModelVersion>& version);
-  // Polls for the records of `name`.
-  void follow_name(const std::string& name) { use_entry({name, std::nullopt}); }
   void clear_records();
+  void add_unconfirmed_record(const wire::SignedRecord& signed_record);
+  // The keys of the unconfirmed records that a majority has refuted since the last call.
+  std::set<std::string> take_refuted_keys() { return std::exchange(refuted_keys_, {}); }
   // Adds records from the client's own storage. From then on, every name with a record is polled, used or not.
   void restore_records(const std::vector<wire::SignedRecord>& records);
   // Applies the verifier's new revocations and owners. Forgets revoked records, since the vendor cannot list a
   // client's.
-  void verify_records() {
-    records_ = records_.verify_records(verifier_);
-    records_.remove_revoked_records();
-  }
-  // The records in force, by key, except those of a name whose owner is still being resolved.
+  void verify_records();
+  // The records in force, by key, except those of a name whose owner is still being resolved, and those that an
+  // unconfirmed record may supersede.
   std::map<std::string, wire::SignedRecord> list_records() const;
   const model::VerifiedRecord* find_retirement(const model::ModelVersion& version) const {
     return records_.find_retirement(version.manifest.name, version.id);
@@ -121,7 +125,16 @@ class ModelResolver {
     std::string cause;
   };
 
+  struct UnconfirmedRecord {
+    wire::SignedRecord signed_record;
+    model::LifecycleRecord record;
+    std::set<std::pair<PairId, Party>> refuting_servers;
+  };
+
   Entry& use_entry(const Query& query);
+  // Whether `record` would change the result of `query`, in which case a server that has it lists it in its answer.
+  bool changes_result(const model::LifecycleRecord& record, const Query& query) const;
+  void refute_records(const Server& server, const Query& query, const wire::ModelAnswer& answer);
   // Returns the error of the last record that is rejected.
   Status add_records(const wire::ModelAnswer& answer);
   void track_rejected_activation(const Server& server, const wire::ModelAnswer& answer);
@@ -149,6 +162,8 @@ class ModelResolver {
   const std::map<std::string, ModelVersionId> pinned_versions_;
   model::RecordSet records_;
   std::map<std::string, std::array<RejectedActivation, 2>> rejected_activations_;  // The latest, by name and party.
+  std::map<std::string, UnconfirmedRecord> unconfirmed_records_;                   // By key.
+  std::set<std::string> refuted_keys_;
   bool follows_all_names_ = false;
   std::map<Query, Entry> entries_;
   Lifetime lifetime_;

@@ -60,6 +60,14 @@ class ModelResolverTest : public ::testing::Test {
     });
   }
 
+  void set_isolated(std::initializer_list<size_t> pair_indices, bool is_isolated) {
+    for (const size_t index : pair_indices) {
+      for (const config::Endpoint& server : entries_[index].servers) {
+        internet_.set_isolated(server.address.host, is_isolated);
+      }
+    }
+  }
+
   void start_client(const ClientOptions& options = {}) {
     client_ = *Client::create(loop_, *network_, random_, verifier_, entries_, options);
   }
@@ -237,6 +245,40 @@ TEST_F(ModelResolverTest, FindsTheOnlyPairOfALargeFleetThatHasTheShare) {
       expect_active_version(resolve_with_new_client(3s, version_id));
     }
   }
+}
+
+TEST_F(ModelResolverTest, AnUnconfirmedActivationHoldsAgainstAStalePairUntilAServerSendsIt) {
+  start_fleet(3);
+  pairs_[2].activation_sequence = 1;
+  set_isolated({0, 1}, true);
+  start_client();
+  client_->add_unconfirmed_record(testing::sign_record(*models_[1].version, RecordKind::kActivation, 2));
+  expect_error(resolve_model(), ErrorCode::kUnavailable);
+  EXPECT_TRUE(client_->list_records().empty());
+  EXPECT_TRUE(pairs_[2].received_records.empty());
+  set_isolated({0}, false);
+  loop_.run_for(10s);
+  expect_active_version(resolve_model());
+  EXPECT_TRUE(client_->take_refuted_keys().empty());
+}
+
+TEST_F(ModelResolverTest, AMajorityOfServersRefutesTheUnconfirmedRecordsOfAnotherCluster) {
+  start_fleet(3);
+  for (const bool names_version : {false, true}) {
+    const auto version_id = names_version ? std::optional(models_[1].version->id) : std::nullopt;
+    set_isolated({0, 1}, true);
+    start_client();
+    client_->add_unconfirmed_record(testing::sign_record(*models_[0].version, RecordKind::kActivation, 3));
+    client_->add_unconfirmed_record(testing::sign_record(*models_[1].version, RecordKind::kRetirement, 4));
+    expect_error(resolve_model(7s, version_id), ErrorCode::kUnavailable);
+    set_isolated({0}, false);
+    loop_.run_for(10s);
+    expect_active_version(resolve_model(7s, version_id));
+    expect_active_version(resolve_model());
+    EXPECT_EQ(client_->take_refuted_keys().size(), 2);
+    client_.reset();
+  }
+  EXPECT_TRUE(pairs_[0].received_records.empty() && pairs_[2].received_records.empty());
 }
 
 TEST_F(ModelResolverTest, APinnedNameResolvesToNoOtherVersion) {

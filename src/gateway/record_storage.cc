@@ -37,9 +37,19 @@ void RecordStorage::handle_cluster_change() {
   const wire::ClusterScope previous_scope =
       std::exchange(scope_, config::create_cluster_scope(cluster_owner_.get_cluster()));
   if (!config::is_same_cluster(previous_scope, scope_)) {
-    spdlog::warn("the cluster file describes another cluster; dropping the lifecycle records of the previous one");
+    spdlog::warn(
+        "the cluster file may describe another cluster; the stored lifecycle records no longer apply unless "
+        "its servers have them");
+    const std::map<std::string, wire::SignedRecord> records = client_.list_records();
     client_.clear_records();
-    stored_documents_.clear();
+    refuted_keys_.clear();
+    Documents documents = std::exchange(stored_documents_, {});
+    for (auto [key, record] : records) {  // The last round may precede some.
+      *record.mutable_source() = previous_scope;
+      documents[key] = record.SerializeAsString();
+    }
+    documents.erase(kPairUpdateKey);
+    adopt_documents(std::move(documents));
   }
 }
 
@@ -55,8 +65,9 @@ void RecordStorage::adopt_documents(Documents documents) {
       if (config::is_same_cluster(record.source(), scope_)) {
         record.clear_source();
         records.push_back(std::move(record));
-      } else if (const auto unconfirmed = model::parse_lifecycle_record(record); unconfirmed.is_ok()) {
-        client_.follow_name(unconfirmed->model_name);  // The record applies once a server sends it too.
+      } else if (record.source().cluster_id().empty() || scope_.cluster_id().empty()) {
+        // Release 0.2.0 stored no source, and a cluster's addresses can change.
+        client_.add_unconfirmed_record(record);
       }
     }
   }
@@ -87,17 +98,24 @@ void RecordStorage::synchronize_records() {
   const auto schedule_round = [this](Duration delay) {
     loop_.post_after(delay, lifetime_.bind_callback([this] { synchronize_records(); }));
   };
-  if (changes.empty() && loop_.get_time() < next_read_time_) {
+  refuted_keys_.merge(client_.take_refuted_keys());
+  if (changes.empty() && refuted_keys_.empty() && loop_.get_time() < next_read_time_) {
     schedule_round(kWriteInterval);
     return;
   }
   next_read_time_ = loop_.get_time() + kReadInterval;
   run_in_background(
       disk_executor_, 0, loop_,
-      [spool = spool_, changes] { return spool->get_documents().update_documents(kLifecycleDocumentKind, changes); },
+      [spool = spool_, changes, removed_keys = refuted_keys_]() -> Result<Documents> {
+        for (const std::string& key : removed_keys) {
+          TWINFER_RETURN_IF_ERROR(spool->get_documents().remove_document(kLifecycleDocumentKind, key));
+        }
+        return spool->get_documents().update_documents(kLifecycleDocumentKind, changes);
+      },
       lifetime_.bind_callback([this, schedule_round](Result<Documents> documents) {
         schedule_round(documents.is_ok() ? kWriteInterval : kReadInterval);
         if (documents.is_ok()) {
+          refuted_keys_.clear();
           adopt_documents(*std::move(documents));
         }
       }));

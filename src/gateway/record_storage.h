@@ -1,6 +1,7 @@
 // Keeps the client's signed lifecycle records and pair update in the spool, so that no restart and no stale pair takes
 // a gateway back to an earlier version or to earlier pairs. Gateways that share a spool learn each other's records.
-// A stored record applies only if it came from a server of the present cluster.
+// A stored record applies only if it came from a server of the present cluster. If that is unknown, the client gets it
+// as an unconfirmed record, and it is deleted once the servers refute it.
 #pragma once
 
 #include "client/client.h"
@@ -24,7 +25,7 @@ class RecordStorage {
 
   // Blocks until the client has the stored records, and then keeps both up to date.
   Status start_synchronization();
-  // If the cluster file now describes another cluster, the client forgets the records of the previous one.
+  // If the cluster file may now describe another cluster, the client's records lose their effect.
   void handle_cluster_change();
 
  private:
@@ -39,8 +40,9 @@ class RecordStorage {
   config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
   wire::ClusterScope scope_;
-  std::string written_scope_;   // `scope_` of the last round, serialized.
-  Documents stored_documents_;  // As last read.
+  std::string written_scope_;           // `scope_` of the last round, serialized.
+  Documents stored_documents_;          // As last read.
+  std::set<std::string> refuted_keys_;  // Still in the spool.
   TimePoint next_read_time_;
   Lifetime lifetime_;
 };
