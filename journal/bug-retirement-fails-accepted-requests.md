@@ -17,11 +17,9 @@ share forever. Neither a failed write nor a publication evicts a retained share.
 start time would let a vendor's slow clock delete the share at once.
 
 **Cost.** A retired version takes memory, disk space and one of the 32 slots for 24 hours instead of 5 s. A publication
-without room fails and names `retire --force`. A gateway that is down for longer still loses its backlog of that version,
-with explicit failures: a server cannot tell it from a gateway that never returns, so only keeping every share forever would
-avoid that.
+without room fails and names `retire --force`. [A later fix](bug-retention-ends-during-outage.md) removed the deadline.
 
 **Test.** `test_scans_that_were_accepted_during_an_outage_outlive_a_retirement` in `tests/test_model_records.py`;
-`RetentionEndsAfter24Hours…` and `ANewServerCopiesARetainedShare…` in `tests/model_lifecycle_test.cc`;
+`ANewServerCopiesARetainedShare…` in `tests/model_lifecycle_test.cc`;
 `tests/simulation/simulated_lifecycle_test.cc`. Five tests asserted the prompt deletion, which was the bug. They now assert
 it after `--force`, or wait for the retirement's record.

@@ -70,17 +70,13 @@ class ModelLifecycleTest : public ::testing::Test {
     process.store = std::make_unique<model_store::ModelStore>(
         loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
         model_store::ModelStoreLimits{.max_record_count = max_record_count_,
-                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }},
-        [this] { return get_wall_time(); });
+                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }});
     process.service = std::make_unique<model_store::ModelService>(
         loop_, *process.store, endpoint.identity.organisation,
         [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; },
         [this](ModelVersionId) { return !has_bundles_; });
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
-  }
-  std::chrono::system_clock::time_point get_wall_time() const {
-    return std::chrono::system_clock::time_point(loop_.get_time().time_since_epoch() + clock_offset_);
   }
   void restart_server(size_t index) {
     start_process(index);
@@ -193,7 +189,6 @@ class ModelLifecycleTest : public ::testing::Test {
   identity::testing::FakeSignatureVerifier vendor_verifier_;
   double transfer_bytes_per_s_ = HUGE_VAL;
   std::vector<TimePoint> preparation_times_{server_count_};
-  Duration clock_offset_{};
   bool has_bundles_ = true;
   size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
   testing::SeededRandom random_{1};
@@ -359,39 +354,41 @@ TEST_F(ModelLifecycleTest, OnlyTheOwnerOfANameChangesItUntilTheClusterFileAssign
   EXPECT_TRUE(is_serving(0, second_));
 }
 
-TEST_F(ModelLifecycleTest, RetentionEndsAfter24HoursDespiteRestartsOrAtAForcedRetirement) {
+TEST_F(ModelLifecycleTest, ARetiredShareOutlastsAnyOutageOfAGatewayUntilAForcedRetirement) {
   publish_versions();
   EXPECT_EQ(change_version(RecordKind::kRetirement, first_)->retaining_server_count, server_count_);
   EXPECT_FALSE(is_serving(0, first_));
-  loop_.run_for(12h);
-  cut_power();
-  loop_.run_for(12h - 1min);
-  EXPECT_TRUE(has_share_file(0, first_));
-  EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-  loop_.run_for(2min);
-  EXPECT_FALSE(has_share_file(0, first_));
+  // Release 0.2.0 had begun the retention on this server.
+  const std::string retention_name = model_store::get_retention_name(first_[0].version->id);
+  disks_[0]->durable_files[retention_name] = "1";
+  for (size_t start_count = 0; start_count < 2; ++start_count) {
+    loop_.run_for(49h);
+    EXPECT_TRUE(has_share_file(0, first_));
+    EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
+    cut_power();
+  }
+  EXPECT_EQ(force_retirement(first_)->retaining_server_count, 0);
+  EXPECT_FALSE(has_share_file(0, first_) || disks_[0]->files.contains(retention_name));
   EXPECT_EQ(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(1min);
-  EXPECT_EQ(force_retirement(second_)->retaining_server_count, 0);
-  EXPECT_FALSE(has_share_file(0, second_));
 }
 
 TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareAndDoesNotReturnItAfterItsDeletion) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(1h);
+  loop_.run_for(25h);
   replace_disk(0);
   loop_.run_for(10s);
   EXPECT_TRUE(has_share_file(0, second_));
   restart_server(0);
-  loop_.run_for(23h);
+  set_isolated({0}, true);
+  ASSERT_TRUE(force_retirement(second_).is_ok());
+  set_isolated({0}, false);
   start_replication(2);
   loop_.run_for(1min);
   EXPECT_TRUE(has_share_file(0, second_));
   EXPECT_FALSE(has_share_file(2, second_));
-  loop_.run_for(1h);
+  start_replication(0);
+  loop_.run_for(1min);
   EXPECT_FALSE(has_share_file(0, second_));
 }
 
@@ -721,13 +718,8 @@ TEST_F(ModelLifecycleTest, NeitherAWrongClockNorACorruptShareAtAStartChangesTheE
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
   disks_[1]->durable_files.at(model_store::get_share_name(second_[0].version->id)).back() ^= 1;
-  clock_offset_ = 25h;
   cut_power();
-  loop_.run_for(1min);
-  clock_offset_ = 0h;
-  loop_.run_for(23h);
-  EXPECT_TRUE(has_share_file(0, second_));
-  loop_.run_for(1h);
+  ASSERT_TRUE(force_retirement(second_).is_ok());
   EXPECT_FALSE(has_share_file(0, second_) || has_share_file(1, second_));
 }
 
@@ -740,14 +732,6 @@ TEST_F(ModelLifecycleTest, ANewUploadEvictsTheUploadThatHasBeenIdleLongest) {
   EXPECT_TRUE(wait_for_result<Result<wire::UploadProgress>>([&](auto on_done) {
                 store.write_chunk(ModelVersionId{{2}}, 0, Buffer::create_zeroed(10), on_done);
               }).is_ok());
-}
-
-// Needs unbounded storage.
-TEST_F(ModelLifecycleTest, DISABLED_ARetiredShareOutlastsAnyOutageOfAGateway) {
-  publish_versions();
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(25h);
-  EXPECT_TRUE(has_share_file(0, second_));
 }
 
 // No server can distinguish the vendor's signature from a thief's.

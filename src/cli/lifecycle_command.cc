@@ -137,7 +137,8 @@ Status run_change(const ChangeOptions& options) {
           listing, {.kind = options.kind, .version_id = version_id, .is_forced = retires && options.is_forced},
           /*requires_bundles=*/!options.is_forced));
   if (report.retaining_server_count > 0) {
-    fmt::print(stderr, "{} servers retain the share for 24 hours, for accepted requests; --force deletes it at once\n",
+    fmt::print(stderr,
+               "{} servers retain the share for accepted requests; repeat the command with --force to delete it\n",
                report.retaining_server_count);
   }
   print_outcome(options, listing.versions.at(version_id).model_name, version_id, retires ? "retired" : "active",

@@ -9,6 +9,8 @@ namespace twinfer::client {
 namespace {
 
 constexpr Duration kCanaryCheckInterval = std::chrono::milliseconds(100);
+// Bounds the memory of a gateway that runs through many updates.
+constexpr Duration kRetiredVersionIdleTimeout = std::chrono::hours(24);
 // Canaries that could not be sent are made up only to this number.
 constexpr double kMaxDueCanaryCount = 2;
 
@@ -112,7 +114,7 @@ void CanaryMonitor::run_periodic_checks() {
   // A retired version still has the scans that were accepted before.
   std::erase_if(versions_, [&](const auto& entry) {
     return client_.is_retired(*entry.second.version) &&
-           loop_.get_time() - entry.second.last_scan_time > model::kShareRetentionDuration;
+           loop_.get_time() - entry.second.last_scan_time > kRetiredVersionIdleTimeout;
   });
   for (auto& [version_id, state] : versions_) {
     send_extra_canaries(state);

@@ -198,10 +198,6 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
   }
   if (error.code == ErrorCode::kNotFound) {
     ModelResolver::exchange_records({&channel, party}, *pending.request.version);
-    // Other pairs may still retain the version, so the search must go on.
-    if (is_retired(*pending.request.version)) {
-      pending.pair_ids_without_version.insert(channel.get_pair().id);
-    }
   }
   if (error.code == ErrorCode::kResourceExhausted) {
     capacity_errors_.insert_or_assign(pending.request.version->id, error);
@@ -258,10 +254,10 @@ void Client::check_expiry(PendingRequest& pending) {
   }
 }
 
+// A refusal proves no deletion, since a server with a new disk may still be copying a retained share.
 bool Client::is_version_deleted(const PendingRequest& pending) const {
   const model::VerifiedRecord* retirement = resolver_.find_retirement(*pending.request.version);
-  return retirement != nullptr && (retirement->is_forced || pending.pair_ids_without_version.size() >=
-                                                                std::max<size_t>(pool_.get_fleet_size(), 1));
+  return retirement != nullptr && retirement->is_forced;
 }
 
 Error Client::explain_expiry(const PendingRequest& pending) const {

@@ -69,8 +69,8 @@ struct Response {
   std::optional<PairId> pair_id;         // Of the result, or else of the last attempt.
   // Set if the error is temporary: the same request may succeed after this delay.
   std::optional<Duration> retry_delay;
-  // The error is final: the vendor signed the version's retirement, and it is forced or every pair has deleted its
-  // share. Without this flag, kNotFound only means that the pairs that were tried lack the version.
+  // The error is final: the vendor signed the version's forced retirement. Without this flag, kNotFound only means that
+  // the pairs that were tried lack the version.
   bool is_version_deleted = false;
 };
 
@@ -137,7 +137,6 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     std::optional<PairId> last_pair_id;
     std::optional<Error> last_error;
     std::map<PairId, TimePoint> earliest_retry_times;
-    std::set<PairId> pair_ids_without_version;
     size_t denial_count = 0;
   };
   struct OpenAttempt {

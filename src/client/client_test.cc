@@ -128,7 +128,7 @@ TEST_F(ClientTest, FollowsActivationsAndIgnoresStaleServers) {
   EXPECT_EQ(resolve_model("unknown").get_error().code, ErrorCode::kNotFound);
 }
 
-TEST_F(ClientTest, OnlyASignedRetirementMakesAMissingVersionFinal) {
+TEST_F(ClientTest, OnlyAForcedRetirementMakesAMissingVersionFinal) {
   start_fleet(2);
   for (const auto& pair : pairs_) {
     pair->refusal = make_refusal(ErrorCode::kNotFound, 200);
@@ -142,7 +142,12 @@ TEST_F(ClientTest, OnlyASignedRetirementMakesAMissingVersionFinal) {
   loop_.run_for(200ms);
   submit_scan();
   EXPECT_FALSE(wait_for_responses(12s).is_version_deleted);
-  pairs_[1]->is_ready = true;
+  pairs_[1]->is_ready = true;  // Each pair may be copying the share to a new disk.
+  submit_scan();
+  EXPECT_FALSE(wait_for_responses(12s).is_version_deleted);
+  client_->restore_records({model::sign_lifecycle_record(
+      {model::RecordKind::kRetirement, "tiny", 3, models_[0].version->id, /*is_forced=*/true},
+      identity::testing::FakeSigner({identity::Role::kVendor, "vendor", "vendor"}))});
   submit_scan();
   EXPECT_TRUE(wait_for_responses(1s).is_version_deleted);
   EXPECT_THAT(responses_.back().result.get_error().message, HasSubstr("the vendor retired version"));

@@ -2,7 +2,6 @@
 // versions.
 #pragma once
 
-#include <chrono>
 #include <set>
 #include <string>
 
@@ -17,10 +16,6 @@ inline constexpr size_t kUploadChunkBytes = size_t{1} << 20;
 // The largest header that a server takes from a hospital. It holds a record with several RSA-4096 certificates.
 inline constexpr size_t kMaxHospitalHeaderBytes = size_t{8} << 10;
 inline constexpr size_t kMaxRestrictionHospitalCount = 512;
-
-// How long the share of a retired version stays, unless the retirement is forced. No server can know that a version has
-// no accepted request, since a gateway also accepts requests while it is disconnected.
-inline constexpr std::chrono::hours kShareRetentionDuration{24};
 
 enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3, kRestriction = 4 };
 

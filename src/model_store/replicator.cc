@@ -177,15 +177,17 @@ void ModelReplicator::copy_next_item() {
   }));
 }
 
-// A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first.
+// A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first,
+// and a retired one last.
 void ModelReplicator::copy_next_share() {
-  std::map<std::tuple<size_t, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
+  std::map<std::tuple<size_t, bool, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
   for (const wire::StoredVersion& version : round_->offered.versions()) {
     const auto version_id = ModelVersionId::parse_bytes(version.version_id());
     if (version_id.is_ok() && store_.lacks_version(version.model_name(), *version_id) &&
-        version.share_byte_count() > 0 && (!version.is_retired() || store_.is_retained(*version_id))) {
+        version.share_byte_count() > 0 &&
+        (!version.is_retired() || store_.is_retained(version.model_name(), *version_id))) {
       const bool is_active = store_.is_activated(version.model_name(), *version_id);
-      candidates[{failure_counts_[*version_id], !is_active, *version_id}] = &version;
+      candidates[{failure_counts_[*version_id], !is_active, version.is_retired(), *version_id}] = &version;
     }
   }
   if (candidates.empty()) {

@@ -12,8 +12,6 @@ constexpr Duration kLoadRetryDelay = std::chrono::seconds(1);
 constexpr Duration kMaintenanceInterval = std::chrono::milliseconds(500);
 // Well below the timeout of a server that copies a share.
 constexpr Duration kMaxChunkDelay = std::chrono::milliseconds(500);
-// After a start, no retention ends before a wrong wall clock has had this time to be corrected.
-constexpr Duration kClockCorrectionTimeout = std::chrono::minutes(15);
 
 wire::UploadProgress make_progress(size_t received_byte_count, bool is_stored) {
   wire::UploadProgress progress;
@@ -28,8 +26,7 @@ Error mention_retained_versions(Error error, const ModelCatalog& catalog) {
     return catalog.find_retirement(*entry.second->version) != nullptr;
   });
   if (error.code == ErrorCode::kResourceExhausted && retained_count > 0) {
-    error.message += fmt::format("; {} retired versions count for 24 hours, or until `twinfer model retire --force`",
-                                 retained_count);
+    error.message += fmt::format("; {} retired versions count until `twinfer model retire --force`", retained_count);
   }
   return error;
 }
@@ -91,15 +88,14 @@ void ModelStore::start_next_operation() {
 
 ModelStore::ModelStore(EventLoop& loop, Executor& executor, std::shared_ptr<ModelDisk> disk,
                        const identity::SignatureVerifier& verifier, Party party, ModelCatalog& catalog,
-                       ModelStoreLimits limits, WallClock get_wall_time)
+                       ModelStoreLimits limits)
     : loop_(loop),
       executor_(executor),
       disk_(std::move(disk)),
       verifier_(verifier),
       party_(party),
       catalog_(catalog),
-      limits_(std::move(limits)),
-      get_wall_time_(std::move(get_wall_time)) {
+      limits_(std::move(limits)) {
   load_contents();
 }
 
@@ -120,11 +116,6 @@ void ModelStore::adopt_contents(StoreContents contents) {
   for (const LoadedShare& share : contents.shares) {
     share_byte_counts_[share.model->version->id] = share.byte_count;
     catalog_.add_version(share.model);
-  }
-  for (const auto& [version_id, start_time] : contents.retention_start_times) {
-    const Duration remaining = find_remaining_retention(start_time).value_or(model::kShareRetentionDuration);
-    retention_deadlines_[version_id] = loop_.get_time() + std::max(remaining, kClockCorrectionTimeout);
-    loaded_retention_start_times_[version_id] = start_time;
   }
   saved_owners_ = contents.names.owners;
   adopt_records(model::RecordSet::restore_records(contents.records, verifier_, std::move(contents.names)));
@@ -220,27 +211,15 @@ void ModelStore::verify_records() {
 void ModelStore::update_retention() {
   for (const auto versions = catalog_.get_versions(); const auto& [version_id, model] : versions) {
     const model::VerifiedRecord* retirement = catalog_.find_retirement(*model->version);
-    if (retirement == nullptr) {
-      retention_deadlines_.erase(version_id);
-    } else if (retirement->is_forced) {
+    if (retirement != nullptr && retirement->is_forced) {
       delete_version(version_id);
-    } else {
-      start_retention(version_id);
     }
   }
-  delete_expired_versions();
 }
 
-void ModelStore::start_retention(ModelVersionId version_id) {
-  if (retention_deadlines_.try_emplace(version_id, loop_.get_time() + model::kShareRetentionDuration).second) {
-    unsaved_files_[get_retention_name(version_id)] =
-        std::to_string(get_wall_time_().time_since_epoch() / std::chrono::seconds(1));
-  }
-}
-
-std::optional<Duration> ModelStore::find_remaining_retention(std::chrono::sys_seconds start_time) const {
-  const auto age = std::chrono::floor<std::chrono::seconds>(get_wall_time_()) - start_time;
-  return age.count() < 0 ? std::nullopt : std::optional<Duration>(model::kShareRetentionDuration - age);
+bool ModelStore::is_retained(const std::string& model_name, ModelVersionId version_id) const {
+  const model::VerifiedRecord* retirement = catalog_.get_records().find_retirement(model_name, version_id);
+  return retirement != nullptr && !retirement->is_forced;
 }
 
 void ModelStore::delete_version(ModelVersionId version_id) {
@@ -248,26 +227,8 @@ void ModelStore::delete_version(ModelVersionId version_id) {
     spdlog::info("deleting the share of retired version {}", version_id.to_hex());
   }
   upload_byte_counts_.erase(version_id);
-  retention_deadlines_.erase(version_id);
-  unsaved_files_.erase(get_retention_name(version_id));
   deleted_version_ids_.insert(version_id);
   catalog_.remove_version(version_id);
-}
-
-void ModelStore::delete_expired_versions() {
-  for (auto next = retention_deadlines_.begin(); next != retention_deadlines_.end();) {
-    auto& [version_id, deadline] = *next++;
-    if (loop_.get_time() < deadline) {
-      continue;
-    }
-    // The wall clock that gave the deadline may have been ahead.
-    if (const auto start_time = loaded_retention_start_times_.extract(version_id)) {
-      deadline = loop_.get_time() + find_remaining_retention(start_time.mapped()).value_or(Duration::zero());
-    }
-    if (loop_.get_time() >= deadline) {
-      delete_version(version_id);
-    }
-  }
 }
 
 void ModelStore::flush_changes(Callback<void(Status)> on_done) {
@@ -291,16 +252,14 @@ void ModelStore::flush_changes(Callback<void(Status)> on_done) {
 }
 
 void ModelStore::schedule_maintenance() {
-  if ((retention_deadlines_.empty() && unsaved_files_.empty()) || std::exchange(is_maintenance_scheduled_, true)) {
+  if (unsaved_files_.empty() || std::exchange(is_maintenance_scheduled_, true)) {
     return;
   }
   loop_.post_after(kMaintenanceInterval, lifetime_.bind_callback([this] {
     is_maintenance_scheduled_ = false;
     enqueue_operation([this](const Status& /*status*/) { schedule_maintenance(); },
                       [this](auto& on_done) {
-                        delete_expired_versions();
-                        deleted_version_ids_.empty() && unsaved_files_.empty() ? on_done(Status())
-                                                                               : flush_changes(std::move(on_done));
+                        flush_changes(std::move(on_done));
                         return Status();
                       });
   }));
@@ -351,7 +310,7 @@ void ModelStore::reload_version(ModelVersionId version_id) {
 
 Status ModelStore::check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const {
   if (catalog_.get_records().find_retirement(model_name, version_id) != nullptr &&
-      !(is_copy && retention_deadlines_.contains(version_id))) {
+      !(is_copy && is_retained(model_name, version_id))) {
     return make_error(ErrorCode::kInvalidArgument, "version {} is retired; publish with --new-version",
                       version_id.to_hex());
   }
@@ -517,7 +476,6 @@ void ModelStore::commit_share(LoadedShare share, ProgressCallback on_done) {
         spdlog::info("stored version {} of {}", version_id.to_hex(), share.model->version->manifest.name);
         share_byte_counts_[version_id] = share.byte_count;
         catalog_.add_version(share.model);
-        update_retention();  // A retirement under another name may have started one.
         on_done(make_progress(share.byte_count, true));
       });
 }
@@ -605,12 +563,8 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
     if (source != RecordSource::kOwnOperator) {
       TWINFER_RETURN_IF_ERROR(check_record_limit(record));
     }
-    if (record.kind == model::RecordKind::kRetirement && catalog_.find_version(record.version_id) == nullptr) {
-      if (record.is_forced) {
-        delete_version(record.version_id);  // A partial or corrupt share.
-      } else if (!records.get_records().contains(key)) {
-        start_retention(record.version_id);  // This server may replace one that retains the share.
-      }
+    if (record.is_forced && catalog_.find_version(record.version_id) == nullptr) {
+      delete_version(record.version_id);  // A partial or corrupt share.
     }
     if (record.kind == model::RecordKind::kRetirement || record.kind == model::RecordKind::kRestriction) {
       adopt_record(record);

@@ -41,14 +41,13 @@ struct ModelStoreLimits {
 // authenticates its contents.
 class ModelStore {
  public:
-  using WallClock = std::function<std::chrono::system_clock::time_point()>;
   using ProgressCallback = Callback<void(Result<wire::UploadProgress>)>;
 
   // Starts to load `disk` into `catalog`. Tasks on `executor` block on the disk, so it should not be the pool that
   // evaluates scans. The references must outlive the store.
   ModelStore(EventLoop& loop, Executor& executor, std::shared_ptr<ModelDisk> disk,
              const identity::SignatureVerifier& verifier, Party party, ModelCatalog& catalog,
-             ModelStoreLimits limits = {}, WallClock get_wall_time = std::chrono::system_clock::now);
+             ModelStoreLimits limits = {});
 
   // Reports how much of the share file, which has `byte_count` bytes, is already here. Verifies a stored file.
   void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
@@ -68,7 +67,9 @@ class ModelStore {
   void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
   // Whether the version has no intact share file, and is either retained or not retired.
   bool lacks_version(const std::string& model_name, ModelVersionId version_id) const;
-  bool is_retained(ModelVersionId version_id) const { return retention_deadlines_.contains(version_id); }
+  // Whether the version is retired without force. Its share then stays, since no server can know that it has no
+  // accepted request: a gateway can be down or disconnected for any time.
+  bool is_retained(const std::string& model_name, ModelVersionId version_id) const;
   // False for a version that is not stored.
   bool is_owner(const std::string& organisation, ModelVersionId version_id) const;
   bool is_activated(const std::string& model_name, ModelVersionId version_id) const;
@@ -111,14 +112,10 @@ class ModelStore {
   // Adds each changed owner to `unsaved_files_`.
   void save_owners();
   Status check_record_limit(const model::VerifiedRecord& record) const;
-  // Starts or ends the retention of each stored version according to the records.
+  // Deletes each stored version whose retirement is forced.
   void update_retention();
-  void start_retention(ModelVersionId version_id);
-  // By the wall clock. Empty if that precedes `start_time`.
-  std::optional<Duration> find_remaining_retention(std::chrono::sys_seconds start_time) const;
   void evict_idlest_upload();
   void delete_version(ModelVersionId version_id);
-  void delete_expired_versions();
   // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
   void verify_stored_share(ModelVersionId version_id);
   // Removes the files of deleted versions, and then writes `unsaved_files_`. Runs inside an operation.
@@ -139,7 +136,6 @@ class ModelStore {
   Party party_;
   ModelCatalog& catalog_;
   ModelStoreLimits limits_;
-  WallClock get_wall_time_;
 
   bool is_loaded_ = false;
   bool is_disk_busy_ = false;
@@ -148,11 +144,9 @@ class ModelStore {
   std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
   size_t forwarded_record_count_ = 0;
   std::map<ModelVersionId, TimePoint> upload_activity_times_;
-  std::map<ModelVersionId, std::chrono::sys_seconds> loaded_retention_start_times_;
-  std::map<ModelVersionId, TimePoint> retention_deadlines_;  // Also of shares that have yet to be copied.
-  std::map<std::string, std::string> saved_owners_;          // By model name.
-  std::set<ModelVersionId> deleted_version_ids_;             // Their files are still on the disk.
-  std::map<std::string, std::string> unsaved_files_;         // By file name.
+  std::map<std::string, std::string> saved_owners_;   // By model name.
+  std::set<ModelVersionId> deleted_version_ids_;      // Their files are still on the disk.
+  std::map<std::string, std::string> unsaved_files_;  // By file name.
   bool is_maintenance_scheduled_ = false;
   TimePoint transfer_end_time_;
   Lifetime lifetime_;

@@ -1,6 +1,5 @@
 #include "model_store/store_files.h"
 
-#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 namespace twinfer::model_store {
@@ -22,7 +21,7 @@ Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, co
   return std::pair(*std::move(share), file.size());
 }
 
-// Ignores a file of another kind than a record, an owner or a retention time.
+// Ignores a file of another kind than a record or an owner.
 Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContents& contents) {
   const std::string stem = std::filesystem::path(name).stem();
   if (name.ends_with(".restriction")) {
@@ -40,12 +39,6 @@ Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContent
     TWINFER_ASSIGN_OR_RETURN(const std::string owner, disk.read_file(name));
     TWINFER_RETURN_IF_ERROR(identity::validate_name(owner));
     contents.names.owners.emplace(stem, owner);
-  } else if (name.ends_with(".retained")) {
-    TWINFER_ASSIGN_OR_RETURN(const ModelVersionId version_id, ModelVersionId::parse_hex(stem));
-    TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
-    if (uint32_t time_s = 0; absl::SimpleAtoi(file, &time_s)) {
-      contents.retention_start_times.emplace(version_id, std::chrono::seconds(time_s));
-    }
   }
   return {};
 }

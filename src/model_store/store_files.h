@@ -1,8 +1,6 @@
 // The files of the model store. The functions that take a disk block on it.
 #pragma once
 
-#include <chrono>
-
 #include "model_store/catalog.h"
 #include "model_store/disk.h"
 
@@ -10,7 +8,7 @@ namespace twinfer::model_store {
 
 inline std::string get_share_name(ModelVersionId version_id) { return version_id.to_hex() + ".share"; }
 inline std::string get_partial_name(ModelVersionId version_id) { return version_id.to_hex() + ".partial"; }
-// Holds the Unix time in seconds at which the retention of a retired version's share began.
+// Only release 0.2.0 writes and reads this file. It is removed with the share.
 inline std::string get_retention_name(ModelVersionId version_id) { return version_id.to_hex() + ".retained"; }
 // Holds the organisation that last signed a valid record of the model.
 inline std::string get_owner_file_name(const std::string& model_name) { return model_name + ".owner"; }
@@ -31,7 +29,6 @@ struct StoreContents {
   std::vector<wire::SignedRecord> records;
   std::vector<LoadedShare> shares;
   model::NameStates names;
-  std::map<ModelVersionId, std::chrono::sys_seconds> retention_start_times;
 };
 
 // Logs and skips each corrupt or unreadable file.
