@@ -46,17 +46,32 @@ bool CanaryMonitor::add_verdict(PairId pair_id, const PairVerdict& verdict) {
   }
   entry->second = verdict;
   if (verdict.verdict == CanaryVerdict::kMismatch) {
-    spdlog::error("the canary results of pair {} for version {} do not match, and no majority of pairs decides",
-                  pair_id, verdict.version_id.to_hex());
-    return true;
-  }
-  spdlog::error("not using pair {} until it is readmitted: it failed the canary of version {}", pair_id,
-                verdict.version_id.to_hex());
-  for (auto& [version_id, state] : versions_) {
-    state.judge.remove_pair(pair_id);
+    spdlog::error(
+        "not using pair {} until it is readmitted: its canary results for version {} do not match, and no "
+        "majority of pairs decides",
+        pair_id, verdict.version_id.to_hex());
+  } else {
+    spdlog::error("not using pair {} until it is readmitted: it failed the canary of version {}", pair_id,
+                  verdict.version_id.to_hex());
+    for (auto& [version_id, state] : versions_) {
+      state.judge.remove_pair(pair_id);
+    }
   }
   update_exclusions();
   return true;
+}
+
+void CanaryMonitor::require_first_checks() {
+  if (fraction_ > 0) {
+    client_.set_checked_pairs(checked_pair_ids_.emplace());
+    client_.set_submission_listener([this](const auto& version) { use_version(version); });
+  }
+}
+
+void CanaryMonitor::mark_checked(PairId pair_id) {
+  if (checked_pair_ids_ && checked_pair_ids_->insert(pair_id).second) {
+    client_.set_checked_pairs(*checked_pair_ids_);
+  }
 }
 
 void CanaryMonitor::readmit_pair(PairId pair_id) {
@@ -69,6 +84,7 @@ void CanaryMonitor::readmit_pair(PairId pair_id) {
     for (const auto& [judged_id, verdict] : verdicts_) {
       state.judge.remove_pair(judged_id);
       state.pairs[judged_id].needs_check = true;
+      state.pairs[judged_id].has_result = false;
       state.pairs[judged_id].next_check_time = {};
     }
   }
@@ -93,20 +109,22 @@ CanaryBaselines CanaryMonitor::list_baselines() const {
 void CanaryMonitor::update_exclusions() {
   std::set<PairId> pair_ids;
   for (const auto& [pair_id, verdict] : verdicts_) {
-    if (verdict.verdict == CanaryVerdict::kDropped) {
-      pair_ids.insert(pair_id);
-    }
+    pair_ids.insert(pair_id);
   }
   client_.set_excluded_pairs(std::move(pair_ids));
 }
 
-void CanaryMonitor::record_scan(const std::shared_ptr<const model::ModelVersion>& version, PairId pair_id) {
+CanaryMonitor::VersionState& CanaryMonitor::use_version(const std::shared_ptr<const model::ModelVersion>& version) {
   const auto [entry, is_new] = versions_.try_emplace(version->id, VersionState{version});
   if (is_new) {
     extra_canary_budget_ = kMaxExtraCanaryCount;
   }
   entry->second.last_scan_time = loop_.get_time();
-  ++entry->second.pairs[pair_id].unchecked_scan_count;
+  return entry->second;
+}
+
+void CanaryMonitor::record_scan(const std::shared_ptr<const model::ModelVersion>& version, PairId pair_id) {
+  ++use_version(version).pairs[pair_id].unchecked_scan_count;
   due_canary_count_ = std::min(due_canary_count_ + fraction_, kMaxDueCanaryCount);
 }
 
@@ -150,11 +168,14 @@ void CanaryMonitor::send_extra_canaries(VersionState& state) {
   const TimePoint now = loop_.get_time();
   for (const PairChannel* channel : client_.get_pair_pool().get_channels()) {
     PairState& pair = state.pairs[channel->get_pair().id];
+    // A first check needs no budget, which only scans refill. It has one result per pair and version.
+    const bool is_first_check =
+        checked_pair_ids_ && !checked_pair_ids_->contains(channel->get_pair().id) && !pair.has_result;
     if (!channel->is_ready()) {
       pair.needs_check = true;  // A new session opens a new weight mask.
-    } else if (pair.needs_check && !pair.has_open_canary && now >= pair.next_check_time && extra_canary_budget_ > 0 &&
-               now - state.last_scan_time <= kMaxInterval) {
-      --extra_canary_budget_;
+    } else if (pair.needs_check && !pair.has_open_canary && now >= pair.next_check_time &&
+               (is_first_check || extra_canary_budget_ > 0) && now - state.last_scan_time <= kMaxInterval) {
+      extra_canary_budget_ -= is_first_check ? 0 : 1;
       send_canary(state, channel->get_pair().id);
     }
   }
@@ -166,6 +187,7 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
   last_canary_time_ = loop_.get_time();
   if (!input.is_ok()) {
     spdlog::error("cannot create the canary of version {}: {}", state.version->id.to_hex(), input.get_error().message);
+    mark_checked(pair_id);
     return;
   }
   if (state.baseline_key.empty()) {
@@ -173,7 +195,9 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
     const Bytes input_bytes(reinterpret_cast<const uint8_t*>(input->data()), input->size() * sizeof(uint32_t));
     state.baseline_key =
         fmt::format("{:02x}", fmt::join(model::compute_digest({state.version->id.bytes, input_bytes}), ""));
-    state.judge = CanaryJudge(restored_baselines_[state.baseline_key]);
+    CanaryBaseline& baseline = restored_baselines_[state.baseline_key];
+    std::erase_if(baseline.pair_ids, [this](PairId id) { return verdicts_.contains(id); });
+    state.judge = CanaryJudge(baseline);
     restored_baselines_.erase(state.baseline_key);
   }
   ++sent_count_;
@@ -190,6 +214,7 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
   VersionState& state = entry->second;
   PairState& pair = state.pairs[pair_id];
   pair.has_open_canary = false;
+  pair.has_result = response.result.is_ok();
   if (!response.result.is_ok()) {
     pair.needs_check = true;
     pair.next_check_time = loop_.get_time() + kDeadline;
@@ -202,6 +227,14 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
   for (const auto& [judged_id, verdict] : state.judge.judge_pairs(open_count)) {
     if (add_verdict(judged_id, {verdict, response.version_id})) {
       on_verdict_(judged_id);
+    }
+  }
+  const std::optional<CanaryBaseline> baseline = state.judge.find_baseline();
+  if (open_count == 0 || (baseline && baseline->pair_ids.size() > 1)) {
+    for (const auto& [checked_id, checked] : state.pairs) {
+      if (checked.has_result && !verdicts_.contains(checked_id)) {
+        mark_checked(checked_id);
+      }
     }
   }
 }

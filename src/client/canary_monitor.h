@@ -5,6 +5,7 @@
 // - after kMaxInterval, if there was any scan since the last one;
 // - to each connected pair at a version's first use, when the pair joins the pool or returns from an outage, and after
 //   a mismatch. These extra canaries draw on a small budget, which each of the others refills by one.
+// A pair with a verdict gets no scan, since without a majority any of the pairs that differ may be the wrong one.
 // The schedule sees that a scan ended, and never its result. docs/security.md has the rules that this class follows.
 #pragma once
 
@@ -39,10 +40,15 @@ class CanaryMonitor {
   // With a `fraction` of 0 it sends nothing, and only applies add_verdict(). `on_verdict` runs for each verdict of this
   // monitor's own. The references outlive the monitor.
   CanaryMonitor(EventLoop& loop, Client& client, double fraction, Callback<void(PairId)> on_verdict);
-  ~CanaryMonitor() { client_.set_scan_listener(nullptr); }
+  ~CanaryMonitor() {
+    client_.set_scan_listener(nullptr);
+    client_.set_submission_listener(nullptr);
+  }
 
   // Returns false, and has no effect, if the pair already has this verdict or is dropped.
   bool add_verdict(PairId pair_id, const PairVerdict& verdict);
+  // For a gateway that may have lost verdicts: each pair gets no patient's scan until it has passed one canary.
+  void require_first_checks();
   // The only way in which a verdict ends. It must follow from a person's decision.
   void readmit_pair(PairId pair_id);
   const std::map<PairId, PairVerdict>& get_verdicts() const { return verdicts_; }
@@ -56,6 +62,7 @@ class CanaryMonitor {
     size_t unchecked_scan_count = 0;
     bool needs_check = true;
     bool has_open_canary = false;
+    bool has_result = false;    // Of its last canary.
     TimePoint next_check_time;  // After a canary without a result.
   };
   struct VersionState {
@@ -66,12 +73,14 @@ class CanaryMonitor {
     std::string baseline_key;  // Empty before the first canary.
   };
 
+  VersionState& use_version(const std::shared_ptr<const model::ModelVersion>& version);
   void record_scan(const std::shared_ptr<const model::ModelVersion>& version, PairId pair_id);
   void run_periodic_checks();
   void send_regular_canary();
   void send_extra_canaries(VersionState& state);
   void send_canary(VersionState& state, PairId pair_id);
   void handle_response(PairId pair_id, const Response& response);
+  void mark_checked(PairId pair_id);
   void update_exclusions();
 
   EventLoop& loop_;
@@ -81,6 +90,7 @@ class CanaryMonitor {
   std::map<ModelVersionId, VersionState> versions_;
   CanaryBaselines restored_baselines_;  // Of the versions that have had no canary yet.
   std::map<PairId, PairVerdict> verdicts_;
+  std::optional<std::set<PairId>> checked_pair_ids_;  // After require_first_checks().
   double due_canary_count_ = 0;
   size_t extra_canary_budget_ = 0;
   TimePoint last_canary_time_;

@@ -147,16 +147,59 @@ TEST(CanaryMonitorTest, DropsAPairThatTwoOthersAgreeAgainstUntilItIsReadmitted) 
   EXPECT_LE(max_wrong_count, 2 / CanaryMonitor::kDefaultFraction);
 }
 
-TEST(CanaryMonitorTest, OnlyAlertsWithoutAMajorityAndDropsOnceAThirdPairDecides) {
+TEST(CanaryMonitorTest, StopsBothPairsWithoutAMajorityAndDropsOneOnceAThirdPairDecides) {
   CanaryFleet fleet(3);
   fleet.pairs[2].is_ready = false;
   fleet.corrupt_pair(0);
   fleet.run_scans(10);
   EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kMismatch), Pair(1, CanaryVerdict::kMismatch)));
-  EXPECT_EQ(fleet.client->get_pair_pool().get_fleet_size(), 3);
+  EXPECT_EQ(fleet.client->get_pair_pool().get_fleet_size(), 1);
   fleet.pairs[2].is_ready = true;
   fleet.run_scans(1);
   EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kDropped), Pair(1, CanaryVerdict::kMismatch)));
+}
+
+TEST(CanaryMonitorTest, AMismatchEndsTheWrongResultsOfAFleetWithOneOrTwoPairs) {
+  for (const uint32_t pair_count : {1, 2}) {
+    CanaryFleet fleet(pair_count);
+    fleet.run_scans(10);
+    fleet.corrupt_pair(0);
+    fleet.run_scans(100);
+    EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kMismatch)));
+    EXPECT_EQ(fleet.run_scans(100), 0);
+    EXPECT_EQ(fleet.failed_count == 0, pair_count == 2);
+  }
+}
+
+TEST(CanaryMonitorTest, AfterARestoreNoScanPrecedesItsPairsFirstCanary) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    const uint32_t pair_count = std::array{1, 3, 24}[seed % 3];
+    CanaryFleet fleet(pair_count, seed);
+    // The backup may have a baseline from before the fault, which a single pair needs.
+    fleet.run_scans(seed % 2 == 0 || pair_count == 1 ? 10 : 0);
+    const CanaryBaselines baselines = fleet.monitor->list_baselines();
+    fleet.corrupt_pair(0);
+    fleet.monitor.emplace(fleet.loop, *fleet.client, CanaryMonitor::kDefaultFraction, [](PairId) {});
+    fleet.monitor->restore_baselines(baselines);
+    fleet.monitor->require_first_checks();
+    EXPECT_EQ(fleet.run_scans(200, 1ms) + fleet.run_scans(200), 0) << seed;
+    EXPECT_EQ(fleet.failed_count == 0, pair_count > 1) << seed;
+    EXPECT_EQ(fleet.get_verdicts().size(), fleet.pairs[0].attempts.empty() ? 0 : 1) << seed;
+  }
+}
+
+TEST(CanaryMonitorTest, TheBaselineOfAPairWithAVerdictDoesNotStopAnotherPair) {
+  CanaryFleet fleet(2);
+  fleet.pairs[1].is_ready = false;
+  fleet.corrupt_pair(0);
+  fleet.run_scans(1);
+  const CanaryBaselines baselines = fleet.monitor->list_baselines();
+  fleet.pairs[1].is_ready = true;
+  fleet.monitor.emplace(fleet.loop, *fleet.client, CanaryMonitor::kDefaultFraction, [](PairId) {});
+  fleet.monitor->add_verdict(0, {CanaryVerdict::kDropped});
+  fleet.monitor->restore_baselines(baselines);
+  EXPECT_EQ(fleet.run_scans(10), 0);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kDropped)));
 }
 
 TEST(CanaryMonitorTest, MismatchedPairsAreReadmittedOneByOneAfterARepair) {
@@ -180,7 +223,7 @@ TEST(CanaryMonitorTest, TwoFastPairsWithOneFaultDoNotOutvoteTwoSlowOnes) {
   }
   fleet.run_scans(10);
   EXPECT_EQ(fleet.get_verdicts().size(), 4);
-  EXPECT_EQ(fleet.client->get_pair_pool().get_fleet_size(), 4);
+  EXPECT_EQ(fleet.client->get_pair_pool().get_fleet_size(), 0);
 }
 
 TEST(CanaryMonitorTest, ARunningScanOfADroppedPairIsRepeatedOnAnother) {

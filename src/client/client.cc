@@ -100,6 +100,13 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
     router_.add_request(index, pending.request.version->id, pending.request.priority,
                         pending.submission_time - pending.request.age, pending.deadline);
     request_routing();
+    if (submission_listener_ && !pending.request.pair_id) {
+      loop_.post(lifetime_.bind_callback([this, version = pending.request.version] {
+        if (submission_listener_) {
+          submission_listener_(version);
+        }
+      }));
+    }
   }
 }
 
@@ -292,7 +299,9 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();
   const auto retry_time = pending.earliest_retry_times.find(pair_id);
-  return now < pending.deadline && pending.request.pair_id.value_or(pair_id) == pair_id &&
+  const bool is_allowed = pending.request.pair_id ? pending.request.pair_id == pair_id
+                                                  : !checked_pair_ids_ || checked_pair_ids_->contains(pair_id);
+  return now < pending.deadline && is_allowed &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }
 

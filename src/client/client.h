@@ -76,6 +76,7 @@ struct Response {
 
 using ResponseCallback = Callback<void(Response)>;
 using ScanListener = Callback<void(const std::shared_ptr<const model::ModelVersion>&, PairId)>;
+using SubmissionListener = Callback<void(const std::shared_ptr<const model::ModelVersion>&)>;
 
 class Client final : private PairChannel::Observer, private admission::Router::Fleet {
  public:
@@ -93,6 +94,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   }
   // Stops using these pairs. Their open attempts are repeated on other pairs.
   void set_excluded_pairs(std::set<PairId> pair_ids) { pool_.set_excluded_pairs(std::move(pair_ids)); }
+  // From then on, a request that names no pair goes only to these.
+  void set_checked_pairs(std::set<PairId> pair_ids) { checked_pair_ids_ = std::move(pair_ids); }
   const PairPool& get_pair_pool() const { return pool_; }
 
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
@@ -114,6 +117,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   // `listener` runs after each request that was not sent to a named pair has succeeded. It gets no logit.
   void set_scan_listener(ScanListener listener) { scan_listener_ = std::move(listener); }
+  // `listener` runs after each submission of such a request.
+  void set_submission_listener(SubmissionListener listener) { submission_listener_ = std::move(listener); }
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
@@ -191,6 +196,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
   ScanListener scan_listener_;
+  SubmissionListener submission_listener_;
+  std::optional<std::set<PairId>> checked_pair_ids_;
   Lifetime lifetime_;
 };
 

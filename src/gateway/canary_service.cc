@@ -87,6 +87,14 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
 Status CanaryService::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
   adopt_documents(documents);
+  TWINFER_ASSIGN_OR_RETURN(const bool was_restored,
+                           spool_->get_database().run_read([](Transaction& transaction) -> Result<bool> {
+                             const wire::SpoolState& state = transaction.get_state();
+                             return state.restore_clock_us() != 0 || state.restored_event_count() != 0;
+                           }));
+  if (was_restored) {  // The spool lacks the verdicts since its backup.
+    monitor_.require_first_checks();
+  }
   synchronize_verdicts();
   TWINFER_ASSIGN_OR_RETURN(saved_baselines_, spool_->get_documents().list_documents(kBaselineDocumentKind));
   monitor_.restore_baselines(parse_baselines(saved_baselines_));

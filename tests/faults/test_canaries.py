@@ -2,6 +2,7 @@
 
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import parse_json_lines, parse_logits
@@ -133,5 +134,26 @@ def test_a_gateway_drops_a_faulty_pair_during_the_backlog_of_a_retired_version(t
         cluster.restart_node("gateway0")
         wait_until(lambda: gateway.submit_scan(scan, f"?version={version}", model="linear").status == 404)
         cluster.restart_node("dealer0")
+        verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
+        wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
+
+
+def test_a_restored_spool_gives_a_dropped_pair_no_scan(twinfer_binary, run_twinfer, tmp_path):
+    model, scan = compile_linear_model(run_twinfer, tmp_path, "linear"), write_scans(tmp_path / "scans", 1) / "000.png"
+    (expected_logits,) = parse_logits(run_twinfer("reference", model, scan, "--json").stdout)
+    flags = ["--dealers", 1, "--gateways", 1, "--round-trip-ms", 30]
+    with start_fault_cluster(twinfer_binary, tmp_path / "cluster", model, 3, flags, tap_arguments=None) as cluster:
+        gateway, (version,) = Gateway(cluster), cluster.model_files
+        # The spool has no verdict, like a backup that precedes the fault.
+        cluster.stop_nodes([*get_server_names(FAULTY_PAIR), "gateway0"], signal.SIGKILL)
+        cluster.insert_tap(FAULTY_PAIR, ["--flip-scan-bits"])
+        cluster.restart_nodes(get_server_names(FAULTY_PAIR))
+        wait_until(lambda: cluster.can_serve(FAULTY_PAIR))
+        run_twinfer("spool", "mark-restored", "--config", gateway.config_file)
+        cluster.restart_node("gateway0")
+
+        with ThreadPoolExecutor(32) as executor:
+            responses = executor.map(gateway.send_request, ["/v1/models/linear/infer"] * 64, [scan.read_bytes()] * 64)
+            assert [response.json["logits_fixed_point"] for response in responses] == [expected_logits] * 64
         verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})

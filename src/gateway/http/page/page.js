@@ -18,7 +18,7 @@ const SKIP_CAUSE_NAMES = {
 };
 const VERDICT_DESCRIPTIONS = {
   dropped: "failed a canary, and is not used",
-  mismatch: "differs on a canary, and is still used",
+  mismatch: "differs on a canary, and is not used",
 };
 
 const getElement = (id) => document.getElementById(id);
