@@ -10,7 +10,7 @@
 commands fail if the inventories then show the version activated and retired. Their quorums overlap, so at least one sees
 that.
 
-**Cost.** One more listing. Commands that cross within a round trip still stop the model, with an error. Servers that refused
+**Cost.** One more listing. Commands that cross within a round trip still stopped the model, [until a later fix](bug-crossing-commands.md). Servers that refused
 by order of arrival would diverge.
 
 **Test.** `AVersionThatIsRetiredDuringItsPreparation…` and `ARetirementFailsIfItsVersionWasActivated…` in

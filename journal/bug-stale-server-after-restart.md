@@ -13,7 +13,8 @@ have answered or 1 s has passed.
 
 **Not fixable.** A pair that reaches no current server cannot tell a partition from the failure of all other pairs, during
 which it must serve. Both cases give it the same messages, so it serves its old records in both. Only a lease from a majority
-would prevent that, and would stop the last pairs of a fleet.
+would prevent that, and would stop the last pairs of a fleet. The only other way is to confirm no change while any server is
+unreachable, which gives up the rollback with a server down.
 
 **Cost.** A start takes up to 1 s longer if another server is silent.
 

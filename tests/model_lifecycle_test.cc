@@ -392,6 +392,19 @@ TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareAndDoesNotReturnItAfter
   EXPECT_FALSE(has_share_file(0, second_));
 }
 
+TEST_F(ModelLifecycleTest, ANewServerStoresOneFileForEachPastRetirement) {
+  publish_versions();
+  for (uint8_t index = 1; index <= 100; ++index) {
+    const auto record = model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 9, {{index}}}, *signer_);
+    processes_[2]->store->apply_record(record, [](const Status& /*status*/) {});
+  }
+  loop_.run_for(1s);
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, first_));
+  EXPECT_EQ(disks_[0]->files.size(), disks_[4]->files.size() + 100);
+}
+
 TEST_F(ModelLifecycleTest, AServerWithAFullDiskDeletesARetiredShareAndSavesTheRecordLater) {
   publish_versions();
   disks_[0]->is_full = true;
@@ -413,6 +426,19 @@ TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {
               IsError(ErrorCode::kFailedPrecondition, "publish it again"));
   disks_[3]->is_full = false;
   EXPECT_EQ(publish_version(first_)->failures.size(), 1);
+}
+
+TEST_F(ModelLifecycleTest, AnOperatorsOnlyServerIsNotNeededIfItsPartnersOperatorConfirms) {
+  pairs_[2].servers[1].identity.organisation = "operator2";
+  use_vendor(vendor_);
+  set_isolated({5}, true);
+  publish_versions();
+  EXPECT_TRUE(restrict_model({"north"}).is_ok());
+  // Neither server of that pair could learn of a record.
+  pairs_[2].servers[0].identity.organisation = "operator3";
+  use_vendor(vendor_);
+  set_isolated({4}, true);
+  EXPECT_THAT(restrict_model({"south"}), IsError(ErrorCode::kUnavailable, "servers of operator2"));
 }
 
 TEST_F(ModelLifecycleTest, RollbackWinsAndRetirementIsPermanent) {
@@ -606,7 +632,48 @@ TEST_F(ModelLifecycleTest, ARetirementFailsIfItsVersionWasActivatedAfterTheListi
     publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
                                on_done);
   });
-  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
+  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
+class CrossingCommandsTest : public ModelLifecycleTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(CrossingCommandsTest, AnActivationAndARetirementOfOneVersionLeaveTheModelInService) {
+  publish_versions();
+  internet_.set_default_conditions({.delay = 15ms});
+  const auto other_network = internet_.create_network("other machine", vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  std::map<RecordKind, bool> successes;
+  const auto start_change = [&](client::Publisher& publisher, RecordKind kind, Duration delay) {
+    loop_.post_after(delay, [&, kind] {
+      publisher.change_version(listing, {.kind = kind, .version_id = second_[0].version->id},
+                               [&, kind](const Result<ServerReport>& report) { successes[kind] = report.is_ok(); });
+    });
+  };
+  start_change(*publisher_, RecordKind::kActivation, 100ms);
+  start_change(other_publisher, RecordKind::kRetirement, GetParam() * 1ms);
+  loop_.run_for(10s);
+  ASSERT_EQ(successes.size(), 2);
+  EXPECT_FALSE(successes[RecordKind::kActivation] && successes[RecordKind::kRetirement]);
+  EXPECT_TRUE(is_serving(0, successes[RecordKind::kActivation] ? second_ : first_));
+  // No announcement outlasts its command.
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_).is_ok(), !successes[RecordKind::kRetirement]);
+}
+
+INSTANTIATE_TEST_SUITE_P(RetirementStartMs, CrossingCommandsTest, ::testing::Range(0, 600, 20));
+
+TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivatesItsVersionMeanwhile) {
+  publish_versions();
+  internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
+    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record()) {
+      processes_[0]->store->apply_record(
+          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_),
+          [](const Status& /*status*/) {});
+    }
+  });
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_),
+              IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
 }
 
 TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
@@ -618,6 +685,18 @@ TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
   EXPECT_TRUE(is_serving(0, first_));
   has_bundles_ = true;
   EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
+TEST_F(ModelLifecycleTest, AServerThatAnswersNoRequestDelaysARollbackByLessThan30Seconds) {
+  publish_versions();
+  std::vector<std::unique_ptr<transport::Connection>> silent_connections;
+  processes_[5]->listener.reset();
+  processes_[5]->listener = *processes_[5]->network->listen_at(
+      pairs_[2].servers[1].address, [&](auto connection) { silent_connections.push_back(std::move(connection)); });
+  bool was_in_force = false;
+  loop_.post_after(30s, [&] { was_in_force = is_serving(0, second_); });
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_)->failures.size(), 1);
+  EXPECT_TRUE(was_in_force);
 }
 
 TEST_F(ModelLifecycleTest, ASilentLeaderDoesNotProlongThePreparation) {
@@ -714,7 +793,7 @@ TEST_F(ModelLifecycleTest, AnOldDiskRevivesNoRecordThatARevokedOneReplaced) {
   EXPECT_FALSE(check_access(0, "south").is_ok());
 }
 
-TEST_F(ModelLifecycleTest, NeitherAWrongClockNorACorruptShareAtAStartChangesTheEndOfARetention) {
+TEST_F(ModelLifecycleTest, AForcedRetirementDeletesARetainedShareThatWasCorruptAtAStart) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
   disks_[1]->durable_files.at(model_store::get_share_name(second_[0].version->id)).back() ^= 1;

@@ -8,6 +8,8 @@ namespace {
 // 8 MiB of chunks fill 2 Gbit/s at a round trip of 30 ms.
 constexpr size_t kMaxPendingRequestCount = 8;
 constexpr Duration kResponseTimeout = std::chrono::seconds(60);
+// From the answers of a majority, which show every confirmed record. A stalled server must not delay a rollback.
+constexpr Duration kListingTimeout = std::chrono::seconds(10);
 constexpr int kMaxAttemptCount = 3;
 constexpr Duration kPreparationTimeout = std::chrono::seconds(30);
 constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
@@ -86,17 +88,27 @@ void Publisher::finish_server(Server& server, const Status& status) {
     report_.failures.push_back(add_context(status.get_error(), server.endpoint.identity.name));
   }
   if (report_.server_counts[0] + report_.server_counts[1] + report_.failures.size() == servers_.size()) {
+    listing_timer_.cancel_callbacks();
     loop_.post(lifetime_.bind_callback([this] { std::exchange(on_servers_done_, nullptr)(std::move(report_)); }));
   }
 }
 
-Status Publisher::check_quorum(bool needs_majority) const {
+Status Publisher::check_quorum(const ServerReport& report, bool needs_majority) const {
   // Servers copy only from their own operator.
   std::map<std::string, std::pair<size_t, size_t>> counts;
   for (const Server& server : servers_) {
     auto& [success_count, server_count] = counts[server.endpoint.identity.organisation];
     success_count += server.has_succeeded ? 1 : 0;
     ++server_count;
+  }
+  // A server serves only with its partner, which enforces the records and passes them on.
+  for (size_t index = 0; index < servers_.size(); ++index) {
+    auto& count = counts.at(servers_[index].endpoint.identity.organisation);
+    const size_t partner_count = counts.at(servers_[index ^ 1].endpoint.identity.organisation).first;
+    if (count.second == 1 && partner_count >= kMinCopiesPerOperator &&
+        report.server_counts[servers_[index].party_index] >= kMinCopiesPerOperator) {
+      count.second = 0;
+    }
   }
   for (const auto& [organisation, count] : counts) {
     if (count.first < std::min(kMinCopiesPerOperator, count.second)) {
@@ -115,7 +127,7 @@ Status Publisher::check_quorum(bool needs_majority) const {
 }
 
 Result<ServerReport> Publisher::confirm_report(ServerReport report, bool needs_majority) const {
-  if (const Status quorum = check_quorum(needs_majority); !quorum.is_ok()) {
+  if (const Status quorum = check_quorum(report, needs_majority); !quorum.is_ok()) {
     const bool is_stored = std::ranges::max(report.server_counts) > 0;
     return describe_failures(
         fmt::format("not confirmed: {}{}", quorum.get_error().message,
@@ -197,9 +209,19 @@ void Publisher::request_inventory(Server& server, Task on_received) {
       });
 }
 
+void Publisher::finish_listing(Server& server) {
+  if (report_.server_counts[0] + report_.server_counts[1] == servers_.size() / 2) {
+    loop_.post_after(kListingTimeout, listing_timer_.bind_callback([this] {
+      finish_open_servers(make_error(ErrorCode::kDeadlineExceeded, "no response within {} s of most other servers'",
+                                     to_seconds(kListingTimeout)));
+    }));
+  }
+  finish_server(server, {});
+}
+
 void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
   run_on_servers(
-      [this](Server& server) { request_inventory(server, [this, &server] { finish_server(server, {}); }); },
+      [this](Server& server) { request_inventory(server, [this, &server] { finish_listing(server); }); },
       [this, on_done = std::move(on_done)](ServerReport report) mutable {
         if (report.failures.size() == servers_.size()) {
           on_done(describe_failures("no server answered", report));
@@ -274,9 +296,11 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
   if (record->kind != model::RecordKind::kActivation || std::ranges::none_of(listing.versions, is_replaced)) {
     const model::VerifiedRecord* activation = listing.records.find_activation(record->model_name);
     const bool was_activated = activation != nullptr && activation->version_id == record->version_id;
-    const bool keeps_active_version = record->kind == model::RecordKind::kActivation ||
-                                      (record->has_version() && !record->is_forced && !was_activated);
-    send_change(*record, keeps_active_version, std::move(on_done));
+    if (record->kind == model::RecordKind::kRetirement && !record->is_forced && !was_activated) {
+      announce_change(*record, std::move(on_done));
+    } else {
+      send_change(*record, /*keeps_active_version=*/record->kind == model::RecordKind::kActivation, std::move(on_done));
+    }
     return;
   }
   auto on_prepared = [this, requires_bundles, record = *record,
@@ -289,12 +313,7 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
                      record.version_id.to_hex(), to_seconds(kPreparationTimeout)));
       return;
     }
-    // The version may have been retired during the preparation.
-    list_models([this, record, on_done = std::move(on_done)](const Result<ModelListing>& current) mutable {
-      const Status status = current.is_ok() ? check_activation(*current, record.version_id) : current.get_error();
-      status.is_ok() ? send_change(record, /*keeps_active_version=*/true, std::move(on_done))
-                     : on_done(status.get_error());
-    });
+    announce_change(record, std::move(on_done));
   };
   prepare_activation(listing.versions.at(record->version_id), record->version_id, std::move(on_prepared));
 }
@@ -316,10 +335,10 @@ void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId v
                  });
 }
 
-void Publisher::finish_open_servers() {
+void Publisher::finish_open_servers(const Status& status) {
   for (Server& server : servers_) {
     if (server.link != nullptr) {
-      finish_server(server, {});
+      finish_server(server, status);
     }
   }
 }
@@ -343,6 +362,52 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
       finish_open_servers();
     }
   });
+}
+
+void Publisher::announce_change(const model::LifecycleRecord& record, ReportCallback on_done) {
+  wire::VendorRequest request;
+  request.set_get_inventory(true);
+  request.mutable_announced_change()->set_kind(static_cast<wire::LifecycleRecord::Kind>(record.kind));
+  request.mutable_announced_change()->set_version_id(record.version_id.to_bytes());
+  const auto send_announcement = [this, request](Server& server) {
+    server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
+      server.inventory = response.inventory();
+      server.has_conflicting_change = response.has_conflicting_change();
+      announcing_links_.emplace_back(std::move(server.link))->ignore_failure();
+      finish_listing(server);
+    });
+  };
+  ReportCallback finish_change = [this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
+    announcing_links_.clear();
+    on_done(std::move(report));
+  };
+  run_on_servers(send_announcement,
+                 [this, record, finish_change = std::move(finish_change)](ServerReport report) mutable {
+                   const Status status = check_announced_change(record, std::move(report));
+                   status.is_ok() ? send_change(record, /*keeps_active_version=*/true, std::move(finish_change))
+                                  : finish_change(status.get_error());
+                 });
+}
+
+Status Publisher::check_announced_change(const model::LifecycleRecord& record, ServerReport report) const {
+  if (report.failures.size() == servers_.size()) {
+    return describe_failures("no server answered", report);
+  }
+  const bool is_activation = record.kind == model::RecordKind::kActivation;
+  if (std::ranges::any_of(servers_, &Server::has_conflicting_change)) {
+    return make_error(ErrorCode::kFailedPrecondition, "another command is {} version {}, so this one changed nothing",
+                      is_activation ? "retiring" : "activating", record.version_id.to_hex());
+  }
+  ModelListing listing = merge_inventories({servers_.begin(), servers_.end()}, organisation_, verifier_);
+  listing.report = std::move(report);
+  if (is_activation) {
+    return check_activation(listing, record.version_id);
+  }
+  if (listing.versions[record.version_id].is_active) {
+    return make_error(ErrorCode::kFailedPrecondition, "version {} is active by now, so it is not retired",
+                      record.version_id.to_hex());
+  }
+  return {};
 }
 
 void Publisher::send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done) {

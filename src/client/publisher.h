@@ -16,9 +16,10 @@
 namespace twinfer::client {
 
 // Used on `loop`, one operation at a time. A change is confirmed once it is durable on two servers of each operator, or
-// on its only one. A record also needs a majority of all servers, so that any two confirmed records meet on a server,
-// whatever the vendor's clocks say. An unconfirmed change may have reached some servers, and can be repeated. A server
-// counts for a record only if its inventory then shows that record in force.
+// on its only one unless two servers of its partner's operator and two of its party have it. A record also needs a
+// majority of all servers, so that any two confirmed records meet on a server, whatever the vendor's clocks say. An
+// unconfirmed change may have reached some servers, and can be repeated. A server counts for a record only if its
+// inventory then shows that record in force.
 class Publisher {
  public:
   using ReportCallback = Callback<void(Result<ServerReport>)>;
@@ -62,6 +63,7 @@ class Publisher {
     size_t sent_count = 0;  // Bytes of the share, or records.
     size_t received_byte_count = 0;
     bool has_superseding_record = false;
+    bool has_conflicting_change = false;
     bool has_succeeded = false;
     std::optional<bool> lacks_bundles;  // The last answer of a leader.
   };
@@ -72,7 +74,13 @@ class Publisher {
   // Passes on whether leaders have answered, and all of them with `lacks_bundles`.
   void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
   void poll_preparation(Server& server, ModelVersionId version_id);
-  void finish_open_servers();
+  void finish_open_servers(const Status& status = {});
+  // Requires that `server.inventory` is set.
+  void finish_listing(Server& server);
+  // Excludes a simultaneous activation and retirement of one version: of two commands that announce their changes to
+  // one server, the later sees the other's announcement or its record. Then calls send_change().
+  void announce_change(const model::LifecycleRecord& record, ReportCallback on_done);
+  Status check_announced_change(const model::LifecycleRecord& record, ServerReport report) const;
   // With `keeps_active_version`, it fails if the record's version is afterwards both activated and retired.
   void send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);
   void connect_server(Server& server);
@@ -87,7 +95,7 @@ class Publisher {
   Result<ServerReport> confirm_report(ServerReport report, bool needs_majority) const;
   Status check_records_in_force(Server& server) const;
   static Status check_activation(const ModelListing& listing, ModelVersionId version_id);
-  Status check_quorum(bool needs_majority) const;
+  Status check_quorum(const ServerReport& report, bool needs_majority) const;
 
   EventLoop& loop_;
   transport::Network& network_;
@@ -103,7 +111,9 @@ class Publisher {
   std::shared_ptr<const model::ModelVersion> upload_version_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
   std::vector<wire::SignedRecord> outgoing_records_;
+  std::vector<std::unique_ptr<transport::ModelStoreLink>> announcing_links_;
   Lifetime preparation_timer_;
+  Lifetime listing_timer_;
   Lifetime lifetime_;
 };
 

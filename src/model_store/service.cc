@@ -102,8 +102,10 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     return make_error(ErrorCode::kPermissionDenied, "{} may not {} models", peer.to_string(),
                       request.has_read_chunk() ? "read" : "change");
   }
-  auto on_done = peers_.at(peer_id).lifetime.bind_callback([this, peer_id](const auto& result) {
+  const bool has_conflict = announce_change(peers_.at(peer_id), request.announced_change());
+  auto on_done = peers_.at(peer_id).lifetime.bind_callback([this, peer_id, has_conflict](const auto& result) {
     wire::VendorResponse response;
+    response.set_has_conflicting_change(has_conflict);
     if (result.is_ok()) {
       set_value(response, result);
     } else {
@@ -150,6 +152,20 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     return make_error(ErrorCode::kProtocolViolation, "the vendor request has an unknown kind");
   }
   return {};
+}
+
+bool ModelService::announce_change(Peer& peer, const wire::LifecycleRecord& change) {
+  const identity::Identity& identity = peer.connection->get_peer();
+  const Result<ModelVersionId> version_id = ModelVersionId::parse_bytes(change.version_id());
+  if (identity.role != identity::Role::kVendor || !version_id.is_ok() ||
+      !store_.is_owner(identity.organisation, *version_id)) {
+    return false;
+  }
+  peer.announced_change = change;
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const wire::LifecycleRecord& other = entry.second.announced_change;
+    return other.version_id() == change.version_id() && other.kind() != change.kind();
+  });
 }
 
 void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload) {

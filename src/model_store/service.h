@@ -35,12 +35,15 @@ class ModelService {
  private:
   struct Peer {
     std::unique_ptr<transport::Connection> connection;
+    wire::LifecycleRecord announced_change;
     Lifetime idle_timer;
     Lifetime lifetime;
   };
 
   void handle_message(uint64_t peer_id, transport::Message message);
   Status start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload);
+  // Returns whether another peer has announced a conflicting change.
+  bool announce_change(Peer& peer, const wire::LifecycleRecord& change);
   void send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload = {});
   void restart_idle_timer(uint64_t peer_id);
 

@@ -22,6 +22,10 @@ class ModelStoreLink {
   // Requires on_connected.
   void send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response);
   size_t get_pending_count() const { return pending_.size(); }
+  // For a link that stays open without requests.
+  void ignore_failure() {
+    on_failed_ = [](const Error& /*error*/) {};
+  }
 
  private:
   void handle_message(Message message);
