@@ -324,7 +324,13 @@ void Dealer::run_job(Job& job) {
                                     generation->seeds[get_party_index(get_partner(region))],
                                     generation->seeds[get_party_index(region)], region);
     }
-    return generation->generator->generate_next_chunk();
+    protocol::BundleGenerator& generator = *generation->generator;
+    Buffer chunk = generator.generate_next_chunk();
+    if (!generator.has_next_chunk() && !generator.get_weight_mask().has_intact_layers()) {
+      cache->erase_mask(generation->key);
+      return make_error(ErrorCode::kUnavailable, "a weight mask has changed in memory, which may be faulty");
+    }
+    return chunk;
   };
   run_in_background(workers_, job.sequence_number, loop_, std::move(generate_chunk),
                     lifetime_.bind_callback([this, sequence_number = job.sequence_number](Result<Buffer> chunk) {

@@ -35,6 +35,7 @@ class Dealer {
   // Applies a reloaded cluster file. A server whose pair id or party has changed loses its connection.
   void set_cluster(config::ClusterConfig cluster);
   DealerCounters get_counters() const;
+  MaterialCache& get_material_cache() { return *cache_; }
   std::map<ModelVersionId, model::Digest> get_plan_digests() const { return cache_->get_plan_digests(); }
 
  private:

@@ -253,10 +253,14 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
   const bool holds_corrections = link.dealer.region == party_;
   if (response.has_seed() && !half && response.seed().has_corrections() == holds_corrections) {
     TWINFER_ASSIGN_OR_RETURN(const Seed seed, parse_seed(response.seed().seed()));
-    half = {seed, holds_corrections ? protocol::kRole1 : protocol::kRole0};
+    half = {seed,
+            holds_corrections ? protocol::kRole1 : protocol::kRole0,
+            {},
+            std::make_shared<protocol::ChunkChecksums>()};
   } else if (response.has_chunk_index() && half && response.chunk_index() == half->chunks.size() &&
              message.payload.size() == chunk_byte_counts[half->chunks.size()]) {
     half->chunks.push_back(std::move(message.payload));
+    half->checksums->add_chunks(half->chunks);
   } else {
     return make_error(ErrorCode::kProtocolViolation,
                       "a message for bundle {} is out of order, has the wrong size, or is for the other region",

@@ -125,6 +125,24 @@ TEST_F(DealerTest, ServerInTheDealersRegionGetsTheCorrectionsOfBothSeeds) {
   EXPECT_EQ(dealer_->get_counters().correction_byte_count, plan_->cost.dealer_bytes);
 }
 
+TEST_F(DealerTest, AWeightMaskThatChangesInMemoryFailsOneBundle) {
+  BundleRequest request = create_request();
+  request.weight_mask_use = protocol::WeightUse::kRepeated;
+  ASSERT_TRUE(fetch_halves(0, request)[1]->is_ok());
+  const MaterialKey key{.version_id = version_->id,
+                        .weight_mask_seeds = {servers_[0].weight_mask_seed, servers_[1].weight_mask_seed},
+                        .plan_digest = std::string(model::view_as_text(plan_->digest)),
+                        .link = plan_->link};
+  const Material material = *dealer_->get_material_cache().load_material(key, version_->description, loop_.get_time());
+  std::const_pointer_cast<ring::Convolution>(material.weight_mask->load_layer(0))
+      ->write_weights(0, RingArray::create_zeroed(512));
+
+  request.bundle_id = BundleId::generate(random_);
+  EXPECT_THAT(*fetch_halves(0, request)[1], IsError(ErrorCode::kUnavailable, "changed in memory"));
+  request.bundle_id = BundleId::generate(random_);
+  EXPECT_TRUE(fetch_halves(0, request)[1]->is_ok());
+}
+
 TEST_F(DealerTest, RepeatedOrderGivesAnUnrelatedBundle) {
   const BundleRequest request = create_request();
   const Halves first = fetch_halves(0, request);

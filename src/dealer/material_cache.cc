@@ -51,6 +51,16 @@ void MaterialCache::erase_unused_masks(TimePoint time) {
   }
 }
 
+void MaterialCache::erase_mask(const MaterialKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto position =
+      std::ranges::find_if(masks_, [&](const auto& entry) { return are_keys_equal(entry->key, key); });
+  if (position != masks_.end()) {
+    masks_.splice(masks_.end(), masks_, position);
+    erase_oldest_mask();
+  }
+}
+
 size_t MaterialCache::get_byte_count() const {
   const std::lock_guard lock(mutex_);
   return byte_count_;

@@ -37,6 +37,8 @@ class MaterialCache {
   Result<Material> load_material(const MaterialKey& key, const std::string& version_description, TimePoint time);
   // Erases the weight masks whose last use was before `time`.
   void erase_unused_masks(TimePoint time);
+  // The next load of its key expands it again.
+  void erase_mask(const MaterialKey& key);
   // Of the weight masks.
   size_t get_byte_count() const;
   std::map<ModelVersionId, model::Digest> get_plan_digests() const;

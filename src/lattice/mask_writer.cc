@@ -1,6 +1,9 @@
 #include "lattice/mask_writer.h"
 
 #include <algorithm>
+#include <atomic>
+
+#include "ring/elementwise.h"
 
 namespace twinfer::lattice {
 
@@ -63,6 +66,18 @@ void MaskWriter::load_weights(size_t panel_index, const WeightSource& weight_sou
       }
     }
   }
+  std::atomic_ref(checksum_) += ring::compute_array_checksum(weights);
+}
+
+bool MaskWriter::has_intact_memory() const {
+  uint64_t checksum = 0;
+  for (const PanelState& panel : panels_) {
+    checksum += ring::compute_array_checksum(panel.weights);
+    for (const SecretArray<int8_t>& secrets : panel.blinding_secrets) {
+      checksum += ring::compute_array_checksum(secrets);
+    }
+  }
+  return checksum == checksum_ && polynomials_.has_intact_batches();
 }
 
 DigestSum& MaskWriter::get_sum(size_t panel_index) {
@@ -107,6 +122,7 @@ void MaskWriter::write_digests(const Step& step, MutableBytes message) {
   const size_t sampler_index = step.index * panel.blinding_secrets.size() + step.part_index;
   panel.blinding_secrets[step.part_index] =
       std::move(get_sum(step.index)).write_digests(polynomials_.get_polynomial(0, 0), sampler_, sampler_index, message);
+  std::atomic_ref(checksum_) += ring::compute_array_checksum(panel.blinding_secrets[step.part_index]);
   panel.sum.reset();
 }
 

@@ -25,6 +25,7 @@ class MaskWriter {
 
   const TripleScheme& get_scheme() const { return *scheme_; }
   // These require that all tasks have run.
+  bool has_intact_memory() const;
   const PublicPolynomials& get_polynomials() const { return polynomials_; }
   // Sign-extended, and indexed by tap, input channel and kPanelWidth output channels.
   std::span<const int32_t> get_weights(size_t panel_index) const { return panels_[panel_index].weights; }
@@ -48,6 +49,7 @@ class MaskWriter {
   PublicPolynomials polynomials_;
   Sampler sampler_;
   std::vector<PanelState> panels_;
+  uint64_t checksum_ = 0;  // Of the panels' weights and secrets, as the tasks have written them.
 };
 
 }  // namespace twinfer::lattice

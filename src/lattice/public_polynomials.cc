@@ -7,6 +7,7 @@
 
 #include "lattice/bit_stream.h"
 #include "lattice/polynomial_kernels.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::lattice {
 namespace {
@@ -74,6 +75,15 @@ void PublicPolynomials::expand_batch(size_t batch_index) {
       }
     }
   }
+  batch.checksum = batch.compute_checksum();
+}
+
+uint64_t PublicPolynomials::Batch::compute_checksum() const {
+  return ring::compute_array_checksum(polynomials) + ring::compute_array_checksum(interleaved);
+}
+
+bool PublicPolynomials::has_intact_batches() const {
+  return std::ranges::all_of(batches_, [](const Batch& batch) { return batch.compute_checksum() == batch.checksum; });
 }
 
 PolynomialView PublicPolynomials::get_polynomial(size_t batch_index, size_t lane) const {

@@ -36,6 +36,8 @@ class PublicPolynomials {
   static size_t count_bytes(const Layout& layout);
 
   void expand_batch(size_t batch_index);
+  // Whether the expanded batches still have their checksums.
+  bool has_intact_batches() const;
 
   PolynomialView get_polynomial(size_t batch_index, size_t lane) const;
   // One batch per limb, for the first prime.
@@ -45,6 +47,9 @@ class PublicPolynomials {
   struct Batch {
     FloatArray polynomials;  // By lane, prime and limb.
     FloatArray interleaved;
+    uint64_t checksum = 0;
+
+    uint64_t compute_checksum() const;
   };
 
   size_t degree_;

@@ -1,10 +1,12 @@
 #include "lattice/triple_reader.h"
 
+#include <atomic>
 #include <cmath>
 
 #include "lattice/bit_stream.h"
 #include "lattice/panel_kernels.h"
 #include "lattice/polynomial_kernels.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::lattice {
 
@@ -16,8 +18,19 @@ void PartnerDigests::run_task(size_t task_index, Bytes received) {
   visit_steps(scheme_->mask_schedule, task_index, received, [&](const Step& step, Bytes part) {
     if (step.kind == StepKind::kExchangeDigests) {
       panels_[step.index][step.part_index] = read_digests(scheme_->layout.get_batch_size(), part);
+      std::atomic_ref(checksum_) += ring::compute_array_checksum(panels_[step.index][step.part_index]);
     }
   });
+}
+
+bool PartnerDigests::has_intact_memory() const {
+  uint64_t checksum = 0;
+  for (const auto& panel : panels_) {
+    for (const FloatArray& batch : panel) {
+      checksum += ring::compute_array_checksum(batch);
+    }
+  }
+  return checksum == checksum_;
 }
 
 TripleReader::TripleReader(const BundleWriter& writer, const PartnerDigests& digests, bool rounds_up)

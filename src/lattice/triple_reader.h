@@ -17,6 +17,8 @@ class PartnerDigests {
 
   // Runs a kRead task of the mask's schedule.
   void run_task(size_t task_index, Bytes received);
+  // Requires that all tasks have run.
+  bool has_intact_memory() const;
 
   // Scaled evaluations.
   std::span<const double> get_batch(size_t panel_index, size_t batch_index) const {
@@ -26,6 +28,7 @@ class PartnerDigests {
  private:
   std::shared_ptr<const TripleScheme> scheme_;
   std::vector<std::array<FloatArray, kPanelWidth / kLaneCount>> panels_;
+  uint64_t checksum_ = 0;
 };
 
 // Takes the elements of a layer's output from `first_index` on, a multiple of ring::kBlockElementCount. In the layer's

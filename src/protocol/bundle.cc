@@ -37,6 +37,11 @@ std::shared_ptr<const ring::Convolution> DealerWeightMask::load_layer(size_t lay
   return weights;
 }
 
+bool DealerWeightMask::has_intact_layers() const {
+  return std::ranges::all_of(layers_,
+                             [](const Layer& layer) { return !layer.weights || layer.weights->has_intact_weights(); });
+}
+
 struct BundleGenerator::State {
   std::shared_ptr<const Plan> plan;
   std::shared_ptr<const DealerWeightMask> weight_mask;
@@ -57,6 +62,8 @@ BundleGenerator::~BundleGenerator() = default;
 bool BundleGenerator::has_next_chunk() const {
   return state_->chunk_index < state_->plan->chunk_byte_counts[kRole1].size();
 }
+
+const DealerWeightMask& BundleGenerator::get_weight_mask() const { return *state_->weight_mask; }
 
 Buffer BundleGenerator::generate_next_chunk() {
   TWINFER_CHECK(has_next_chunk());

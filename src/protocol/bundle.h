@@ -10,6 +10,7 @@
 #include "base/buffer.h"
 #include "base/ids.h"
 #include "base/random.h"
+#include "protocol/material.h"
 #include "protocol/plan.h"
 #include "ring/convolution.h"
 #include "ring/prg.h"
@@ -20,7 +21,8 @@ namespace twinfer::protocol {
 struct BundleHalf {
   Seed seed;
   Role role = kRole0;
-  std::vector<Buffer> chunks;  // Of the sizes Plan::chunk_byte_counts[role].
+  std::vector<Buffer> chunks;                 // Of the sizes Plan::chunk_byte_counts[role].
+  std::shared_ptr<ChunkChecksums> checksums;  // Of all `chunks`. Null if they are not checked.
 };
 
 // Whether a weight mask serves one bundle or several.
@@ -33,6 +35,8 @@ class DealerWeightMask {
 
   // With kRepeated, the constructor expands every layer. With kOnce, each call expands its layer and stores nothing.
   std::shared_ptr<const ring::Convolution> load_layer(size_t layer_index) const;
+  // Whether the stored layers still have their checksums.
+  bool has_intact_layers() const;
 
  private:
   struct Layer {
@@ -55,6 +59,7 @@ class BundleGenerator {
 
   bool has_next_chunk() const;
   Buffer generate_next_chunk();
+  const DealerWeightMask& get_weight_mask() const;
 
  private:
   struct State;

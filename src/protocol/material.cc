@@ -1,6 +1,7 @@
 #include "protocol/material.h"
 
 #include "base/check.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 
@@ -18,6 +19,18 @@ Material append_material(ByRole<std::vector<size_t>>& chunk_byte_counts, size_t 
     }
   }
   return material;
+}
+
+void ChunkChecksums::add_chunks(std::span<const Buffer> chunks) {
+  for (const Buffer& chunk : chunks.subspan(checksums_.size())) {
+    checksums_.push_back(ring::compute_array_checksum(chunk));
+  }
+}
+
+void ChunkChecksums::check_chunk(size_t chunk_index, const Buffer& chunk) {
+  if (ring::compute_array_checksum(chunk) != checksums_.at(chunk_index)) {
+    has_mismatch_ = true;
+  }
 }
 
 MutableBytes ChunkStore::get_piece(const Material& material, ring::Range piece) {
@@ -41,6 +54,9 @@ void ChunkStore::consume_piece(const Material& material, ring::Range piece) {
   const size_t chunk_index = material.first_chunk_index + piece.begin / material.blocks_per_chunk;
   const size_t chunk_byte_count = chunks_[chunk_index].size();
   if ((consumed_byte_counts_[chunk_index] += byte_count) == chunk_byte_count) {
+    if (checksums_ != nullptr) {
+      checksums_->check_chunk(chunk_index, chunks_[chunk_index]);
+    }
     chunks_[chunk_index] = {};
   }
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <atomic>
 #include <cstddef>
+#include <memory>
 #include <vector>
 
 #include "base/buffer.h"
@@ -41,23 +42,43 @@ struct Material {
 Material append_material(ByRole<std::vector<size_t>>& chunk_byte_counts, size_t block_count,
                          ByRole<size_t> bytes_per_block);
 
+// Finds a bit that flips between a chunk's arrival and its last use.
+class ChunkChecksums {
+ public:
+  // Computes the checksums of those of `chunks` that have none yet.
+  void add_chunks(std::span<const Buffer> chunks);
+  // Thread-safe.
+  void check_chunk(size_t chunk_index, const Buffer& chunk);
+  bool has_mismatch() const { return has_mismatch_; }
+
+ private:
+  std::vector<uint64_t> checksums_;
+  std::atomic<bool> has_mismatch_ = false;
+};
+
 // Thread-safe for different blocks.
 class ChunkStore {
  public:
-  ChunkStore(Role role, std::vector<Buffer> chunks)
-      : role_(role), chunks_(std::move(chunks)), consumed_byte_counts_(chunks_.size()) {}
+  // With `checksums`, each chunk is checked before it is wiped.
+  ChunkStore(Role role, std::vector<Buffer> chunks, std::shared_ptr<ChunkChecksums> checksums = nullptr)
+      : role_(role),
+        chunks_(std::move(chunks)),
+        consumed_byte_counts_(chunks_.size()),
+        checksums_(std::move(checksums)) {}
 
   // Empty if the role has no chunks. Requires that the piece's chunk is not wiped.
   MutableBytes get_piece(const Material& material, ring::Range piece);
   // Declares the last use of `piece`. A chunk is wiped after the last use of all its pieces.
   void consume_piece(const Material& material, ring::Range piece);
 
+  std::span<const Buffer> get_chunks() const { return chunks_; }
   std::vector<Buffer> release_chunks() && { return std::move(chunks_); }
 
  private:
   Role role_;
   std::vector<Buffer> chunks_;
   std::vector<std::atomic<size_t>> consumed_byte_counts_;
+  std::shared_ptr<ChunkChecksums> checksums_;
 };
 
 }  // namespace twinfer::protocol

@@ -236,6 +236,10 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
   });
 }
 
+void BundleDraft::compute_checksums(ChunkChecksums& checksums) const {
+  checksums.add_chunks(state_->chunks.get_chunks());
+}
+
 std::vector<Buffer> BundleDraft::release_chunks() && {
   const std::unique_ptr<State> state = std::move(state_);
   TWINFER_CHECK(state->has_checked_pads);

@@ -112,6 +112,8 @@ class BundleDraft {
   void run_guard_round(size_t guard_index, size_t round_index, ring::Range blocks, Bytes received,
                        MutableBytes message);
 
+  // Requires that no job writes to the draft any more.
+  void compute_checksums(ChunkChecksums& checksums) const;
   // BundleHalf::chunks. Requires that every block is stored and that every guard bit is removed.
   std::vector<Buffer> release_chunks() &&;
 

@@ -21,7 +21,8 @@ ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::sha
   state_.reset(new State{model,
                          weights,
                          {*model, *weights, ring::Prg(bundle.seed), bundle.role,
-                          ChunkStore(bundle.role, std::move(bundle.chunks)), TensorStore(plan.layout->party_buffers)}});
+                          ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
+                          TensorStore(plan.layout->party_buffers)}});
   std::ranges::copy(input_share, state_->party.tensors.get_buffer(plan.layout->input_buffer).begin());
 }
 

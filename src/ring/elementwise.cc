@@ -1,6 +1,7 @@
 #include "ring/elementwise.h"
 
 #include <bit>
+#include <cstring>
 #include <numeric>
 
 #include "base/check.h"
@@ -50,6 +51,20 @@ void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std:
 
 uint64_t compute_checksum(std::span<const uint32_t> values) {
   return std::accumulate(values.begin(), values.end(), uint64_t{0});
+}
+
+uint64_t compute_byte_checksum(std::span<const std::byte> bytes) {
+  uint64_t checksum = 0;
+  size_t offset = 0;
+  for (; offset + sizeof(uint64_t) <= bytes.size(); offset += sizeof(uint64_t)) {
+    uint64_t word = 0;
+    std::memcpy(&word, &bytes[offset], sizeof(word));
+    checksum += word;
+  }
+  for (; offset < bytes.size(); ++offset) {
+    checksum += std::to_integer<uint64_t>(bytes[offset]) << (offset % sizeof(uint64_t) * 8);
+  }
+  return checksum;
 }
 
 }  // namespace twinfer::ring

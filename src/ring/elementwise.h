@@ -16,5 +16,11 @@ void subtract_in_ring(std::span<const uint32_t> values, unsigned ring_bits, std:
 
 // The sum modulo 2^64, which any change within one value alters. It is as secret as the values.
 uint64_t compute_checksum(std::span<const uint32_t> values);
+// Likewise for any change within one of the 64-bit words of an array's memory.
+uint64_t compute_byte_checksum(std::span<const std::byte> bytes);
+template <typename Array>
+uint64_t compute_array_checksum(const Array& array) {
+  return compute_byte_checksum(std::as_bytes(std::span(array)));
+}
 
 }  // namespace twinfer::ring

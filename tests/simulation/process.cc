@@ -37,6 +37,9 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
     callbacks.on_message = [this, on_message = std::move(callbacks.on_message)](transport::Message message) mutable {
       message.payload = Buffer::copy_from(message.payload);  // Charged to the receiver.
       network_.checker_.observe_received_message(*state_, message.header);
+      if (network_.environment_.observe_received_payload) {
+        network_.environment_.observe_received_payload(get_peer(), message.payload);
+      }
       on_message(std::move(message));
     };
     connection_->start_receiving(std::move(limits), std::move(callbacks));

@@ -61,10 +61,12 @@ TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInTheMessagesOfItsScans) 
     const size_t server_index = seed / 2;
     Environment& environment = simulation_->get_environment();
     environment.expects_exact_results = false;
+    // One bit per scan, in the first convolution's E. The preceding input gate's message is mostly padding.
     environment.edit_payload = [seed, name = get_node(server_index).get_name()](
                                    const std::string& sender, const std::string& header, MutableBytes payload) {
       const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
       if (sender == name && frame.is_ok() && std::holds_alternative<pipeline::ScanId>(frame->flow) &&
+          frame->gate_index == 1 && frame->flight_index == 0 && frame->tile_index == 0 && frame->fragment_index == 0 &&
           !payload.empty()) {
         payload[seed % payload.size()] ^= 1;
       }
@@ -119,6 +121,27 @@ TEST_F(SimulationTest, AFlippedBitInMaskedWeightsOrInALoadedShareCostsOnlyASessi
     EXPECT_EQ(count_successes(), 60) << "seed " << seed;
     EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
   }
+}
+
+TEST_F(SimulationTest, AFlippedBitInAPooledBundleCostsOnlyASession) {
+  start_simulation();
+  for (const size_t index : {0, 1}) {
+    get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+  }
+  MutableBytes last_chunk;
+  simulation_->get_environment().observe_received_payload = [&](const identity::Identity& sender,
+                                                                MutableBytes payload) {
+    last_chunk = sender.role == identity::Role::kDealer && !payload.empty() ? payload : last_chunk;
+  };
+  offer_load(5, 1s);
+  simulation_->run_for(3s);  // The pool is full again.
+  simulation_->get_environment().observe_received_payload = nullptr;
+  ASSERT_FALSE(last_chunk.empty());
+  last_chunk[0] ^= 1;
+  offer_load(5, 8s, 20s);
+  simulation_->run_for(10s);
+  EXPECT_EQ(count_successes(), 45);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
 // Needs authenticated shares.

@@ -24,7 +24,9 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   Batch& batch = batches_.at(id);
   std::vector<pipeline::ScanInput> inputs;
   inputs.reserve(batch.scans.size());
+  std::vector<std::shared_ptr<const protocol::ChunkChecksums>> checksums;
   for (AdmittedScan& scan : batch.scans) {
+    checksums.push_back(scan.bundle.checksums);
     inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
   }
   auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
@@ -36,8 +38,8 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
     batches_.erase(id);
     on_finished();
   };
-  auto check_weights =
-      weight_verifier_.prepare_batch_check(batch.weight_mask_id, batch.scans.front().attempt->get_request().version_id);
+  auto check_weights = weight_verifier_.prepare_batch_check(
+      batch.weight_mask_id, batch.scans.front().attempt->get_request().version_id, std::move(checksums));
   auto on_complete = [check_weights = std::move(check_weights),
                       send_outputs = std::move(send_outputs)](std::vector<RingArray> outputs) mutable {
     check_weights([send_outputs = std::move(send_outputs), outputs = std::move(outputs)]() mutable {

@@ -17,8 +17,19 @@ Task WeightVerifier::prepare_opening_check(WeightMaskId mask_id, ModelVersionId 
   };
 }
 
-Callback<void(Task)> WeightVerifier::prepare_batch_check(WeightMaskId mask_id, ModelVersionId version_id) {
-  return [this, mask_id, version_id, weights = engine_.find_weights(mask_id)](Task on_intact) mutable {
+Callback<void(Task)> WeightVerifier::prepare_batch_check(
+    WeightMaskId mask_id, ModelVersionId version_id,
+    std::vector<std::shared_ptr<const protocol::ChunkChecksums>> bundle_checksums) {
+  return [this, mask_id, version_id, weights = engine_.find_weights(mask_id),
+          bundle_checksums = std::move(bundle_checksums)](Task on_intact) mutable {
+    if (std::ranges::any_of(bundle_checksums,
+                            [](const auto& checksums) { return checksums && checksums->has_mismatch(); })) {
+      const Error error = {ErrorCode::kUnavailable,
+                           "a bundle has changed since its arrival; this server may have faulty memory"};
+      spdlog::error("{}", error.message);
+      on_failure_(error);
+      return;
+    }
     auto on_checked =
         lifetime_.bind_callback([this, version_id, on_intact = std::move(on_intact)](bool is_intact) mutable {
           is_intact ? on_intact() : report_corruption(version_id);

@@ -1,7 +1,7 @@
 // Finds corrupt weights before an output share that depends on them leaves the server.
 //
 // - After a mask's opening, each server checks its share of the weights, and the two compare their digests of F.
-// - After each batch, a server checks the factors and the biases that the batch has read.
+// - After each batch, a server checks the factors, the biases and the bundles that the batch has read.
 // The checksums of shares and factors are secret, and never leave the server.
 #pragma once
 
@@ -23,8 +23,11 @@ class WeightVerifier {
   void announce_weight_mask(WeightMaskId mask_id) { unverified_masks_.try_emplace(mask_id); }
   // Returns the task to run once the announced mask is opened.
   Task prepare_opening_check(WeightMaskId mask_id, ModelVersionId version_id);
-  // Returns the function to call once an announced batch is complete. Its argument runs only if the weights are intact.
-  Callback<void(Task)> prepare_batch_check(WeightMaskId mask_id, ModelVersionId version_id);
+  // Returns the function to call once an announced batch is complete. Its argument runs only if the weights and the
+  // bundles are intact.
+  Callback<void(Task)> prepare_batch_check(
+      WeightMaskId mask_id, ModelVersionId version_id,
+      std::vector<std::shared_ptr<const protocol::ChunkChecksums>> bundle_checksums);
   Status handle_digest(const wire::PeerWeightDigest& message);
 
  private:

@@ -1,7 +1,8 @@
-// The jobs that run lattice/triple_scheme.h between the two servers. Neither needs OTs or a ledger record, and no task
-// fails, whatever the partner sends.
+// The jobs that run lattice/triple_scheme.h between the two servers. Neither needs OTs or a ledger record, and nothing
+// that the partner sends makes a task fail.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "lattice/triple_reader.h"
@@ -37,7 +38,8 @@ class DigestJob final : public pipeline::Job {
   std::shared_ptr<DigestedMask> mask_;
 };
 
-// Stores one bundle's input masks, and its products with their guard bits, in `draft`.
+// Stores one bundle's input masks, and its products with their guard bits, in `draft`. The last task fails if a
+// bit of `mask` has flipped in memory.
 class TripleJob final : public pipeline::Job {
  public:
   TripleJob(std::shared_ptr<const DigestedMask> mask, protocol::Role role, std::shared_ptr<protocol::BundleDraft> draft,
@@ -51,6 +53,7 @@ class TripleJob final : public pipeline::Job {
   std::shared_ptr<protocol::BundleDraft> draft_;
   lattice::BundleWriter writer_;
   lattice::TripleReader reader_;
+  std::atomic<size_t> finished_task_count_ = 0;
 };
 
 }  // namespace twinfer::supply

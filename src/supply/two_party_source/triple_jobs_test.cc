@@ -55,6 +55,12 @@ class TriplePair {
     }
   }
 
+  Status run_leaders_triple_job() {
+    TripleJob first(masks_[0], 0, std::make_shared<protocol::BundleDraft>(plan_->pair_bundle, 0), random_);
+    TripleJob second(masks_[1], 1, std::make_shared<protocol::BundleDraft>(plan_->pair_bundle, 1), random_);
+    return pipeline::testing::run_job_pair({&first, &second}, seed_)[0];
+  }
+
   Words read_material(Role role, const protocol::Material& material, unsigned ring_bits) {
     Words words(material.block_count * ring::kBlockElementCount);
     for (size_t block = 0; block < material.block_count; ++block) {
@@ -142,6 +148,22 @@ TEST(TripleJobsTest, RandomGraphsAreExactInRandomTaskOrders) {
     lattice::Parameters parameters = lattice::testing::kSmallParameters;
     parameters.task_duration_ns >>= seed % 4 * 2;
     expect_exact_bundles(model::testing::build_random_model(seed), parameters, seed);
+  }
+}
+
+TEST(TripleJobsTest, AFlippedBitInAnyArrayOfAMaskFailsTheJob) {
+  TriplePair pair(model::testing::build_tiny_model(1).manifest.program, lattice::testing::kSmallParameters, 1);
+  pair.exchange_digests();
+  const DigestedMask& mask = pair.get_mask(0);
+  for (const std::span<const std::byte> array :
+       {std::as_bytes(mask.writer.get_weights(0)), std::as_bytes(mask.writer.get_blinding_secrets(0, 0)),
+        std::as_bytes(mask.writer.get_polynomials().get_batch(0)),
+        std::as_bytes(mask.partner_digests.get_batch(0, 0))}) {
+    const_cast<std::byte&>(array[0]) ^= std::byte{1};
+    const Status status = pair.run_leaders_triple_job();
+    EXPECT_THAT(status.is_ok() ? "" : status.get_error().message, ::testing::HasSubstr("changed in memory"));
+    const_cast<std::byte&>(array[0]) ^= std::byte{1};
+    EXPECT_TRUE(pair.run_leaders_triple_job().is_ok());
   }
 }
 

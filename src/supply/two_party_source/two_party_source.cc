@@ -205,19 +205,20 @@ class TwoPartySource final : public BundleSource {
       if (order.guard_bits == Progress::kWaiting && order.pads == Progress::kComplete &&
           order.triples == Progress::kComplete) {
         order.guard_bits = Progress::kRunning;
-        run_job({JobKind::kGuardBits, order.id.bytes}, order.role, std::make_shared<GuardBitJob>(order.draft),
-                get_due_time(order, JobKind::kGuardBits), [this, entry] { finish_order(entry); });
+        const auto job = std::make_shared<GuardBitJob>(order.draft);
+        run_job({JobKind::kGuardBits, order.id.bytes}, order.role, job, get_due_time(order, JobKind::kGuardBits),
+                [this, entry, job] { finish_order(entry, job->get_checksums()); });
       }
     }
   }
 
-  void finish_order(std::list<Order>::iterator entry) {
+  void finish_order(std::list<Order>::iterator entry, std::shared_ptr<protocol::ChunkChecksums> checksums) {
     Order order = std::move(*entry);
     orders_.erase(entry);
     destroy_on_worker(std::move(order.mask));
     if (order.on_done) {
-      order.on_done(
-          protocol::BundleHalf{context_.random.generate_seed(), order.role, std::move(*order.draft).release_chunks()});
+      order.on_done(protocol::BundleHalf{context_.random.generate_seed(), order.role,
+                                         std::move(*order.draft).release_chunks(), std::move(checksums)});
     }
   }
 

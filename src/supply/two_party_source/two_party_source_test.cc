@@ -90,6 +90,28 @@ TEST(TwoPartySourceTest, RefusesTheIdOfACancelledOrderThatStillRuns) {
   EXPECT_THAT(status.get_error().message, HasSubstr("is ordered again while its generation runs"));
 }
 
+TEST(TwoPartySourceTest, EachHalfHasTheChecksumsOfItsChunks) {
+  SourcePair pair;
+  pair.prepare_masks();
+  std::vector<protocol::BundleHalf> halves;
+  for (const size_t index : {0, 1}) {
+    const auto store_half = [&](Result<protocol::BundleHalf> half) { halves.push_back(*std::move(half)); };
+    ASSERT_TRUE(pair.sources[index]
+                    ->request_bundle(pair.masks[index], {{}, pair.sources[0]->get_dealers()[0].name}, store_half)
+                    .is_ok());
+  }
+  ASSERT_TRUE(pair.engines.run_until([&] { return halves.size() == 2; }));
+  for (protocol::BundleHalf& half : halves) {
+    for (size_t index = 0; index < half.chunks.size(); ++index) {
+      half.checksums->check_chunk(index, half.chunks[index]);
+    }
+    EXPECT_FALSE(half.checksums->has_mismatch());
+    half.chunks.back()[0] ^= 1;
+    half.checksums->check_chunk(half.chunks.size() - 1, half.chunks.back());
+    EXPECT_TRUE(half.checksums->has_mismatch());
+  }
+}
+
 TEST(TwoPartySourceTest, EitherNonceOfTheHandshakeChangesTheDigests) {
   std::set<std::string> transcripts;
   for (const Nonces& nonces : {Nonces{"a", "b"}, Nonces{"a", "b"}, Nonces{"c", "b"}, Nonces{"a", "c"}}) {
