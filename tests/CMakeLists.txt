@@ -14,7 +14,6 @@ function(twinfer_add_expected_failure executable name)
   add_test(NAME known_issue_${name} COMMAND ${executable} --gtest_also_run_disabled_tests --gtest_filter=*.DISABLED_${name})
   set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
 endfunction()
-twinfer_add_expected_failure(model_lifecycle_test ARetiredShareOutlastsAnyOutageOfAGateway)
 twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
 
 add_executable(render_image render_image.cc)
