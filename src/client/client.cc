@@ -100,6 +100,13 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
     router_.add_request(index, pending.request.version->id, pending.request.priority,
                         pending.submission_time - pending.request.age, pending.deadline);
     request_routing();
+    if (submission_listener_ && !pending.request.pair_id) {
+      loop_.post(lifetime_.bind_callback([this, version = pending.request.version] {
+        if (submission_listener_) {
+          submission_listener_(version);
+        }
+      }));
+    }
   }
 }
 
@@ -201,10 +208,6 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
   }
   if (error.code == ErrorCode::kNotFound) {
     ModelResolver::exchange_records({&channel, party}, *pending.request.version);
-    // Other pairs may still retain the version, so the search must go on.
-    if (is_retired(*pending.request.version)) {
-      pending.pair_ids_without_version.insert(channel.get_pair().id);
-    }
   }
   if (error.code == ErrorCode::kResourceExhausted) {
     capacity_errors_.insert_or_assign(pending.request.version->id, error);
@@ -261,10 +264,10 @@ void Client::check_expiry(PendingRequest& pending) {
   }
 }
 
+// A refusal proves no deletion, since a server with a new disk may still be copying a retained share.
 bool Client::is_version_deleted(const PendingRequest& pending) const {
   const model::VerifiedRecord* retirement = resolver_.find_retirement(*pending.request.version);
-  return retirement != nullptr && (retirement->is_forced || pending.pair_ids_without_version.size() >=
-                                                                std::max<size_t>(pool_.get_fleet_size(), 1));
+  return retirement != nullptr && retirement->is_forced;
 }
 
 Error Client::explain_expiry(const PendingRequest& pending) const {
@@ -299,7 +302,9 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();
   const auto retry_time = pending.earliest_retry_times.find(pair_id);
-  return now < pending.deadline && pending.request.pair_id.value_or(pair_id) == pair_id &&
+  const bool is_allowed = pending.request.pair_id ? pending.request.pair_id == pair_id
+                                                  : !checked_pair_ids_ || checked_pair_ids_->contains(pair_id);
+  return now < pending.deadline && is_allowed &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }
 
