@@ -12,7 +12,8 @@ from collections import Counter
 import pytest
 from conftest import REPOSITORY, edit_file, parse_json_lines, wait_until
 from gateway_client import Gateway
-from harness.cluster import get_server_names
+from harness.cluster import Cluster, get_server_names
+from harness.programs import Program
 from local_organisations import add_vendor, grant_monitor_role, issue_certificate, revoke_certificate
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
@@ -311,3 +312,42 @@ def test_models_that_a_pair_loads_only_on_demand_are_ready(start_cluster, run_tw
             cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, name))
         gateway = Gateway(cluster)
         wait_until(lambda: all(gateway.send_request(f"/v2/models/{name}/ready").status == 200 for name in names))
+
+
+def test_a_deleted_vendors_model_blocks_no_restart_and_can_be_retired(start_cluster, model, tmp_path):
+    with start_cluster(pairs=2, dealers=2, round_trip_ms=0) as cluster:
+        cluster.publish_model(model)
+        original_text = cluster.file.read_text()
+        other_model = compile_linear_model(cluster.run_twinfer, tmp_path, "other")
+        flags = ["--activate", "--json", *add_vendor(cluster, "rival")]
+        version = json.loads(run_command(cluster, "model", "publish", other_model, *flags).stdout)["model_version"]
+        cluster.file.write_text(original_text)
+        cluster.run_command("reload")
+        wait_until(lambda: run_command(cluster, "status", check=False).stdout.count("does not serve model other") == 4)
+        guard = ["status", "--min-serving-pairs", 1, "--without-server", "pair0-party0"]
+        wait_until(lambda: run_command(cluster, *guard, check=False).returncode == 0, 20)
+
+        edit_file(cluster.file, "\nname = 'vendor'", r"\g<0>\nmodel_names = ['other']")
+        cluster.run_command("reload")
+        run_command(cluster, "model", "retire", version, "--force")
+        wait_until(lambda: run_command(cluster, "status", check=False).returncode == 0)
+
+
+def test_a_gateway_reports_no_usage_to_another_cluster(start_cluster, twinfer_binary, model, scans, tmp_path):
+    production = Cluster(Program(twinfer_binary), tmp_path / "production")
+    with start_cluster(gateway_set="canary_fraction=0", **CLUSTER_FLAGS) as trial:
+        shutil.copytree(trial.directory / "credentials", production.directory / "credentials")
+        with production.run_nodes("--dealers", 2, "--round-trip-ms", 0):
+            for cluster in (trial, production):
+                cluster.publish_model(model)
+
+            def classify_scan(scan):
+                return Gateway(trial).send_request("/v1/models/linear/infer", scan.read_bytes()).status == 200
+
+            assert all(map(classify_scan, scans))
+            config_file = trial.get_node_directory("gateway0") / "node.toml"
+            edit_file(config_file, "cluster_file = .*", f"cluster_file = '{production.file}'")
+            trial.send_signal(["gateway0"], signal.SIGHUP)
+            wait_until(lambda: "gateway0" in run_command(production, "status").stdout)
+            wait_until(lambda: classify_scan(scans[0]))
+            assert wait_until(lambda: read_usage(production)) == {("hospital0", "linear"): 1}

@@ -226,9 +226,16 @@ Status check_serving_pairs(const StatusOptions& options, const config::ClusterCo
     return make_error(ErrorCode::kInvalidArgument, "--without-server: the cluster file has no server '{}'",
                       excluded_name);
   }
+  // No restart can take a model out of service that no server serves.
+  const auto is_unserved_everywhere = [&](const std::string& name) {
+    return std::all_of(nodes.begin(), nodes.begin() + 2 * std::ssize(cluster.pairs), [&](const NodeQuery& server) {
+      return !is_ready(server) || std::ranges::count(server.status->unserved_model_names(), name) > 0;
+    });
+  };
   const auto is_serving = [&](const NodeQuery& node) {
     return is_ready(node) && !node.lacks_active_version && node.status->unservable_model_names().empty() &&
-           node.status->unserved_model_names().empty() && node.endpoint.identity.name != excluded_name;
+           std::ranges::all_of(node.status->unserved_model_names(), is_unserved_everywhere) &&
+           node.endpoint.identity.name != excluded_name;
   };
   size_t serving_count = 0;
   for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {

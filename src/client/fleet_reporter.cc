@@ -28,6 +28,10 @@ void FleetReporter::follow_pair_updates(config::ClusterOwner& owner, const std::
 
 void FleetReporter::handle_cluster_change() {
   if (owner_ != nullptr) {
+    const wire::ClusterScope scope = config::create_cluster_scope(owner_->get_cluster());
+    if (!config::is_same_cluster(std::exchange(counted_scope_, scope), scope)) {
+      counters_ = usage::LocalCounters(wire::UsageCounter::SOURCE_CLIENT);
+    }
     description_.mutable_description()->set_pairs_serial_number(owner_->get_cluster().pair_update.serial_number);
     description_.mutable_description()->clear_pair_update_error();
     broadcast_description();

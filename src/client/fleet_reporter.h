@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/pair_pool.h"
+#include "config/cluster_scope.h"
 #include "config/pair_update.h"
 #include "usage/counters.h"
 
@@ -28,6 +29,7 @@ class FleetReporter {
   uint32_t (*get_day_)();
   config::ClusterOwner* owner_ = nullptr;
   wire::ClientRequest description_;
+  wire::ClusterScope counted_scope_;  // Of the cluster that has evaluated the requests in `counters_`.
   usage::LocalCounters counters_{wire::UsageCounter::SOURCE_CLIENT};
 };
 

@@ -1,5 +1,7 @@
 #include "ledger/sqlite_ledger.h"
 
+#include <spdlog/spdlog.h>
+
 #include <map>
 #include <optional>
 
@@ -11,9 +13,11 @@ namespace {
 using storage::SqliteDatabase;
 using storage::SqliteFormat;
 
+constexpr std::string_view kSessionSchema =
+    "CREATE TABLE sessions (session_id BLOB PRIMARY KEY, record_count INTEGER NOT NULL) STRICT, WITHOUT ROWID;";
+
 // The unique indices enforce single use. `kind` is a RecordKind.
 constexpr std::string_view kVersion1Schema = R"(
-  CREATE TABLE sessions (session_id BLOB PRIMARY KEY, record_count INTEGER NOT NULL) STRICT, WITHOUT ROWID;
   CREATE TABLE records (
     session_id BLOB, sequence_number INTEGER, kind INTEGER NOT NULL, version_id BLOB NOT NULL,
     weight_mask_id BLOB NOT NULL, PRIMARY KEY (session_id, sequence_number)) STRICT, WITHOUT ROWID;
@@ -193,17 +197,46 @@ class SqliteLedger final : public Ledger {
   std::vector<SeedUse> seed_uses_;
 };
 
+// `sessions` only summarises `records`. A wrong row would fail every handshake, so the table is then built again.
+Status repair_sessions(SqliteDatabase& database) {
+  constexpr const char* kCountWrongRows =
+      "SELECT count(*) FROM sessions WHERE record_count IS NOT "
+      "(SELECT max(sequence_number) + 1 FROM records WHERE session_id = sessions.session_id)";
+  return database.run_transaction([&]() -> Status {
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t wrong_row_count, database.query_integer(kCountWrongRows));
+    if (wrong_row_count == 0) {
+      return {};
+    }
+    spdlog::warn("{} rows of the ledger's table of sessions are damaged; rebuilding it", wrong_row_count);
+    TWINFER_RETURN_IF_ERROR(
+        database.run_script("DROP TABLE sessions;" + std::string(kSessionSchema) +
+                            "INSERT INTO sessions SELECT session_id, count(*) FROM records GROUP BY session_id"));
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t damaged_session_count, database.query_integer(kCountWrongRows));
+    if (damaged_session_count > 0) {
+      return make_error(ErrorCode::kDataLoss,
+                        "the records of {} sessions are damaged; move ledger.sqlite* away, and the server copies its "
+                        "partner's ledger",
+                        damaged_session_count);
+    }
+    return {};
+  });
+}
+
 Result<SqliteDatabase> open_database(const std::filesystem::path& data_directory) {
   std::error_code error;
   std::filesystem::create_directories(data_directory, error);
   if (error) {
     return make_error(ErrorCode::kIoFailure, "cannot create the data directory: {}", error.message());
   }
-  const std::string schema = fmt::format("{}{}", kVersion1Schema, kSeedSchema);
+  const std::string schema = fmt::format("{}{}{}", kSessionSchema, kVersion1Schema, kSeedSchema);
   SqliteFormat format = kFormat;
   format.schema = schema;
   format.has_slow_readers = true;  // Exports and audits.
-  return storage::open_durable_database(get_ledger_path(data_directory), format, "PRAGMA journal_size_limit = 8388608");
+  TWINFER_ASSIGN_OR_RETURN(
+      SqliteDatabase database,
+      storage::open_durable_database(get_ledger_path(data_directory), format, "PRAGMA journal_size_limit = 8388608"));
+  TWINFER_RETURN_IF_ERROR(repair_sessions(database));
+  return database;
 }
 
 }  // namespace

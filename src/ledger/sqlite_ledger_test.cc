@@ -174,6 +174,23 @@ TEST_F(SqliteLedgerTest, OpensBesideAReaderAndWritesEveryFrameOfTheLogAgain) {
   EXPECT_EQ(*(*open_sqlite_ledger(root_ / "copy"))->read_records({session_id_, 0}, 10), records_);
 }
 
+TEST_F(SqliteLedgerTest, RebuildsDamagedWatermarksAndRefusesDamagedRecords) {
+  ASSERT_TRUE(ledger_->append_records(records_).is_ok());
+  ledger_.reset();
+  const auto damage_and_open = [&](const std::string& script) {
+    EXPECT_TRUE(
+        SqliteDatabase::open_file(get_ledger_path(directory_), SQLITE_OPEN_READWRITE)->run_script(script).is_ok());
+    return open_sqlite_ledger(directory_);
+  };
+  for (const std::string assignment : {"session_id = randomblob(16)", "record_count = 7", "record_count = 1"}) {
+    EXPECT_THAT(*(*damage_and_open("UPDATE sessions SET " + assignment))->get_watermarks(),
+                ElementsAre(Watermark{session_id_, 3}))
+        << assignment;
+  }
+  EXPECT_THAT(damage_and_open("UPDATE records SET session_id = randomblob(16) WHERE sequence_number = 2"),
+              IsError(ErrorCode::kDataLoss, "move ledger.sqlite* away"));
+}
+
 TEST_F(SqliteLedgerTest, FailsAfterItsFileIsDeleted) {
   std::filesystem::remove_all(directory_);
   EXPECT_EQ(ledger_->append_records(records_).get_error().code, ErrorCode::kIoFailure);
