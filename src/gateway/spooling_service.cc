@@ -181,7 +181,7 @@ Result<Acceptance> SpoolingService::submit_input(const Submission& submission, B
       is_draining_ ? make_draining_error() : accept_input(submission, contents, create_input);
   record_submission(submission, acceptance, loop_.get_time() - start_time);
   if (acceptance.is_ok() && !acceptance->is_duplicate) {
-    loop_.post(lifetime_.bind_callback([this, priority = submission.priority] {
+    loop_.post(lifetime_.bind_callback([this, priority = acceptance->record.priority] {
       dispatcher_.notify_acceptance(priority);
       --submission_count_;
     }));

@@ -58,6 +58,12 @@ bool has_valid_report(Transaction& transaction, const std::string& id, const wir
              : transaction.get_key().open_value("reports", id, rows[0][0].bytes).has_value();
 }
 
+// Whether the request is pending, or its report is undelivered.
+bool is_unfinished(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
+  return RequestState(stored.state()) == RequestState::kPending ||
+         !transaction.query_rows("SELECT 1 FROM reports WHERE request_id = ?1", {id}).empty();
+}
+
 // The id and the record, whether the report is undelivered, and its hold's cause.
 SqlRows list_compared_rows(Transaction& transaction, const ResendKey& key) {
   // With "+ 0", no database reads all requests in the order of their numbers.
@@ -282,7 +288,8 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
     if (priority < record->priority) {
       raise_priority(transaction, id, priority, timeout);
     }
-    if (priority < record->priority && record->state == RequestState::kPending) {
+    // A held report has no lane, and gets it from the record.
+    if (priority < record->priority && is_unfinished(transaction, id, *stored)) {
       const size_t previous_size = stored->ByteSizeLong();
       stored->set_priority(uint32_t(priority));
       stored->set_timeout_us(int64_t(to_microseconds(timeout)));
@@ -333,6 +340,24 @@ Status check_submission_order(Transaction& transaction, const ResendKey& key, co
     return Error{ErrorCode::kUnavailable, "the stored version of this instance may be newer; send it again"};
   }
   return {};
+}
+
+void inherit_priority(Transaction& transaction, const ResendMatch& match, wire::SpooledRequest& successor) {
+  const auto inherit_from = [&](const std::string& id, const wire::SpooledRequest& stored) {
+    if (stored.priority() < successor.priority() && is_unfinished(transaction, id, stored)) {
+      successor.set_priority(stored.priority());
+    }
+  };
+  for (const auto& [id, stored] : match.predecessors) {
+    if (stored.is_ok()) {
+      inherit_from(id, *stored);
+    }
+  }
+  for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (request.is_nearly_equal && !request.stored.has_similar_successor()) {
+      inherit_from(request.id, request.stored);
+    }
+  }
 }
 
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor) {

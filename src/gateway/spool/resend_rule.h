@@ -92,6 +92,8 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
 Status check_submission_order(Transaction& transaction, const ResendKey& key, const InputDigests& input_digests,
                               const ResendMatch& match, const std::optional<Receipt>& receipt,
                               const wire::ImageIdentifiers& image = {});
+// Raises `successor` to the priority of each request that it corrects while that is pending or undelivered.
+void inherit_priority(Transaction& transaction, const ResendMatch& match, wire::SpooledRequest& successor);
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor);
 // For the equal request of `match`: the sender has confirmed its attributes, which also releases its report.
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,

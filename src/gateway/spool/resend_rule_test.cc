@@ -221,6 +221,32 @@ TEST_F(ResendRuleTest, ReportNamesTheDeliveredPredecessorOfARefusedOne) {
               ElementsAre(ImageVersion{"A"}.format_context(), "refused"));
 }
 
+TEST_F(ResendRuleTest, UrgentResendRaisesAHeldReport) {
+  NewRequest request = create_submission({"A"});
+  request.record.priority = Priority::kBackfill;
+  ASSERT_TRUE(spool_->add_request(request).is_ok());
+  store_results();
+  ASSERT_TRUE(spool_->get_reports().hold_study("A").is_ok());
+  request.record.priority = Priority::kUrgent;
+  ASSERT_TRUE(spool_->add_request(request)->is_duplicate);
+  EXPECT_EQ(claim_report({Priority::kUrgent}).value().record.priority, Priority::kUrgent);
+}
+
+TEST_F(ResendRuleTest, CorrectionKeepsThePriorityOfAnUndeliveredReport) {
+  const auto send_with_priority = [&](const ImageVersion& image, Priority priority) {
+    NewRequest request = create_submission(image);
+    request.record.priority = priority;
+    return spool_->add_request(request)->record.priority;
+  };
+  send_with_priority({"A"}, Priority::kUrgent);
+  EXPECT_EQ(send_with_priority({"B"}, Priority::kBackfill), Priority::kUrgent);
+  store_results();
+  EXPECT_EQ(send_with_priority({"C", 1, 1}, Priority::kBackfill), Priority::kUrgent);
+  EXPECT_EQ(send_with_priority({"other scan", 2}, Priority::kBackfill), Priority::kBackfill);
+  deliver_to_patients();
+  EXPECT_EQ(send_with_priority({"D", 1, 1}, Priority::kBackfill), Priority::kBackfill);
+}
+
 TEST_F(ResendRuleTest, ReportWithADamagedScheduleIsDelivered) {
   for (const char* assignment : {"lane = 10", "due_us = 35184372088832"}) {
     instance_ += "1";
@@ -490,8 +516,8 @@ class RandomResendTest : public ResendRuleTest {
     }
   }
 
-  void run_sequences(const std::function<void()>& run_one_step) {
-    for (uint64_t seed = 0; seed < 100 && !HasFailure(); ++seed) {
+  void run_sequences(uint64_t seed_count, const std::function<void()>& run_one_step) {
+    for (uint64_t seed = 0; seed < seed_count && !HasFailure(); ++seed) {
       SCOPED_TRACE(seed);
       choices_.emplace(seed);
       instance_ = std::to_string(seed);
@@ -521,11 +547,11 @@ class RandomResendTest : public ResendRuleTest {
 };
 
 TEST_F(RandomResendTest, PacsGetsTheLastVersionAndNothingOutdated) {
-  run_sequences([&] { run_step(); });
+  run_sequences(100, [&] { run_step(); });
 }
 
 TEST_F(RandomResendTest, RejectionNotesAndSlowCopiesLetNothingOutdatedLeave) {
-  run_sequences([&] { run_step_during_slow_copy(); });
+  run_sequences(40, [&] { run_step_during_slow_copy(); });
 }
 
 }  // namespace

@@ -136,6 +136,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
+    inherit_priority(transaction, match, contents.stored);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
     contents.stored.mutable_origin()->set_intake_us(
