@@ -70,17 +70,13 @@ class ModelLifecycleTest : public ::testing::Test {
     process.store = std::make_unique<model_store::ModelStore>(
         loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
         model_store::ModelStoreLimits{.max_record_count = max_record_count_,
-                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }},
-        [this] { return get_wall_time(); });
+                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }});
     process.service = std::make_unique<model_store::ModelService>(
         loop_, *process.store, endpoint.identity.organisation,
         [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; },
         [this](ModelVersionId) { return !has_bundles_; });
     process.listener = *process.network->listen_at(
         endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
-  }
-  std::chrono::system_clock::time_point get_wall_time() const {
-    return std::chrono::system_clock::time_point(loop_.get_time().time_since_epoch() + clock_offset_);
   }
   void restart_server(size_t index) {
     start_process(index);
@@ -193,7 +189,6 @@ class ModelLifecycleTest : public ::testing::Test {
   identity::testing::FakeSignatureVerifier vendor_verifier_;
   double transfer_bytes_per_s_ = HUGE_VAL;
   std::vector<TimePoint> preparation_times_{server_count_};
-  Duration clock_offset_{};
   bool has_bundles_ = true;
   size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
   testing::SeededRandom random_{1};
@@ -359,40 +354,55 @@ TEST_F(ModelLifecycleTest, OnlyTheOwnerOfANameChangesItUntilTheClusterFileAssign
   EXPECT_TRUE(is_serving(0, second_));
 }
 
-TEST_F(ModelLifecycleTest, RetentionEndsAfter24HoursDespiteRestartsOrAtAForcedRetirement) {
+TEST_F(ModelLifecycleTest, ARetiredShareOutlastsAnyOutageOfAGatewayUntilAForcedRetirement) {
   publish_versions();
   EXPECT_EQ(change_version(RecordKind::kRetirement, first_)->retaining_server_count, server_count_);
   EXPECT_FALSE(is_serving(0, first_));
-  loop_.run_for(12h);
-  cut_power();
-  loop_.run_for(12h - 1min);
-  EXPECT_TRUE(has_share_file(0, first_));
-  EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-  loop_.run_for(2min);
-  EXPECT_FALSE(has_share_file(0, first_));
+  // Release 0.2.0 had begun the retention on this server.
+  const std::string retention_name = model_store::get_retention_name(first_[0].version->id);
+  disks_[0]->durable_files[retention_name] = "1";
+  for (size_t start_count = 0; start_count < 2; ++start_count) {
+    loop_.run_for(49h);
+    EXPECT_TRUE(has_share_file(0, first_));
+    EXPECT_NE(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
+    cut_power();
+  }
+  EXPECT_EQ(force_retirement(first_)->retaining_server_count, 0);
+  EXPECT_FALSE(has_share_file(0, first_) || disks_[0]->files.contains(retention_name));
   EXPECT_EQ(processes_[0]->catalog.find_version(first_[0].version->id), nullptr);
-
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(1min);
-  EXPECT_EQ(force_retirement(second_)->retaining_server_count, 0);
-  EXPECT_FALSE(has_share_file(0, second_));
 }
 
 TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareAndDoesNotReturnItAfterItsDeletion) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(1h);
+  loop_.run_for(25h);
   replace_disk(0);
   loop_.run_for(10s);
   EXPECT_TRUE(has_share_file(0, second_));
   restart_server(0);
-  loop_.run_for(23h);
+  set_isolated({0}, true);
+  ASSERT_TRUE(force_retirement(second_).is_ok());
+  set_isolated({0}, false);
   start_replication(2);
   loop_.run_for(1min);
   EXPECT_TRUE(has_share_file(0, second_));
   EXPECT_FALSE(has_share_file(2, second_));
-  loop_.run_for(1h);
+  start_replication(0);
+  loop_.run_for(1min);
   EXPECT_FALSE(has_share_file(0, second_));
+}
+
+TEST_F(ModelLifecycleTest, ANewServerStoresOneFileForEachPastRetirement) {
+  publish_versions();
+  for (uint8_t index = 1; index <= 100; ++index) {
+    const auto record = model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 9, {{index}}}, *signer_);
+    processes_[2]->store->apply_record(record, [](const Status& /*status*/) {});
+  }
+  loop_.run_for(1s);
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, first_));
+  EXPECT_EQ(disks_[0]->files.size(), disks_[4]->files.size() + 100);
 }
 
 TEST_F(ModelLifecycleTest, AServerWithAFullDiskDeletesARetiredShareAndSavesTheRecordLater) {
@@ -416,6 +426,19 @@ TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {
               IsError(ErrorCode::kFailedPrecondition, "publish it again"));
   disks_[3]->is_full = false;
   EXPECT_EQ(publish_version(first_)->failures.size(), 1);
+}
+
+TEST_F(ModelLifecycleTest, AnOperatorsOnlyServerIsNotNeededIfItsPartnersOperatorConfirms) {
+  pairs_[2].servers[1].identity.organisation = "operator2";
+  use_vendor(vendor_);
+  set_isolated({5}, true);
+  publish_versions();
+  EXPECT_TRUE(restrict_model({"north"}).is_ok());
+  // Neither server of that pair could learn of a record.
+  pairs_[2].servers[0].identity.organisation = "operator3";
+  use_vendor(vendor_);
+  set_isolated({4}, true);
+  EXPECT_THAT(restrict_model({"south"}), IsError(ErrorCode::kUnavailable, "servers of operator2"));
 }
 
 TEST_F(ModelLifecycleTest, RollbackWinsAndRetirementIsPermanent) {
@@ -609,7 +632,48 @@ TEST_F(ModelLifecycleTest, ARetirementFailsIfItsVersionWasActivatedAfterTheListi
     publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
                                on_done);
   });
-  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
+  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
+class CrossingCommandsTest : public ModelLifecycleTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(CrossingCommandsTest, AnActivationAndARetirementOfOneVersionLeaveTheModelInService) {
+  publish_versions();
+  internet_.set_default_conditions({.delay = 15ms});
+  const auto other_network = internet_.create_network("other machine", vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  std::map<RecordKind, bool> successes;
+  const auto start_change = [&](client::Publisher& publisher, RecordKind kind, Duration delay) {
+    loop_.post_after(delay, [&, kind] {
+      publisher.change_version(listing, {.kind = kind, .version_id = second_[0].version->id},
+                               [&, kind](const Result<ServerReport>& report) { successes[kind] = report.is_ok(); });
+    });
+  };
+  start_change(*publisher_, RecordKind::kActivation, 100ms);
+  start_change(other_publisher, RecordKind::kRetirement, GetParam() * 1ms);
+  loop_.run_for(10s);
+  ASSERT_EQ(successes.size(), 2);
+  EXPECT_FALSE(successes[RecordKind::kActivation] && successes[RecordKind::kRetirement]);
+  EXPECT_TRUE(is_serving(0, successes[RecordKind::kActivation] ? second_ : first_));
+  // No announcement outlasts its command.
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_).is_ok(), !successes[RecordKind::kRetirement]);
+}
+
+INSTANTIATE_TEST_SUITE_P(RetirementStartMs, CrossingCommandsTest, ::testing::Range(0, 600, 20));
+
+TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivatesItsVersionMeanwhile) {
+  publish_versions();
+  internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
+    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record()) {
+      processes_[0]->store->apply_record(
+          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_),
+          [](const Status& /*status*/) {});
+    }
+  });
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_),
+              IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
 }
 
 TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
@@ -621,6 +685,18 @@ TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
   EXPECT_TRUE(is_serving(0, first_));
   has_bundles_ = true;
   EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
+TEST_F(ModelLifecycleTest, AServerThatAnswersNoRequestDelaysARollbackByLessThan30Seconds) {
+  publish_versions();
+  std::vector<std::unique_ptr<transport::Connection>> silent_connections;
+  processes_[5]->listener.reset();
+  processes_[5]->listener = *processes_[5]->network->listen_at(
+      pairs_[2].servers[1].address, [&](auto connection) { silent_connections.push_back(std::move(connection)); });
+  bool was_in_force = false;
+  loop_.post_after(30s, [&] { was_in_force = is_serving(0, second_); });
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_)->failures.size(), 1);
+  EXPECT_TRUE(was_in_force);
 }
 
 TEST_F(ModelLifecycleTest, ASilentLeaderDoesNotProlongThePreparation) {
@@ -717,17 +793,12 @@ TEST_F(ModelLifecycleTest, AnOldDiskRevivesNoRecordThatARevokedOneReplaced) {
   EXPECT_FALSE(check_access(0, "south").is_ok());
 }
 
-TEST_F(ModelLifecycleTest, NeitherAWrongClockNorACorruptShareAtAStartChangesTheEndOfARetention) {
+TEST_F(ModelLifecycleTest, AForcedRetirementDeletesARetainedShareThatWasCorruptAtAStart) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
   disks_[1]->durable_files.at(model_store::get_share_name(second_[0].version->id)).back() ^= 1;
-  clock_offset_ = 25h;
   cut_power();
-  loop_.run_for(1min);
-  clock_offset_ = 0h;
-  loop_.run_for(23h);
-  EXPECT_TRUE(has_share_file(0, second_));
-  loop_.run_for(1h);
+  ASSERT_TRUE(force_retirement(second_).is_ok());
   EXPECT_FALSE(has_share_file(0, second_) || has_share_file(1, second_));
 }
 
@@ -740,14 +811,6 @@ TEST_F(ModelLifecycleTest, ANewUploadEvictsTheUploadThatHasBeenIdleLongest) {
   EXPECT_TRUE(wait_for_result<Result<wire::UploadProgress>>([&](auto on_done) {
                 store.write_chunk(ModelVersionId{{2}}, 0, Buffer::create_zeroed(10), on_done);
               }).is_ok());
-}
-
-// Needs unbounded storage.
-TEST_F(ModelLifecycleTest, DISABLED_ARetiredShareOutlastsAnyOutageOfAGateway) {
-  publish_versions();
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  loop_.run_for(25h);
-  EXPECT_TRUE(has_share_file(0, second_));
 }
 
 // No server can distinguish the vendor's signature from a thief's.

@@ -13,8 +13,10 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import edit_file, parse_logits, wait_until
+from conftest import REPOSITORY, edit_file, parse_logits, wait_until
 from gateway_client import create_certificate, send_http_request
+from harness.cluster import Cluster
+from harness.programs import Program
 from runbook_fleet import SECTIONS, UNIT, Fleet
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
@@ -359,6 +361,31 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
     assert (fleet.root / "ward/data").exists() == (spool == "sqlite")
 
 
+def test_a_gateway_keeps_the_replacement_of_every_pair_when_its_spool_is_restored(fleet, tmp_path):
+    old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
+    data_directory, address = fleet.root / "ward/data/gateway", fleet.variables["ward"]["ADDRESS"]
+    cache_directory = tmp_path / re.search("(?m)^CacheDirectory=(.*)", UNIT)[1]
+    cache_directory.mkdir(parents=True)
+    fleet.variables["ward"]["CACHE_DIRECTORY"] = str(cache_directory)
+    fleet.sign_pairs()
+    fleet.start_nodes(*old_names, "ward")
+    fleet.run_section("Stop a node", "ward")
+    shutil.copytree(data_directory, tmp_path / "backup")
+    fleet.run_section("Start a gateway", "ward")
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    fleet.apply_cluster_file(old_names)
+    fleet.start_nodes(*new_names)
+    wait_until(lambda: len(send_http_request(address, "/v1/status").json["pairs"]) == 2)
+    fleet.stop_nodes(*old_names)
+    fleet.run_section("Stop a node", "ward")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "backup", data_directory)
+    fleet.run_section("Start a gateway", "ward")
+    assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
+    wait_until(lambda: send_http_request(address, "/v2/health/ready").status == 200, 20)
+
+
 def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_another_cluster_id(
     fleet, run_twinfer, tmp_path
 ):
@@ -530,6 +557,38 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     clients.check_results()
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
         assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
+
+
+@pytest.mark.parametrize("variable", ["TWINFER_RELEASED_BINARY", "TWINFER_PREVIOUS_BINARY"])
+def test_a_release_serves_again_after_an_abandoned_upgrade(variable, twinfer_binary, tmp_path):
+    if variable not in os.environ:
+        pytest.skip(f"{variable} does not name the binary of an earlier release")
+    release, name = Program(Path(os.environ[variable])), "pair0-party0"
+    cluster = Cluster(release, tmp_path / "cluster")
+
+    def run_section(title):
+        data_directory = cluster.get_node_directory(name) / "data"
+        script = "systemctl() { :; }; chown() { :; }\n" + SECTIONS[title]
+        environment = {"PATH": f"{twinfer_binary.parent}:{os.environ['PATH']}", "NAME": name}
+        script = script.replace("/var/lib/twinfer/server", str(data_directory))
+        subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=environment, check=True)
+
+    def infer_scan():
+        flags = ["--cluster", cluster.file, "--model", "chest", "--json"]
+        return parse_logits(release.run_process("infer", data_directory / "scan.png", *flags).stdout)
+
+    data_directory = REPOSITORY / "tests/data/release_0_1_0"
+    with cluster.run_nodes("--dealers", 2, "--round-trip-ms", 0):
+        cluster.publish_model(Path(shutil.copy(data_directory / "chest.twm", tmp_path)))
+        expected_logits = infer_scan()
+        run_section("Back up a server")
+        cluster.stop_nodes([name], signal.SIGTERM)
+        Cluster(Program(twinfer_binary), cluster.directory).restart_node(name)
+        cluster.stop_nodes([name], signal.SIGTERM)
+        run_section("Abandon an upgrade")
+        run_section("Restore a server")
+        cluster.restart_node(name)
+        assert infer_scan() == expected_logits != [None]
 
 
 def test_each_block_stops_at_its_first_failed_command_and_keeps_the_shell(tmp_path):

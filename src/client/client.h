@@ -69,13 +69,14 @@ struct Response {
   std::optional<PairId> pair_id;         // Of the result, or else of the last attempt.
   // Set if the error is temporary: the same request may succeed after this delay.
   std::optional<Duration> retry_delay;
-  // The error is final: the vendor signed the version's retirement, and it is forced or every pair has deleted its
-  // share. Without this flag, kNotFound only means that the pairs that were tried lack the version.
+  // The error is final: the vendor signed the version's forced retirement. Without this flag, kNotFound only means that
+  // the pairs that were tried lack the version.
   bool is_version_deleted = false;
 };
 
 using ResponseCallback = Callback<void(Response)>;
 using ScanListener = Callback<void(const std::shared_ptr<const model::ModelVersion>&, PairId)>;
+using SubmissionListener = Callback<void(const std::shared_ptr<const model::ModelVersion>&)>;
 
 class Client final : private PairChannel::Observer, private admission::Router::Fleet {
  public:
@@ -93,6 +94,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   }
   // Stops using these pairs. Their open attempts are repeated on other pairs.
   void set_excluded_pairs(std::set<PairId> pair_ids) { pool_.set_excluded_pairs(std::move(pair_ids)); }
+  // From then on, a request that names no pair goes only to these.
+  void set_checked_pairs(std::set<PairId> pair_ids) { checked_pair_ids_ = std::move(pair_ids); }
   const PairPool& get_pair_pool() const { return pool_; }
 
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
@@ -104,7 +107,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // For a gateway, which stores the signed lifecycle records so that it never returns to an earlier version.
   void restore_records(const std::vector<wire::SignedRecord>& records) { resolver_.restore_records(records); }
   void clear_records() { resolver_.clear_records(); }
-  void follow_name(const std::string& name) { resolver_.follow_name(name); }
+  void add_unconfirmed_record(const wire::SignedRecord& record) { resolver_.add_unconfirmed_record(record); }
+  std::set<std::string> take_refuted_keys() { return resolver_.take_refuted_keys(); }
   std::map<std::string, wire::SignedRecord> list_records() const { return resolver_.list_records(); }
   bool is_retired(const model::ModelVersion& version) const { return resolver_.find_retirement(version) != nullptr; }
   // The versions of a gateway's accepted requests that have no outcome. The client follows their retirements, keeps
@@ -113,6 +117,15 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   // `listener` runs after each request that was not sent to a named pair has succeeded. It gets no logit.
   void set_scan_listener(ScanListener listener) { scan_listener_ = std::move(listener); }
+  // `listener` runs after each submission of such a request.
+  void set_submission_listener(SubmissionListener listener) { submission_listener_ = std::move(listener); }
+
+  // For a gateway: see src/gateway/restore_witness.h. `listener` gets the witness of each server that connects.
+  void set_witness_listener(Callback<void(PairChannel&, const std::string&)> listener) {
+    witness_listener_ = std::move(listener);
+  }
+  // While this is true, the client connects to every pair.
+  void set_needs_all_pairs(bool needs_all_pairs) { needs_all_pairs_ = needs_all_pairs; }
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);
@@ -136,7 +149,6 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     std::optional<PairId> last_pair_id;
     std::optional<Error> last_error;
     std::map<PairId, TimePoint> earliest_retry_times;
-    std::set<PairId> pair_ids_without_version;
     size_t denial_count = 0;
   };
   struct OpenAttempt {
@@ -191,6 +203,10 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
   ScanListener scan_listener_;
+  Callback<void(PairChannel&, const std::string&)> witness_listener_;
+  bool needs_all_pairs_ = false;
+  SubmissionListener submission_listener_;
+  std::optional<std::set<PairId>> checked_pair_ids_;
   Lifetime lifetime_;
 };
 

@@ -37,7 +37,7 @@ SpoolingService::SpoolingService(const ServiceOptions& options, EventLoop& loop,
       spool_(std::move(spool)),
       telemetry_(telemetry),
       decoder_quota_(options.decoder_process_count),
-      access_log_(options.access_log_file),
+      access_log_(options.access_log_file, options.is_access_log_in_data_directory),
       dispatcher_(loop, disk_executor, get_system_random(), client, spool_,
                   [this](const WorkAssignment& assignment) { handle_assignment(assignment); }) {
   poll_receipt_clock();
@@ -252,17 +252,15 @@ Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& sub
   return origin;
 }
 
-void SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
+Status SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
   SpoolDatabase& database = spool_->get_database();
-  if (!database.get_health().is_ok()) {  // A second wait for the database could exceed the sender's timeout.
-    return;
-  }
+  TWINFER_RETURN_IF_ERROR(database.get_health());  // A second wait for the database could exceed the sender's timeout.
   wire::Exclusion exclusion;
   exclusion.set_model_name(submission.model_name);
   exclusion.set_cause(cause.message);
   exclusion.set_client_name(submission.caller.name);
   *exclusion.mutable_identifiers() = submission.identifiers;
-  std::ignore = database.run_write([&](Transaction& transaction) -> Status {
+  return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));
     store_exclusion(transaction, exclusion);
     return Status();

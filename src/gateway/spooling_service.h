@@ -19,6 +19,7 @@ struct ServiceOptions {
   imaging::SiteFilter site_filter;
   std::vector<std::string> filtered_model_names;
   std::filesystem::path access_log_file;
+  bool is_access_log_in_data_directory = false;  // A restore then replaces it.
 };
 
 // Created and destroyed on the event loop's thread. The references outlive it.
@@ -51,7 +52,7 @@ class SpoolingService final : public RequestService {
   void record_refusal(const Submission& submission, const Error& cause) override {
     record_submission(submission, cause, {});
   }
-  void record_exclusion(const Submission& submission, const Error& cause) override;
+  Status record_exclusion(const Submission& submission, const Error& cause) override;
 
   // The following are called on the event loop's thread.
   const Dispatcher& get_dispatcher() const { return dispatcher_; }

@@ -76,8 +76,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
-      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
-                      config_.node.cluster.pairs.at(config_.location.pair_index).id),
+      usage_recorder_(
+          resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+          usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
+                                 config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
       client_service_(
           context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
@@ -91,6 +93,9 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  }
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  const auto update_model_owners = [this] { usage_recorder_.set_model_owners(catalog_.get_records().get_owners()); };
+  update_model_owners();
+  catalog_.add_change_listener(update_model_owners);
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {
       session_->handle_join(join, std::move(connection));
@@ -201,6 +206,11 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
     status.set_pairs_serial_number(update.serial_number);
   } else if (!update.cluster_id.empty()) {
     status.set_pair_update_error(update.validity.get_error().message);
+  }
+  for (const config::PairEntry& pair : config_.node.cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      status.add_cluster_server_names(server.identity.name);
+    }
   }
   for (const auto& [name, is_servable] : client_service_.get_model_states()) {
     if (!is_servable) {
