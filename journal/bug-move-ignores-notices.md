@@ -13,6 +13,9 @@ left no row at all.
 compares by SOP instance UID across models, and by study for a note. It then copies its own exclusions, under a cursor. A
 recovery keeps them too.
 
+A correction with new UIDs is found by its acquisition time and its sketch, among the newest 16 requests of that time. For that the
+move first reads every record of the target, since the index omits delivered reports. A rotated copy with new UIDs is missed.
+
 **Rejected.** An index row for every refused image: a PACS that forwards all its CT slices would add millions.
 
 **Cost.** One more transaction for a note or a wrong URL, which get `A700` while the spool is unhealthy. The refusal of an image

@@ -23,7 +23,7 @@ start, reports wait until every pair has answered or failed, for at most 5 s. A 
 
 An independent privacy review (a model) agreed that the design tells an operator nothing new, and found two faults in the first code. The
 gateway answered every witness of a server, which gave that server an echo for timing and an encryption oracle. It also sealed once per
-channel under the key of the patients' rows. It now answers once per connection, and seals once a second under a derived key.
+channel under the key of the patients' rows. It now answers once per connection, and seals once a second and once per connection, under a derived key.
 
 **Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
 if those servers have restarted since. For the same reason a witness that matches cannot end the hold after a long outage: a gateway

@@ -10,7 +10,7 @@ import pytest
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
-from mock_pacs import create_scan, start_reporting_gateway
+from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
@@ -97,6 +97,21 @@ def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_versio
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
     assert deliver_reports(moving) == ["COPIED", "RIGHT"]
+    assert list_hold_causes(moving) == ["possible_correction"]
+
+
+def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(gateways):
+    moving, shared = gateways
+    acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
+    moving.store_scans(create_scan(seed, PatientID=name, **acquisition) for seed, name in enumerate(["WRONG", "OTHER"]))
+    moving.cluster.kill_node("gateway0")
+    moving.pacs.select_status = lambda _: SUCCESS
+    assert store_scan(shared, correction := create_scan(0, PatientID="RIGHT", **acquisition)) == 200
+    moving.pacs.wait_for_report(correction)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["OTHER", "RIGHT"]
     assert list_hold_causes(moving) == ["possible_correction"]
 
 

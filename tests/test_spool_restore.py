@@ -19,6 +19,7 @@ from spool_operations import (
     restart_with_library,
     run_spool_command,
     set_database_url,
+    store_scan,
 )
 from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
@@ -101,6 +102,7 @@ def set_access_log_file(gateway, path):
 def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(gateway, tmp_path, evidence):
     set_access_log_file(gateway, tmp_path / "access.log")
     gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
+    store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
     dropped_id = list_requests(gateway)[0]["request_id"]
     gateway.cluster.kill_node("gateway0")
     gateway.cluster.database_url = None

@@ -1,5 +1,6 @@
 #include "gateway/access_log.h"
 
+#include <absl/strings/escaping.h>
 #include <fcntl.h>
 #include <fmt/chrono.h>
 #include <spdlog/sinks/sink.h>
@@ -88,6 +89,9 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
                 {"protocol", caller.protocol},          {"action", event.action}, {"outcome", event.outcome}};
   if (!caller.certificate_name.empty()) {
     entry["certificate"] = caller.certificate_name;
+  }
+  for (const std::string& id : event.exclusion_ids) {
+    entry["exclusion_ids"].push_back(absl::BytesToHexString(id));
   }
   size_t index = 0;
   do {

@@ -25,6 +25,7 @@ struct AccessEvent {
   std::vector<RequestId> request_ids;
   std::string_view outcome = "ok";
   bool is_synced = false;  // The entry is on the disk when record_event() returns, if the log has its own file.
+  std::vector<std::string> exclusion_ids;  // Keyed digests, of an erasure.
 };
 
 // RFC 3339.

@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "gateway/access_log.h"
 #include "gateway/http/response.h"
 #include "gateway/spool/request_search.h"
 
@@ -13,9 +14,19 @@ namespace {
 enum LoggedAction : uint8_t { kDrop, kCancel, kErase };
 constexpr std::array<std::string_view, 3> kLoggedActionNames = {"drop_report", "cancel", "erase"};
 
-// By LoggedAction: the client's name, by request id. Omits a change that has failed and was not repeated.
-std::array<std::map<RequestId, std::string>, 3> read_logged_changes(const std::filesystem::path& path) {
-  std::array<std::map<RequestId, std::string>, 3> changes;
+struct LoggedChanges {
+  // By LoggedAction: the client's name, by request id. Omits a change that has failed and was not repeated.
+  std::array<std::map<RequestId, std::string>, 3> clients;
+  // The time of each exclusion's last erasure. Its id has the size of a request's.
+  std::map<RequestId, std::string> exclusion_times;
+};
+
+Result<RequestId> parse_logged_id(const Json& text) {
+  return RequestId::parse_hex(text.is_string() ? text.get<std::string>() : "");
+}
+
+LoggedChanges read_logged_changes(const std::filesystem::path& path) {
+  LoggedChanges changes;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
     const auto is_mentioned = [&](std::string_view name) { return line.find(name) != std::string::npos; };
@@ -25,13 +36,18 @@ std::array<std::map<RequestId, std::string>, 3> read_logged_changes(const std::f
     if (!entry.is_object() || !entry["action"].is_string() || !entry["client"].is_string()) {
       continue;
     }
+    for (const Json& text : entry["exclusion_ids"]) {
+      if (const Result<RequestId> id = parse_logged_id(text); id.is_ok() && entry["time"].is_string()) {
+        changes.exclusion_times[*id] = entry["time"].get<std::string>();
+      }
+    }
     const auto* action = std::ranges::find(kLoggedActionNames, entry["action"].get<std::string>());
     for (const Json& text : entry["request_ids"]) {
-      const Result<RequestId> id = RequestId::parse_hex(text.is_string() ? text.get<std::string>() : "");
+      const Result<RequestId> id = parse_logged_id(text);
       if (action == kLoggedActionNames.end() || !id.is_ok()) {
         continue;
       }
-      auto& clients = changes[size_t(action - kLoggedActionNames.begin())];
+      auto& clients = changes.clients[size_t(action - kLoggedActionNames.begin())];
       if (entry["outcome"] == "ok") {
         clients[*id] = entry["client"].get<std::string>();
       } else if (entry["outcome"] == "incomplete") {
@@ -42,26 +58,29 @@ std::array<std::map<RequestId, std::string>, 3> read_logged_changes(const std::f
   return changes;
 }
 
+Result<bool> has_restored_rows(Transaction& transaction) {
+  return !transaction
+              .query_rows(
+                  "SELECT 1 FROM requests WHERE number <= ?1 UNION ALL SELECT 1 FROM exclusions WHERE time_us < ?2 "
+                  "LIMIT 1",
+                  {transaction.get_state().uncertain_event_count(), transaction.get_state().restore_clock_us()})
+              .empty();
+}
+
 }  // namespace
 
 Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::path& access_log_file) {
   if (std::error_code error; !std::filesystem::is_regular_file(access_log_file, error)) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const bool has_restored_requests,
-                           database.run_read([](Transaction& transaction) -> Result<bool> {
-                             return !transaction
-                                         .query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1",
-                                                     {transaction.get_state().uncertain_event_count()})
-                                         .empty();
-                           }));
-  if (!has_restored_requests) {
+  TWINFER_ASSIGN_OR_RETURN(const bool has_rows, database.run_read(&has_restored_rows));
+  if (!has_rows) {
     return {};
   }
-  const auto changes = read_logged_changes(access_log_file);
+  const LoggedChanges changes = read_logged_changes(access_log_file);
   SearchResult erased;
   for (const LoggedAction action : {kDrop, kCancel, kErase}) {
-    for (const auto& [id, client_name] : changes[action]) {
+    for (const auto& [id, client_name] : changes.clients[action]) {
       TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
                                find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
       if (matches.requests.empty() ||
@@ -83,7 +102,16 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
       }
     }
   }
-  if (!erased.requests.empty()) {
+  for (const auto& [id, erasure_time] : changes.exclusion_times) {
+    TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
+                             find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
+    for (const auto& [row_id, exclusion] : matches.exclusions) {  // A later image has the same id.
+      if (format_time(WallTime(WallTime::duration(exclusion.time_us()))) <= erasure_time) {
+        erased.exclusions[row_id] = exclusion;
+      }
+    }
+  }
+  if (!erased.requests.empty() || !erased.exclusions.empty()) {
     TWINFER_RETURN_IF_ERROR(erase_requests(database, erased));
   }
   return {};

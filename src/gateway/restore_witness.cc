@@ -64,15 +64,19 @@ void RestoreWitness::handle_witness(client::PairChannel& channel, const std::str
     update_pause();
     declare_restore();
   }
-  channel.send_witness(sealed_witness_);
+  channel.send_witness(seal_present_witness());  // Once per connection.
+}
+
+// The servers keep the evidence until the spool has it.
+std::string RestoreWitness::seal_present_witness() const {
+  const SpoolDatabase& database = spool_->get_database();
+  return seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_)));
 }
 
 void RestoreWitness::send_witnesses_periodically() {
-  const SpoolDatabase& database = spool_->get_database();
-  // The servers keep the evidence until the spool has it.
-  sealed_witness_ = seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_)));
+  const std::string witness = seal_present_witness();
   for (client::PairChannel* channel : client_.get_pair_pool().get_channels()) {
-    channel->send_witness(sealed_witness_);
+    channel->send_witness(witness);
   }
   loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
 }

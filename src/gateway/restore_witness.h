@@ -34,6 +34,7 @@ class RestoreWitness {
 
  private:
   void handle_witness(client::PairChannel& channel, const std::string& sealed);
+  std::string seal_present_witness() const;
   void send_witnesses_periodically();
   void check_collection();
   void declare_restore();
@@ -47,7 +48,6 @@ class RestoreWitness {
   const uint64_t process_id_ = get_system_random().generate_uint64();
   std::optional<TimePoint> collection_deadline_;
   std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
-  std::string sealed_witness_;                      // Of this second.
   bool has_found_restore_ = false;
   Lifetime lifetime_;
 };

@@ -36,7 +36,11 @@ Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest
                                   const SearchResult& matches,
                                   const std::function<Result<SearchResult>()>& change_spool) {
   const AccessLog& access_log = context.service.get_access_log();
-  access_log.record_event(request.caller, {action, matches.list_request_ids(), "ok", /*is_synced=*/true});
+  AccessEvent event = {action, matches.list_request_ids(), "ok", /*is_synced=*/true};
+  for (const auto& [id, exclusion] : matches.exclusions) {
+    event.exclusion_ids.push_back(id);
+  }
+  access_log.record_event(request.caller, event);
   const Result<SearchResult> changed_matches = change_spool();
   if (!changed_matches.is_ok()) {
     access_log.record_event(request.caller, {action, matches.list_request_ids(), "incomplete"});

@@ -2,9 +2,14 @@
 
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/resend_rule.h"
+#include "gateway/spool/same_acquisition.h"
 
 namespace twinfer::gateway {
 namespace {
+
+constexpr uint64_t kReadBatchSize = 512;
+// The newest ones, since a device may give all its images one acquisition time.
+constexpr size_t kMaxComparedCopyCount = 16;
 
 using StoredRequests = std::map<std::string, wire::SpooledRequest>;
 
@@ -54,6 +59,8 @@ bool has_correction_for_other_model(Transaction& transaction, const RequestConte
 size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
                                                       std::span<const RequestContents* const> requests) {
   read_new_exclusions(transaction);
+  while (read_new_requests(transaction)) {
+  }
   const std::set<std::string> model_names = transaction.list_model_names();
   std::map<std::string, StoredRequests> foreign_requests;  // By instance digest.
   size_t conflict_count = 0;
@@ -68,6 +75,7 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
     }
     bool has_conflict = is_excluded(*request) || (!request->delivery_context.empty() &&
                                                   has_correction_for_other_model(transaction, *request, model_names));
+    has_conflict |= find_other_patients_copies(transaction, moved);
     for (const auto& [id, foreign] : foreign_requests[moved.instance_digest()]) {
       if (!are_equal_images(moved, foreign)) {
         has_conflict = true;
@@ -80,6 +88,35 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
     }
   }
   return conflict_count;
+}
+
+bool MoveConflictDetector::read_new_requests(Transaction& transaction) {
+  const SqlRows rows =
+      transaction.query_rows("SELECT id, record, number FROM requests WHERE number > ?1 ORDER BY number LIMIT ?2",
+                             {last_number_, kReadBatchSize});
+  for (const SqlRow& row : rows) {
+    last_number_ = row[2].integer;
+    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    if (stored.is_ok() && stored->move_id() != move_id_ && !stored->origin().identifiers().acquisition_time().empty()) {
+      ids_by_acquisition_time_.emplace(stored->origin().identifiers().acquisition_time(), row[0].bytes);
+    }
+  }
+  return rows.size() == kReadBatchSize;
+}
+
+bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
+                                                      const wire::SpooledRequest& moved) const {
+  bool has_copy = false;
+  auto [position, end] = ids_by_acquisition_time_.equal_range(moved.origin().identifiers().acquisition_time());
+  for (size_t count = 0; end != position && count < kMaxComparedCopyCount; ++count) {
+    const std::string& id = (--end)->second;
+    const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+    if (stored.is_ok() && stored->superseding_id().empty() && is_other_patients_copy(moved, *stored)) {
+      has_copy = true;
+      ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+    }
+  }
+  return has_copy;
 }
 
 // Another model's refusal of an unchanged image is no correction.

@@ -12,16 +12,27 @@ namespace twinfer::gateway {
 // Serves one move. Every transaction is the target's.
 class MoveConflictDetector {
  public:
+  explicit MoveConflictDetector(uint64_t move_id) : move_id_(move_id) {}
+
+  // Reads a bounded number of the requests that it has not seen yet, and returns whether more may remain. Repeat it
+  // before the first batch, so that no transaction reads them all.
+  bool read_new_requests(Transaction& transaction);
   // Call it after inserting `requests`. Returns how many of them have a conflict.
   size_t hold_conflicting_reports(Transaction& transaction, std::span<const RequestContents* const> requests);
 
  private:
   void read_new_exclusions(Transaction& transaction);
 
+  // Also holds their reports.
+  bool find_other_patients_copies(Transaction& transaction, const wire::SpooledRequest& moved) const;
   bool is_excluded(const RequestContents& request) const;
 
+  const uint64_t move_id_;
   // By SOP instance UID: the model's name and the identifiers of each refusal.
   std::multimap<std::string, std::pair<std::string, wire::ImageIdentifiers>> refused_images_;
+  // The index has only the requests with an undelivered report.
+  std::multimap<std::string, std::string> ids_by_acquisition_time_;
+  uint64_t last_number_ = 0;
   std::set<std::string> rejected_study_uids_;
   uint64_t exclusion_time_us_ = 0;
 };

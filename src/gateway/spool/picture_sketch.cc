@@ -84,6 +84,12 @@ PictureSketch::PictureSketch(const ring::Shape& shape, std::span<const uint32_t>
   }
 }
 
+PictureSketch::PictureSketch(std::string_view serialized_signs) {
+  if (serialized_signs.size() == sizeof(Signs)) {
+    serialized_signs.copy(reinterpret_cast<char*>(&orientations_.emplace_back()), sizeof(Signs));
+  }
+}
+
 std::string PictureSketch::serialize_signs() const {
   return is_empty() ? "" : std::string(reinterpret_cast<const char*>(orientations_.data()), sizeof(Signs));
 }

@@ -21,6 +21,9 @@ class PictureSketch {
   // `input` is channels-last. The sketch is empty if a side of `shape` is below 16.
   PictureSketch(const ring::Shape& shape, std::span<const uint32_t> input);
 
+  // From serialize_signs(), and so without the other orientations.
+  explicit PictureSketch(std::string_view serialized_signs);
+
   bool is_empty() const { return orientations_.empty(); }
   // 384 bytes, or none for an empty sketch.
   std::string serialize_signs() const;

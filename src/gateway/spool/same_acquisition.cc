@@ -75,6 +75,11 @@ Status check_acquisition_order(Transaction& transaction, const AcquiredImage& im
 
 }  // namespace
 
+bool is_other_patients_copy(const wire::SpooledRequest& first, const wire::SpooledRequest& second) {
+  return has_other_instance_and_patient(first.origin().identifiers(), second.origin().identifiers()) &&
+         ComparedPicture{first.input_checksum(), PictureSketch(first.picture_sketch())}.is_nearly_equal(second);
+}
+
 Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image) {
   if (image.identifiers.acquisition_time().empty()) {
     return {};

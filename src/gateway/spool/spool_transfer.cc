@@ -373,7 +373,12 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TransferSummary summary;
-  MoveConflictDetector detector;
+  MoveConflictDetector detector(state.move_id());
+  for (bool has_more = true; has_more;) {
+    TWINFER_ASSIGN_OR_RETURN(has_more, target.get_database().run_read([&](Transaction& transaction) -> Result<bool> {
+      return detector.read_new_requests(transaction);
+    }));
+  }
   for (uint64_t last_number = 0;;) {
     std::vector<ExportedRequest> batch;
     TWINFER_RETURN_IF_ERROR(source.get_database().run_read([&](Transaction& transaction) {
