@@ -7,14 +7,18 @@ next canary.
 
 **Cause.** Verdicts are only in the spool, and the first canary follows the first scan.
 
-**Fix.** A gateway whose spool was ever restored gives a pair no patient's scan until that pair has passed a canary in this process.
-The first submission starts those canaries.
+**Fix.** After each restore, a gateway gives a pair no patient's scan until a canary of that pair has agreed with another pair or with a
+stored baseline. The first submission starts those canaries, and the spool records each pass. A reviewer (a model) found that the first
+version accepted a result that was compared with nothing, and missed a restore that is declared while the gateway runs.
+
+**Left.** An intermittent fault can pass one canary, and a fleet's only pair has nothing to be compared with unless the backup has a
+baseline. A restore that is recognised only after the start takes effect within 0.5 s.
 
 **Rejected.** Checking first at every gateway would add a scan's time to each failover to a new pair. The verdict itself cannot be
 recovered, since a restore usually follows the loss of the disk.
 
-**Cost.** At such a gateway, each pair's first scan after a start waits for one canary.
+**Cost.** Each pair's first scan after a restore waits for one canary. Without a baseline, it also waits for a second pair.
 
-**Test.** `test_a_restored_spool_gives_a_dropped_pair_no_scan` in `tests/faults/test_canaries.py`, and `AfterARestoreNoScanPrecedes…`
+**Test.** `test_a_restored_spool_gives_a_dropped_pair_no_scan` in `tests/faults/test_canaries.py`, `CanaryServiceTest`, and `AfterARestore…`
 in `src/client/canary_monitor_test.cc`. They replace the script, which now shows 0 of 200 wrong results and then the verdict. It also
 demanded the verdict before any scan, from a backup that has neither it nor any model version.

@@ -61,10 +61,32 @@ bool CanaryMonitor::add_verdict(PairId pair_id, const PairVerdict& verdict) {
   return true;
 }
 
-void CanaryMonitor::require_first_checks() {
-  if (fraction_ > 0) {
-    client_.set_checked_pairs(checked_pair_ids_.emplace());
-    client_.set_submission_listener([this](const auto& version) { use_version(version); });
+void CanaryMonitor::require_first_checks(std::set<PairId> checked_pair_ids) {
+  if (fraction_ == 0) {
+    return;
+  }
+  client_.set_checked_pairs(checked_pair_ids_.emplace(std::move(checked_pair_ids)));
+  client_.set_submission_listener([this](const auto& version) { use_version(version); });
+  // A request may have been submitted before.
+  for (const auto& version : client_.list_requested_versions()) {
+    use_version(version);
+  }
+}
+
+void CanaryMonitor::update_checked_pairs(const VersionState& state) {
+  if (!checked_pair_ids_) {
+    return;
+  }
+  const std::optional<CanaryBaseline> agreement = state.judge.find_baseline();
+  const bool is_judged =
+      std::ranges::none_of(state.pairs, [](const auto& pair) { return pair.second.has_open_canary; });
+  if ((agreement && agreement->pair_ids.size() > 1) ||
+      (is_judged && (state.has_restored_baseline || client_.get_pair_pool().get_fleet_size() == 1))) {
+    for (const auto& [pair_id, pair] : state.pairs) {
+      if (pair.has_result && !verdicts_.contains(pair_id)) {
+        mark_checked(pair_id);
+      }
+    }
   }
 }
 
@@ -136,6 +158,7 @@ void CanaryMonitor::run_periodic_checks() {
   });
   for (auto& [version_id, state] : versions_) {
     send_extra_canaries(state);
+    update_checked_pairs(state);
   }
   if (due_canary_count_ >= 1 || loop_.get_time() - last_canary_time_ >= kMaxInterval) {
     send_regular_canary();
@@ -198,6 +221,7 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
     CanaryBaseline& baseline = restored_baselines_[state.baseline_key];
     std::erase_if(baseline.pair_ids, [this](PairId id) { return verdicts_.contains(id); });
     state.judge = CanaryJudge(baseline);
+    state.has_restored_baseline = !baseline.pair_ids.empty();
     restored_baselines_.erase(state.baseline_key);
   }
   ++sent_count_;
@@ -229,14 +253,7 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
       on_verdict_(judged_id);
     }
   }
-  const std::optional<CanaryBaseline> baseline = state.judge.find_baseline();
-  if (open_count == 0 || (baseline && baseline->pair_ids.size() > 1)) {
-    for (const auto& [checked_id, checked] : state.pairs) {
-      if (checked.has_result && !verdicts_.contains(checked_id)) {
-        mark_checked(checked_id);
-      }
-    }
-  }
+  update_checked_pairs(state);
 }
 
 }  // namespace twinfer::client

@@ -47,8 +47,10 @@ class CanaryMonitor {
 
   // Returns false, and has no effect, if the pair already has this verdict or is dropped.
   bool add_verdict(PairId pair_id, const PairVerdict& verdict);
-  // For a gateway that may have lost verdicts: each pair gets no patient's scan until it has passed one canary.
-  void require_first_checks();
+  // For a gateway that may have lost verdicts: a pair outside `checked_pair_ids` gets no patient's scan until one of
+  // its canaries has agreed with another pair or a baseline. The only pair of a fleet needs only a result.
+  void require_first_checks(std::set<PairId> checked_pair_ids = {});
+  const std::optional<std::set<PairId>>& get_checked_pairs() const { return checked_pair_ids_; }
   // The only way in which a verdict ends. It must follow from a person's decision.
   void readmit_pair(PairId pair_id);
   const std::map<PairId, PairVerdict>& get_verdicts() const { return verdicts_; }
@@ -70,6 +72,7 @@ class CanaryMonitor {
     TimePoint last_scan_time;
     std::map<PairId, PairState> pairs;
     CanaryJudge judge;
+    bool has_restored_baseline = false;
     std::string baseline_key;  // Empty before the first canary.
   };
 
@@ -80,6 +83,7 @@ class CanaryMonitor {
   void send_extra_canaries(VersionState& state);
   void send_canary(VersionState& state, PairId pair_id);
   void handle_response(PairId pair_id, const Response& response);
+  void update_checked_pairs(const VersionState& state);
   void mark_checked(PairId pair_id);
   void update_exclusions();
 

@@ -188,6 +188,28 @@ TEST(CanaryMonitorTest, AfterARestoreNoScanPrecedesItsPairsFirstCanary) {
   }
 }
 
+TEST(CanaryMonitorTest, AfterARestoreAPairWhoseCanaryWasComparedWithNothingGetsNoScan) {
+  CanaryFleet fleet(3);
+  fleet.pairs[1].is_ready = fleet.pairs[2].is_ready = false;
+  fleet.corrupt_pair(0);
+  fleet.monitor->require_first_checks();
+  EXPECT_EQ(fleet.run_scans(10), 0);
+  fleet.pairs[1].is_ready = fleet.pairs[2].is_ready = true;
+  EXPECT_EQ(fleet.run_scans(10), 0);
+  EXPECT_EQ(fleet.failed_count, 0);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kDropped)));
+}
+
+// The verdict that the backup lacks cannot be recovered.
+TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
+  CanaryFleet fleet(3);
+  fleet.pairs[0].edit_logits = [scan_count = 0](const auto& /*input*/, Logits& logits) mutable {
+    logits[0] += scan_count++ % 2;
+  };
+  fleet.monitor->require_first_checks();
+  EXPECT_EQ(fleet.run_scans(30), 0);
+}
+
 TEST(CanaryMonitorTest, TheBaselineOfAPairWithAVerdictDoesNotStopAnotherPair) {
   CanaryFleet fleet(2);
   fleet.pairs[1].is_ready = false;
@@ -223,6 +245,7 @@ TEST(CanaryMonitorTest, TwoFastPairsWithOneFaultDoNotOutvoteTwoSlowOnes) {
   }
   fleet.run_scans(10);
   EXPECT_EQ(fleet.get_verdicts().size(), 4);
+  EXPECT_THAT(fleet.get_verdicts(), ::testing::Each(Pair(::testing::_, CanaryVerdict::kMismatch)));
   EXPECT_EQ(fleet.client->get_pair_pool().get_fleet_size(), 0);
 }
 

@@ -110,6 +110,15 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   }
 }
 
+std::vector<std::shared_ptr<const model::ModelVersion>> Client::list_requested_versions() const {
+  std::vector<std::shared_ptr<const model::ModelVersion>> versions;
+  versions.reserve(requests_.size());
+  for (const auto& [index, pending] : requests_) {
+    versions.push_back(pending.request.version);
+  }
+  return versions;
+}
+
 bool Client::withdraw_request(RequestId id, const Error& cause) {
   const auto position = std::ranges::find(requests_, id, [](const auto& entry) { return entry.second.id; });
   if (position == requests_.end() || std::ranges::any_of(position->second.attempts, [&](const auto& entry) {
@@ -276,6 +285,12 @@ Error Client::explain_expiry(const PendingRequest& pending) const {
   }
   if (pending.last_error) {
     return *pending.last_error;
+  }
+  if (checked_pair_ids_ && std::ranges::none_of(pool_.get_channels(), [this](const PairChannel* channel) {
+        return channel->is_ready() && checked_pair_ids_->contains(channel->get_pair().id);
+      })) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no ready pair has passed a canary since the spool's restore, which needs two pairs to compare");
   }
   if (const auto error = capacity_errors_.find(pending.request.version->id); error != capacity_errors_.end()) {
     return error->second;

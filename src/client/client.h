@@ -119,6 +119,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void set_scan_listener(ScanListener listener) { scan_listener_ = std::move(listener); }
   // `listener` runs after each submission of such a request.
   void set_submission_listener(SubmissionListener listener) { submission_listener_ = std::move(listener); }
+  // One for each open request.
+  std::vector<std::shared_ptr<const model::ModelVersion>> list_requested_versions() const;
 
   // Calls `on_done` exactly once.
   void submit_request(Request request, ResponseCallback on_done);

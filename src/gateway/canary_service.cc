@@ -20,6 +20,19 @@ constexpr Duration kSynchronizationInterval = std::chrono::milliseconds(500);
 // A document's value is the result's digest, followed by the pair ids, which are separated by spaces.
 constexpr std::string_view kBaselineDocumentKind = "canary baseline";
 
+// A document of kCanaryDocumentKind with this prefix and a pair id holds the restore mark under which the pair passed.
+constexpr std::string_view kCheckKeyPrefix = "checked ";
+
+// Differs for each restore of the spool, and is empty before the first.
+Result<std::string> read_restore_mark(Spool& spool) {
+  return spool.get_database().run_read([](Transaction& transaction) -> Result<std::string> {
+    const wire::SpoolState& state = transaction.get_state();
+    return state.restore_clock_us() == 0 && state.restored_event_count() == 0
+               ? ""
+               : fmt::format("{}/{}", state.restore_clock_us(), state.restored_event_count());
+  });
+}
+
 client::CanaryBaselines parse_baselines(const std::map<std::string, std::string>& documents) {
   client::CanaryBaselines baselines;
   for (const auto& [key, value] : documents) {
@@ -87,19 +100,29 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
 Status CanaryService::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
   adopt_documents(documents);
-  TWINFER_ASSIGN_OR_RETURN(const bool was_restored,
-                           spool_->get_database().run_read([](Transaction& transaction) -> Result<bool> {
-                             const wire::SpoolState& state = transaction.get_state();
-                             return state.restore_clock_us() != 0 || state.restored_event_count() != 0;
-                           }));
-  if (was_restored) {  // The spool lacks the verdicts since its backup.
-    monitor_.require_first_checks();
-  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, read_restore_mark(*spool_));
+  adopt_restore_mark(restore_mark, documents);
   synchronize_verdicts();
   TWINFER_ASSIGN_OR_RETURN(saved_baselines_, spool_->get_documents().list_documents(kBaselineDocumentKind));
   monitor_.restore_baselines(parse_baselines(saved_baselines_));
   save_baselines();
   return {};
+}
+
+void CanaryService::adopt_restore_mark(const std::string& restore_mark, const Documents& documents) {
+  if (restore_mark.empty()) {
+    return;
+  }
+  saved_checked_pair_ids_.clear();
+  for (const auto& [key, value] : documents) {
+    if (PairId pair_id = 0; key.starts_with(kCheckKeyPrefix) && value == restore_mark &&
+                            absl::SimpleAtoi(key.substr(kCheckKeyPrefix.size()), &pair_id)) {
+      saved_checked_pair_ids_.insert(pair_id);
+    }
+  }
+  if (std::exchange(restore_mark_, restore_mark) != restore_mark) {
+    monitor_.require_first_checks(saved_checked_pair_ids_);
+  }
 }
 
 void CanaryService::save_baselines() {
@@ -151,12 +174,24 @@ void CanaryService::synchronize_verdicts() {
     const PairVerdict& verdict = monitor_.get_verdicts().at(pair_id);
     changes[std::to_string(pair_id)] = fmt::format("{} {}", get_name(verdict.verdict), verdict.version_id.to_hex());
   }
+  for (const PairId pair_id : monitor_.get_checked_pairs().value_or(std::set<PairId>())) {
+    if (!saved_checked_pair_ids_.contains(pair_id)) {
+      changes[fmt::format("{}{}", kCheckKeyPrefix, pair_id)] = restore_mark_;
+    }
+  }
+  using Contents = std::pair<Documents, std::string>;  // With the restore mark.
   run_in_background(
       disk_executor_, 0, loop_,
-      [spool = spool_, changes] { return spool->get_documents().update_documents(kCanaryDocumentKind, changes); },
-      lifetime_.bind_callback([this, pair_ids](const Result<Documents>& documents) {
-        if (documents.is_ok()) {
-          adopt_documents(*documents);
+      [spool = spool_, changes]() -> Result<Contents> {
+        TWINFER_ASSIGN_OR_RETURN(Documents documents,
+                                 spool->get_documents().update_documents(kCanaryDocumentKind, changes));
+        TWINFER_ASSIGN_OR_RETURN(std::string restore_mark, read_restore_mark(*spool));
+        return Contents(std::move(documents), std::move(restore_mark));
+      },
+      lifetime_.bind_callback([this, pair_ids](const Result<Contents>& contents) {
+        if (contents.is_ok()) {
+          adopt_documents(contents->first);
+          adopt_restore_mark(contents->second, contents->first);
         } else {
           unsaved_pair_ids_.insert(pair_ids.begin(), pair_ids.end());
         }

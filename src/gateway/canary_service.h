@@ -34,6 +34,8 @@ class CanaryService {
   void adopt_documents(const Documents& documents);
   void synchronize_verdicts();
   void save_baselines();
+  // A restored spool lacks the verdicts since its backup, so each pair must pass a canary once after each restore.
+  void adopt_restore_mark(const std::string& restore_mark, const Documents& documents);
   void update_metrics();
 
   EventLoop& loop_;
@@ -42,6 +44,8 @@ class CanaryService {
   client::CanaryMonitor monitor_;
   std::set<client::PairId> unsaved_pair_ids_;
   Documents saved_baselines_;
+  std::string restore_mark_;
+  std::set<client::PairId> saved_checked_pair_ids_;
   prometheus::Counter& sent_canaries_;
   prometheus::Family<prometheus::Gauge>& verdict_family_;
   std::set<prometheus::Gauge*> verdict_gauges_;
