@@ -159,7 +159,7 @@ void ModelStore::adopt_record(model::VerifiedRecord record) {
 void ModelStore::save_owners() {
   for (const auto& [name, owner] : catalog_.get_records().get_owners()) {
     if (std::exchange(saved_owners_[name], owner) != owner) {
-      unsaved_files_[get_owner_file_name(name)] = owner;
+      unsaved_files_[get_owner_file_name(name)] = encode_owner_file(owner);
     }
   }
 }

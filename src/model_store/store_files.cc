@@ -2,10 +2,27 @@
 
 #include <spdlog/spdlog.h>
 
+#include "model/container.h"
+#include "model/digest.h"
+
 namespace twinfer::model_store {
 namespace {
 
 constexpr const char* kRecordTemporaryName = "record.tmp";
+constexpr model::Format kOwnerFormat{"owner file", "TWINOWNR", 2};
+
+// Version 1 is the bare name.
+Result<std::string> parse_owner_file(const std::string& file) {
+  if (identity::validate_name(file).is_ok()) {
+    return file;
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto container, model::parse_container(kOwnerFormat, model::view_as_bytes(file)));
+  std::string owner(model::view_as_text(container.header));
+  if (file != encode_owner_file(owner)) {
+    return make_error(ErrorCode::kDataLoss, "its checksum is wrong");
+  }
+  return owner;
+}
 
 Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, const std::string& name, Party party) {
   TWINFER_ASSIGN_OR_RETURN(std::string file, disk.read_file(name));
@@ -36,14 +53,20 @@ Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContent
     }
     contents.records.push_back(std::move(record));
   } else if (name.ends_with(".owner")) {
-    TWINFER_ASSIGN_OR_RETURN(const std::string owner, disk.read_file(name));
-    TWINFER_RETURN_IF_ERROR(identity::validate_name(owner));
+    TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
+    TWINFER_ASSIGN_OR_RETURN(const std::string owner, parse_owner_file(file));
     contents.names.owners.emplace(stem, owner);
   }
   return {};
 }
 
 }  // namespace
+
+std::string encode_owner_file(const std::string& owner) {
+  const std::string header = model::encode_header(kOwnerFormat, owner);
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(header)});
+  return header + std::string(model::view_as_text(digest));
+}
 
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,
                                const PlanLimits& limits) {

@@ -12,6 +12,7 @@ inline std::string get_partial_name(ModelVersionId version_id) { return version_
 inline std::string get_retention_name(ModelVersionId version_id) { return version_id.to_hex() + ".retained"; }
 // Holds the organisation that last signed a valid record of the model.
 inline std::string get_owner_file_name(const std::string& model_name) { return model_name + ".owner"; }
+std::string encode_owner_file(const std::string& owner);
 
 struct LoadedShare {
   std::shared_ptr<const ServedModel> model;
