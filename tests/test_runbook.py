@@ -76,17 +76,19 @@ class Clients:
 
     @contextlib.contextmanager
     def load_gateway(self):
-        """Yields a function that waits for 10 further results. Every result must be right."""
-        latencies_s = []
+        """Yields a function that waits for the open requests, and for 10 further results. Every result must be right."""
+        latencies_s, thread_ids = [], []
 
         def check_result():
             result = self.classify_scan()
             assert result["logits_fixed_point"] == self.logits_by_version[result["model_version"]]
             latencies_s.append(result["latency_s"])
+            thread_ids.append(threading.get_ident())
 
         def wait_for_results():
-            earlier_count = len(latencies_s)
-            wait_until(lambda: len(latencies_s) >= earlier_count + 10, 60)
+            earlier_count = len(thread_ids)
+            wait_until(lambda: len(thread_ids) >= earlier_count + 10, 60)
+            wait_until(lambda: set(thread_ids[earlier_count:]) == set(thread_ids), 60)
 
         with repeat_in_background(check_result):
             wait_for_results()
@@ -421,7 +423,7 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
     model = compile_linear_model(run_twinfer, tmp_path, "linear", seed=1)
     new_logits = parse_logits(run_twinfer("reference", model, clients.scans, "--json").stdout)
     fleet.send_file("editor", "cluster.toml", "publisher")
-    with clients.load_gateway():
+    with clients.load_gateway() as wait_for_results:
         output = fleet.run_section("Publish the new version", "publisher", MODEL_FILE=str(model)).stdout
         version = re.search(r"version (\w+) is published", output)[1]
         trial = fleet.run_section(
@@ -434,10 +436,11 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
             fleet.run_section("Activate a version", "publisher", VERSION=activated_version)
             wait_until(lambda expected=activated_version: clients.classify_scan()["model_version"] == expected)
         fleet.run_section("Retire the previous version", "publisher", PREVIOUS_VERSION=clients.version)
-    share_paths = list(fleet.root.glob(f"*/data/server/models/{clients.version}.share"))
-    assert len(share_paths) == 2
-    run_twinfer("model", "retire", clients.version, "--force", *fleet.get_client_flags("publisher"))
-    wait_until(lambda: not any(path.exists() for path in share_paths))
+        share_paths = list(fleet.root.glob(f"*/data/server/models/{clients.version}.share"))
+        assert len(share_paths) == 2
+        wait_for_results()
+        run_twinfer("model", "retire", clients.version, "--force", *fleet.get_client_flags("publisher"))
+        wait_until(lambda: not any(path.exists() for path in share_paths))
 
 
 def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, run_twinfer, twinfer_binary, tmp_path):
