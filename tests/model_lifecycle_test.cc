@@ -687,6 +687,39 @@ TEST_F(ModelLifecycleTest, AVersionWithoutAnyBundleDoesNotReplaceTheActiveOne) {
   EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
 }
 
+TEST_F(ModelLifecycleTest, APairThatServesNothingDoesNotCountAsPrepared) {
+  publish_versions();
+  preparation_times_[0] = preparation_times_[2] = TimePoint::max();
+  has_bundles_ = false;
+  processes_[4]->service->set_idle_check([] { return true; });
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+              IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
+  // An outage of every pair prevents no rollback.
+  for (const size_t index : {0, 2}) {
+    processes_[index]->service->set_idle_check([] { return true; });
+  }
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
+TEST_F(ModelLifecycleTest, AServerReplacesTheCorruptOwnerFileOfANameWithoutIntactRecords) {
+  publish_versions();
+  for (const char* name : {"tiny.claim", "tiny.activation"}) {
+    disks_[0]->durable_files.at(name) = "corrupt";
+  }
+  std::string& owner_file = disks_[0]->durable_files.at("tiny.owner");
+  owner_file[owner_file.find("vendor") + 3] ^= 1;
+  cut_power();
+  start_replication(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+TEST_F(ModelLifecycleTest, AnOwnerFileWithoutAContainerStillNamesTheOwner) {
+  disks_[0]->durable_files["tiny.owner"] = "first-vendor";
+  cut_power();
+  EXPECT_EQ(processes_[0]->catalog.get_records().find_owner("tiny"), "first-vendor");
+}
+
 TEST_F(ModelLifecycleTest, AServerThatAnswersNoRequestDelaysARollbackByLessThan30Seconds) {
   publish_versions();
   std::vector<std::unique_ptr<transport::Connection>> silent_connections;

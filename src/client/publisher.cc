@@ -308,9 +308,9 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
     if (is_unprepared && requires_bundles) {
       on_done(
           make_error(ErrorCode::kUnavailable,
-                     "version {0} is not activated, because no pair got its bundles within {1} s; check the logs "
+                     "version {0} is not activated, because no pair got its bundles; check the logs "
                      "of the servers and dealers and repeat the command, or run `twinfer model activate {0} --force`",
-                     record.version_id.to_hex(), to_seconds(kPreparationTimeout)));
+                     record.version_id.to_hex()));
       return;
     }
     announce_change(record, std::move(on_done));
@@ -347,7 +347,7 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
-    server.lacks_bundles = response.lacks_bundles();
+    server.lacks_bundles = response.serves_no_version() ? std::nullopt : std::optional(response.lacks_bundles());
     if (response.is_prepared()) {
       finish_server(server, {});
     } else {

@@ -65,7 +65,7 @@ class Publisher {
     bool has_superseding_record = false;
     bool has_conflicting_change = false;
     bool has_succeeded = false;
-    std::optional<bool> lacks_bundles;  // The last answer of a leader.
+    std::optional<bool> lacks_bundles;  // The last answer of a leader whose pair serves any version.
   };
 
   // A server for which `is_skipped` returns true counts as a success.

@@ -142,6 +142,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   } else if (request.has_version_id_to_prepare()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
+    response.set_serves_no_version(serves_no_version_());
     response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
     response.set_lacks_bundles(!response.is_prepared() && lacks_bundles_(version_id));
     send_response(peer_id, response);

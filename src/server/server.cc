@@ -91,6 +91,12 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  }
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  model_service_.set_idle_check([this] {
+    const wire::LoadReport report = report_load();
+    const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
+    return !check_readiness().is_ok() ||
+           (report.running_scan_count() == 0 && std::ranges::none_of(report.versions(), has_bundles));
+  });
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {
       session_->handle_join(join, std::move(connection));
