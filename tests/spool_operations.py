@@ -3,14 +3,16 @@
 import contextlib
 import itertools
 import json
+import os
 import shutil
 import signal
 
 from conftest import wait_until
-from harness.cluster import Cluster
+from harness.cluster import Cluster, get_server_names
 from harness.dicom_files import encode_dataset
 from harness.programs import DEFAULT_BINARY, Program
-from mock_pacs import OUT_OF_RESOURCES, SUCCESS
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
+from pydicom import Dataset, uid
 
 
 def preload_library(gateway, name):
@@ -64,6 +66,23 @@ def kill_at_each_sync(gateway, name):
     return outcomes.pop()
 
 
+def iterate_distinct_interruptions(gateway, name):
+    """Omits each step of iterate_interruptions() that leaves the same names and sizes as an earlier one."""
+    listings = set()
+    for _ in iterate_interruptions(gateway, name):
+        paths = (path for path in gateway.data_directory.glob("spool.sqlite*") if "damaged" not in path.name)
+        listing = (*sorted((path.name, path.stat().st_size) for path in paths), len(os.listdir(gateway.data_directory)))
+        if listing not in listings:
+            listings.add(listing)
+            yield
+
+
+def discard_witnesses(gateway):
+    """Leaves the stopped gateway only its own evidence of a restore."""
+    gateway.cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+    gateway.cluster.restart_nodes(get_server_names(0))
+
+
 def read_start_error(gateway):
     result = gateway.cluster.run_twinfer("gateway", "--config", gateway.config_file, check=False, timeout_s=30)
     assert result.returncode == 1
@@ -76,6 +95,18 @@ def set_database_url(gateway, database_url):
     (gateway.config_file.parent / "shared.key").write_text("5a" * 32)
     gateway.config_file.write_text(f"database_url = {json.dumps(database_url)}\nspool_key_file = 'shared.key'\n{text}")
     return text
+
+
+def create_rejection_note(scan):
+    title = Dataset()
+    title.CodeValue, title.CodingSchemeDesignator = "113037", "DCM"
+    return create_scan(
+        SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
+        Modality="KO",
+        ConceptNameCodeSequence=[title],
+        PatientID=scan.PatientID,
+        StudyInstanceUID=scan.StudyInstanceUID,
+    )
 
 
 def store_scan(gateway, scan):

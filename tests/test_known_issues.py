@@ -18,35 +18,16 @@ FIXED = ()
 
 SCRIPTS = {
     # Patients and reports
-    "abandoned_copy_restores_erased_identifiers": TIMING_DEPENDENT,
-    "corrected_margin_after_new_version_is_ignored": DETERMINISTIC,
     "correction_with_new_uids_recreates_wrong_patient": DETERMINISTIC,
-    "new_scan_blocks_release_after_outage": TIMING_DEPENDENT,
-    "slow_copy_undoes_cancellation": TIMING_DEPENDENT,
-    "slow_copy_undoes_rejection_note": TIMING_DEPENDENT,
-    "upgrade_breaks_latin_patient_id": DETERMINISTIC,
-    "upgrade_refuses_cancel_of_one_study": DETERMINISTIC,
-    "upgrade_turns_scores_into_failure": DETERMINISTIC,
+    "upgrade_breaks_latin_patient_id": FIXED,
+    "upgrade_refuses_cancel_of_one_study": FIXED,
+    "upgrade_turns_scores_into_failure": FIXED,
     # The spool
-    "move_ignores_correction_to_former_study_url": DETERMINISTIC,
-    "move_ignores_rejection_note": DETERMINISTIC,
-    "move_refuses_cloned_gateway": DETERMINISTIC,
-    "refused_start_deletes_write_ahead_log": DETERMINISTIC,
     "resend_after_restore_delivers_withdrawn_report": TIMING_DEPENDENT,
-    "restore_discards_pair_update": DETERMINISTIC,
-    "restore_replaces_access_log": DETERMINISTIC,
     "restore_steps_undo_erasure": DETERMINISTIC,
-    "second_replica_counts_as_standby": TIMING_DEPENDENT,
-    "watermark_misses_rejection_note": TIMING_DEPENDENT,
     # Servers
     "backfill_starves_other_model": TIMING_DEPENDENT,
     "unloaded_model_counts_as_served": DETERMINISTIC,
-    # Operations
-    "expired_ca_keeps_connection": TIMING_DEPENDENT,
-    "export_blocks_server_start": TIMING_DEPENDENT,
-    "flipped_usage_count_is_archived": DETERMINISTIC,
-    "transfer_reveals_former_usage": DETERMINISTIC,
-    "usage_omits_unsigned_pair": TIMING_DEPENDENT,
 }
 
 

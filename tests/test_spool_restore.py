@@ -5,24 +5,27 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from conftest import wait_until
 from harness.postgres import start_postgres
 from mock_pacs import create_scan
 from spool_operations import (
     deliver_reports,
+    discard_witnesses,
     list_hold_causes,
     read_start_error,
+    restart_with_library,
     run_spool_command,
     set_database_url,
 )
-from test_gateway_resends import change_scan
+from test_gateway_resends import change_scan, take_snapshot
 from test_spool_disk import (
     gateway,
     list_requests,
     run_unready_gateway,
     stop_gateway,
-    stop_with_expiring_request,
     submit_scan,
 )
 
@@ -88,6 +91,60 @@ def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
     assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
 
 
+def set_access_log_file(gateway, path):
+    stop_gateway(gateway)
+    gateway.config_file.write_text(f"access_log_file = '{path}'\n{gateway.config_file.read_text()}")
+    gateway.cluster.restart_node("gateway0")
+
+
+@pytest.mark.parametrize("evidence", ["command", "witness"])
+def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(gateway, tmp_path, evidence):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
+    dropped_id = list_requests(gateway)[0]["request_id"]
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.database_url = None
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
+    gateway.send_request(f"/v1/reports/{dropped_id}/drop", method="POST")
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    if evidence == "command":
+        run_spool_command(gateway, "mark-restored")
+    gateway.cluster.restart_node("gateway0")
+    wait_until(lambda: gateway.send_request("/v1/reports/release", method="POST").json["report_count"])
+    assert deliver_reports(gateway) == ["KEPT"]
+    assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
+
+
+def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(gateway):
+    set_access_log_file(gateway, gateway.data_directory / "access.log")
+    request_id = submit_scan(gateway)
+    gateway.run_requests_command("erase", "--request-id", request_id)
+    for path in (gateway.data_directory / "access.log", gateway.config_file.with_name("log")):
+        assert any("erase" in line and request_id in line for line in path.read_text().splitlines())
+
+
+def test_stalled_access_log_delays_no_scan_for_long_and_loses_no_entry(gateway, tmp_path):
+    (log_directory := tmp_path / "logs/data").mkdir(parents=True)
+    set_access_log_file(gateway, log_directory / "access.log")
+    restart_with_library(gateway, "disk_fault_shim")
+    erased_id = submit_scan(gateway)
+    with ThreadPoolExecutor() as pool:
+        (fault_file := tmp_path / "logs/disk_fault").write_text("stalled")
+        try:
+            pool.submit(gateway.run_requests_command, "erase", "--request-id", erased_id).result(20)
+            request_id = pool.submit(submit_scan, gateway).result(20)
+        finally:
+            fault_file.unlink()
+    lines = gateway.config_file.with_name("log").read_text().splitlines()
+    assert any("erase" in line and erased_id in line for line in lines)
+    assert any("submit" in line and request_id in line for line in lines)
+    wait_until(lambda: submit_scan(gateway) in (log_directory / "access.log").read_text())
+
+
 def test_backup_beside_a_later_write_ahead_log_is_refused(gateway):
     def pause_with_log():
         gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
@@ -121,16 +178,43 @@ def test_dump_of_a_restored_dump_is_recognised_on_a_new_server(gateway):
             shutil.rmtree(gateway.data_directory, ignore_errors=True)
             gateway.config_file.write_text(sqlite_text)
             set_database_url(gateway, url)
+            discard_witnesses(gateway)
             gateway.cluster.restart_node("gateway0")
             assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": server_index}
             gateway.store_scans([create_scan()])
             dump = subprocess.check_output(["pg_dump", url])
 
 
-def test_move_keeps_the_mark_of_a_restore(gateway, replicated_postgres):
-    request_id = stop_with_expiring_request(gateway)
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_move_keeps_the_mark_of_a_restore(gateway, request, is_moved):
+    stop_gateway(gateway)
+    gateway.config_file.write_text("live_timeout_s = 5\n" + gateway.config_file.read_text())
+    gateway.cluster.restart_node("gateway0")
+    gateway.wait_for_result(submit_scan(gateway))
+    gateway.cluster.kill_node("pair0-party0")
+    gateway.store_scans([create_scan(PatientID="SCORED")])
+    request_id = gateway.send_request("/v1/status").json["recent_requests"][0]["request_id"]
+    gateway.cluster.kill_node("gateway0")
+    backup_directory = shutil.copytree(gateway.data_directory, gateway.data_directory.with_name("backup"))
+    gateway.cluster.restart_node("pair0-party0")
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["SCORED"]
+    assert gateway.wait_for_result(request_id)["status"] == "succeeded"
+    gateway.cluster.stop_nodes(["gateway0", "pair0-party0"], signal.SIGKILL)
+    offered_count = len(gateway.pacs.offered_reports)
+
+    shutil.rmtree(gateway.data_directory)
+    shutil.copytree(backup_directory, gateway.data_directory)
     run_spool_command(gateway, "mark-restored")
-    set_database_url(gateway, replicated_postgres.create_database())
-    run_spool_command(gateway, "move")
+    if is_moved:
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        run_spool_command(gateway, "move")
     with run_unready_gateway(gateway):
-        assert "restored copy" in gateway.wait_for_result(request_id)["error"]
+        gateway.send_request("/v1/reports/release", method="POST")
+        assert "an earlier result of this request remains valid" in gateway.wait_for_result(request_id)["error"]
+        for _ in range(2):
+            held_reports = gateway.send_request("/v1/reports/held").json["reports"]
+            assert [report["request_id"] for report in held_reports] == [request_id]
+            gateway.send_request("/v1/reports/release", method="POST")
+            deliver_reports(gateway)
+        assert len(gateway.pacs.offered_reports) == offered_count

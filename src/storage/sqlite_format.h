@@ -14,13 +14,14 @@ struct SqliteFormat {
   // only gets the new version number, and the caller converts its tables.
   std::string_view upgrade_script;
   uint64_t oldest_version = version - 1;
-  bool checks_pages = false;  // Before any write, so that the release that wrote a refused file still opens it.
+  bool checks_pages = false;      // Before any write, so that the release that wrote a refused file still opens it.
+  bool has_slow_readers = false;  // In other processes. Opening the file then does not wait for them.
 };
 
 // Checks the magic and the version of the attached database `schema_name`.
 Status check_format(SqliteDatabase& database, std::string_view schema_name, const SqliteFormat& format);
 
-// As check_format(), but for a reader that also accepts `format.version - 1`.
+// As check_format(), but for a reader that also accepts the versions from `format.oldest_version`.
 Result<uint64_t> read_format_version(SqliteDatabase& database, std::string_view schema_name,
                                      const SqliteFormat& format);
 
