@@ -24,5 +24,13 @@ Every share and message is uniformly random, so the changed value is a valid one
 
 The last two would work, so this is no proof that no fix exists. ECC memory corrects these faults.
 
+**Cost.** CPU time per scan of ResNet-18, by `perf record` on a running pair and a busy machine:
+
+| Node | These checks | Whole scan |
+|---|---|---|
+| Dealer (20 scans) | 4.5 ms | 127 ms |
+| The server that gets the dealer's corrections | 13 ms | 245 ms |
+| Each server without dealers (6 scans) | 61 to 66 ms | 2.9 to 3.0 s |
+
 **Test.** `AWeightMaskThatChangesInMemory…` in `src/dealer/dealer_test.cc`; `AFlippedBitInAnyArrayOfAMask…` and `EachHalfHasTheChecksums…` in
 `src/supply/two_party_source/`; `AFlippedBitInAPooledBundle…` in `tests/simulation/wrong_result_test.cc`, whose expected failure shows the rest.

@@ -19,7 +19,8 @@ periodic check would let results through between two passes.
 
 **Cost.** For the 11.2 million weights of ResNet-18, each server spends 9 ms of one core per batch, which adds to the scan's
 latency. A weight mask costs the same pass over the share, and 48 ms for the SHA-256 of `F`. These are the medians of 21 runs of
-each function alone on an array of that size, on a busy machine. The effect on a loaded pair was not measured.
+each function alone on an array of that size, on a busy machine. On a running pair, `perf record` attributed 5.5 to 6.7 ms of CPU
+time per scan and server to these checksums. A server's whole scan took 167 to 245 ms with a dealer (20 scans, one at a time), and about 3 s without (6 scans).
 
 **Test.** `test_a_pair_with_a_flipped_bit_in_its_masked_weights_returns_no_result` in `tests/faults/test_canaries.py`, and
 `AFlippedBitInMaskedWeightsOrInALoadedShare…` in `tests/simulation/wrong_result_test.cc`, both with and without dealers. The
@@ -27,7 +28,8 @@ canaries' tests used this fault. They now flip a bit of each scan's messages, wh
 assertions.
 
 In one trial per mode, a bit of a running follower's loaded share was flipped through `/proc`. The server logged it, and `infer`
-returned 40 of 40 right results.
+returned 40 of 40 right results. Four more flips per mode, during `infer` runs on one pair, failed no scan. With the file damaged too, scans
+failed explicitly until the next publication. None of the 768 results was wrong.
 
 A reviewer (a model) found the canaries' new fault too easy to see, so the tap now flips one bit of each scan's first exchange. In the
 simulator, one bit of that exchange gave seed 2 no verdict because it changed no result: the message of the tiny model's input gate
