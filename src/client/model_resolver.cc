@@ -281,11 +281,7 @@ void ModelResolver::send_missing_records(const Server& server, const Query& quer
                                          const wire::ModelAnswer& answer) const {
   for (const model::VerifiedRecord* record : records_.list_current_records(query.first, query.second)) {
     if (std::ranges::count(answer.records(), record->signed_record.record(), &wire::SignedRecord::record) == 0) {
-      wire::ClientRequest request;
-      *request.mutable_lifecycle_record() = record->signed_record;
-      if (request.ByteSizeLong() <= model::kMaxHospitalHeaderBytes) {
-        server.first->send_request(server.second, request);
-      }
+      server.first->send_record(server.second, record->signed_record);
     }
   }
 }

@@ -281,6 +281,17 @@ TEST_F(ModelResolverTest, AMajorityOfServersRefutesTheUnconfirmedRecordsOfAnothe
   EXPECT_TRUE(pairs_[0].received_records.empty() && pairs_[2].received_records.empty());
 }
 
+TEST_F(ModelResolverTest, ForwardsARecordWhoseTwoSignaturesTogetherExceed8KiB) {
+  start_fleet(1);
+  start_client();
+  const wire::SignedRecord record = model::sign_lifecycle_record(
+      {RecordKind::kActivation, "tiny", 3, models_[0].version->id},
+      identity::testing::FakeSigner({identity::Role::kVendor, "vendor", std::string(8000, 'x')}));
+  client_->restore_records({record});
+  loop_.run_for(2s);
+  EXPECT_FALSE(pairs_[0].received_records.empty());
+}
+
 TEST_F(ModelResolverTest, APinnedNameResolvesToNoOtherVersion) {
   start_fleet(1);
   pairs_[0].activation_sequence = 1;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/lifecycle.h"
 #include "wire/load_codec.h"
 
 namespace twinfer::client {
@@ -119,6 +120,21 @@ std::vector<ModelVersionId> PairChannel::list_servable_versions() const {
 bool PairChannel::supports_fleet_messages(Party party) const {
   const auto& connection = get_link(party).connection;
   return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
+}
+
+void PairChannel::send_record(Party party, const wire::SignedRecord& record) {
+  constexpr size_t kFormerMaxHeaderBytes = size_t{8} << 10;
+  wire::ClientRequest request;
+  *request.mutable_lifecycle_record() = record;
+  const auto& connection = get_link(party).connection;
+  const bool has_former_limit = connection && connection->get_protocol_version() < wire::kLargeRecordVersion;
+  if (has_former_limit && request.ByteSizeLong() > kFormerMaxHeaderBytes) {
+    request.mutable_lifecycle_record()->clear_scope();  // Release 0.2.0 does not check it.
+    request.mutable_lifecycle_record()->clear_scope_signature();
+  }
+  if (request.ByteSizeLong() <= (has_former_limit ? kFormerMaxHeaderBytes : model::kMaxHospitalHeaderBytes)) {
+    send_request(party, request);
+  }
 }
 
 bool PairChannel::awaits_witness() const {

@@ -71,6 +71,8 @@ class PairChannel {
   // Those that both servers can serve. Empty unless the pair is ready, and the client has sent its description.
   std::vector<ModelVersionId> list_servable_versions() const;
   bool supports_fleet_messages(Party party) const;
+  // Does nothing if the record exceeds the server's limit.
+  void send_record(Party party, const wire::SignedRecord& record);
   // A server that has not failed may still answer a gateway's description with a witness.
   bool awaits_witness() const;
   // To each server that has answered with one.

@@ -13,8 +13,9 @@ namespace twinfer::model {
 
 // The largest part of a share file in one message.
 inline constexpr size_t kUploadChunkBytes = size_t{1} << 20;
-// The largest header that a server takes from a hospital. It holds a record with several RSA-4096 certificates.
-inline constexpr size_t kMaxHospitalHeaderBytes = size_t{8} << 10;
+// The largest header that a server takes from a hospital. It holds a record with two signatures, each with several
+// RSA-4096 certificates, and its scope.
+inline constexpr size_t kMaxHospitalHeaderBytes = size_t{20} << 10;
 inline constexpr size_t kMaxRestrictionHospitalCount = 512;
 
 enum class RecordKind { kActivation = 1, kRetirement = 2, kClaim = 3, kRestriction = 4 };

@@ -69,7 +69,7 @@ TEST_F(BadInputTest, MalformedMessageClosesOnlyItsConnectionAndNamesTheCause) {
   const std::string valid_header = create_request('b').SerializeAsString();
   for (const auto& [header, payload_bytes, expected] : std::vector<std::tuple<std::string, size_t, std::string>>{
            {"\xff\xff", 0, "the message header is not a"},
-           {std::string(9000, 'x'), 0, "9000 header bytes and 0 payload bytes exceeds the limits"},
+           {std::string(21000, 'x'), 0, "21000 header bytes and 0 payload bytes exceeds the limits"},
            {valid_header, ClientService::kMaxInputBytes + 1, "16777217 payload bytes exceeds the limits"},
            {short_id.SerializeAsString(), 256, "identifier has 5 bytes, expected 16"},
            {demand.SerializeAsString(), 0, "unknown priority 3"},

@@ -33,6 +33,8 @@ struct ProtocolVersions {
 inline constexpr int kFleetMessagesVersion = 7;
 // The first version of the client protocol with a gateway's witness.
 inline constexpr int kWitnessVersion = 9;
+// Before this client version, a server takes no header above 8 KiB.
+inline constexpr int kLargeRecordVersion = 9;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
