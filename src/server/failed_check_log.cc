@@ -2,17 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "model/digest.h"
-
 namespace twinfer::server {
 namespace {
 
 constexpr Duration kPollInterval = std::chrono::seconds(1);
 
+// The file is empty, so that a disk without a free data block can record it.
 Status write_failure(model_store::ModelDisk& directory, SessionId session_id) {
   const std::string name = session_id.to_hex();
-  TWINFER_RETURN_IF_ERROR(directory.write_at(name + ".partial", 0,
-                                             model::view_as_bytes("the partner failed an OT check in this session\n")));
+  TWINFER_RETURN_IF_ERROR(directory.write_at(name + ".partial", 0, {}));
   return directory.commit_file(name + ".partial", name);
 }
 

@@ -82,14 +82,14 @@ TEST_F(GenerationTest, DeviationEndsTheSessionBeforeAnOtIsUsedAndTheThirdBlocksT
 
 TEST_F(GenerationTest, NoSessionStartsWhileAFailedCheckIsNotDurable) {
   start_simulation();
-  get_node(1).failed_checks->is_full = true;
+  get_node(1).failed_checks->is_failing = true;
   start_deviating(0, JobKind::kPads);
   reset_session();
   simulation_->run_for(3s);
   simulation_->get_environment().edit_payload = nullptr;
   simulation_->run_for(10s);
   EXPECT_THAT(get_load(1).unready_reason(), HasSubstr("a failed OT check is not on the disk yet"));
-  get_node(1).failed_checks->is_full = false;
+  get_node(1).failed_checks->is_failing = false;
   finish_simulation();
   EXPECT_EQ(count_failed_checks(1), 1);
 }

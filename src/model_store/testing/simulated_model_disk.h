@@ -33,8 +33,8 @@ class SimulatedModelDisk final : public ModelDisk {
     return {};
   }
   Status write_at(const std::string& name, size_t offset, Bytes bytes) override {
-    if (is_full) {
-      return make_error(ErrorCode::kIoFailure, "the disk is full");
+    if (is_failing || (is_full && !bytes.empty())) {  // An empty file needs no data block.
+      return make_error(ErrorCode::kIoFailure, "the disk is {}", is_failing ? "failing" : "full");
     }
     if (offset > files[name].size()) {
       return make_error(ErrorCode::kFailedPrecondition, "offset {} is past the end of {}", offset, name);
@@ -59,6 +59,7 @@ class SimulatedModelDisk final : public ModelDisk {
   std::map<std::string, std::string> files;
   std::map<std::string, std::string> durable_files;
   bool is_full = false;
+  bool is_failing = false;
   size_t available_bytes = SIZE_MAX;  // Only reported.
   std::string unreadable_name;
 };

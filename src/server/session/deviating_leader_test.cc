@@ -26,6 +26,17 @@ TEST(FailedCheckLogTest, AFailureIsDurableBeforeTheLoopHandlesAnotherMessage) {
   EXPECT_THAT(log.check_partner(), IsError(ErrorCode::kFailedPrecondition, "failed 3 OT checks"));
 }
 
+TEST(FailedCheckLogTest, FailedCheckSurvivesACrashWithAFullDisk) {
+  twinfer::testing::SimulatedEventLoop loop;
+  twinfer::testing::SimulatedExecutor executor(loop);
+  const auto directory = std::make_shared<model_store::testing::SimulatedModelDisk>();
+  FailedCheckLog log(loop, executor, directory, 0);
+  directory->is_full = true;
+  log.record_failure({{1}});
+  directory->lose_power();
+  EXPECT_EQ(directory->list_files()->size(), 1);
+}
+
 class DeviatingLeaderTest : public PairFixture {
  protected:
   std::string get_follower_error() { return harness_->get_server(Party::kFollower).report_load().unready_reason(); }
