@@ -12,3 +12,13 @@ because backfill still filled a dealer's window. Backfill now also orders nothin
 cost is slower backfill.
 
 **Test.** `BackfillOfAnotherModelGetsOnlyTheSpareSupply`.
+
+## Two orders at once
+
+Some live scans were still late on few cores. A pair generates its two orders in sequence, and backfill could take both once the live
+pool was full. It now has one open order while another version has live scans. In simulation the slowest live scan fell from 1.25 to
+0.40 s, with 11 backfill results in both runs (`GenerationForALargeModelsBackfillLeavesLiveScansTimely`).
+
+One bundle cannot be aborted, so live scans are still late if it outlasts their pool. Interleaving two bundles' OTs would be a feature.
+The expected failure `LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool` shows that. It replaces the tester's script, whose verdict
+depended on the machine's load: it held on 2 and on 3 cores before this change.

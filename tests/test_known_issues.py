@@ -44,8 +44,6 @@ SCRIPTS = {
     "upgrade_during_outage_refuses_scans": DETERMINISTIC,
     "upgraded_gateway_forgets_rollback": TIMING_DEPENDENT,
     # Servers
-    "backfill_starves_other_model": TIMING_DEPENDENT,
-    "unloaded_model_counts_as_served": DETERMINISTIC,
     # Operations
     "expired_ca_keeps_connection": TIMING_DEPENDENT,
     "export_blocks_server_start": TIMING_DEPENDENT,

@@ -24,9 +24,15 @@ Decision decide_spare_admission(const PairLoad& load) {
 
 void PairLoad::set_resources(const ResourceLevels& levels) {
   std::array<std::pair<size_t, size_t>, std::tuple_size_v<ResourceLevels>> counts;  // Spare, then free.
-  std::ranges::transform(levels, counts.begin(), [this](const ResourceLevel& level) {
+  // The pair replaces this many scans before its next report, so a live scan gets their resources almost at once.
+  const auto turnover_count =
+      !is_profile_current
+          ? 0
+          : static_cast<size_t>(running_count * kReportInterval / std::max(idle_latency + backlog, kReportInterval));
+  const size_t max_reserve_count = kStudyScanCount - std::min<size_t>(kStudyScanCount, turnover_count);
+  std::ranges::transform(levels, counts.begin(), [&](const ResourceLevel& level) {
     const auto fraction_count = static_cast<size_t>(kMaxReserveFraction * static_cast<double>(level.capacity));
-    const size_t reserve_count = std::min<size_t>(kStudyScanCount, fraction_count);
+    const size_t reserve_count = std::min(max_reserve_count, fraction_count);
     const size_t min_spare_count = std::min<size_t>(level.free_count, running_count == 0 ? 1 : 0);
     return std::pair(std::max(level.free_count - std::min(level.free_count, reserve_count), min_spare_count),
                      level.free_count);

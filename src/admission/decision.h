@@ -41,7 +41,8 @@ struct PairLoad {
   // What a new scan could lose and still meet the target. One report interval is left for the shares' way to the pair
   // and back.
   Duration get_slack() const { return target - idle_latency - backlog - kReportInterval; }
-  // Sets the slots. Requires `running_count`: an idle pair starts one scan of any class on its reserve.
+  // Sets the slots. Requires the fields before them: an idle pair starts one scan of any class
+  // on its reserve, and a fast pair needs less reserve.
   void set_resources(const ResourceLevels& levels);
   // Accounts for scans that the load does not include yet.
   void add_scans(uint32_t scan_count);

@@ -85,6 +85,9 @@ TimePoint LoadTracker::get_idle_finish_time(ModelVersionId version_id, TimePoint
 }
 
 Duration LoadTracker::get_penalty(TimePoint now) const {
+  if (now - penalty_.time >= kProfileLifetime) {
+    return Duration::zero();
+  }
   return from_seconds(to_seconds(penalty_.lag) *
                       std::exp(-to_seconds(now - penalty_.time) / to_seconds(kPenaltyDecayTime)));
 }

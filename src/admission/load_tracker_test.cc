@@ -134,8 +134,10 @@ TEST_F(LoadTrackerTest, LagBecomesAPenaltyThatDecays) {
   run_for(2400ms);
   EXPECT_NEAR(to_seconds(get_load().penalty), 2, 0.05);
   EXPECT_EQ(get_load().idle_latency, 1s);
-  run_for(kProfileLifetime);
-  EXPECT_NEAR(to_seconds(get_load().penalty), 0.1, 0.01);
+  run_for(kPenaltyDecayTime);
+  EXPECT_NEAR(to_seconds(get_load().penalty), 0.74, 0.02);
+  run_for(kProfileLifetime - kPenaltyDecayTime);
+  EXPECT_EQ(get_load().penalty, 0s);
   EXPECT_FALSE(get_load().is_profile_current);
 }
 

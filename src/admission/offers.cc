@@ -4,6 +4,14 @@
 #include <optional>
 
 namespace twinfer::admission {
+namespace {
+
+// A client that does not use its offers delays other versions for only this many reports.
+constexpr size_t kMaxOfferedReportCount = 4;
+// It exceeds a client's longest backoff, in which the client sends no demand.
+constexpr Duration kBlockedVersionTimeout = 3 * kProbeInterval;
+
+}  // namespace
 
 uint32_t Offers::get_count(ClientKey key) const {
   if (scan_counts.empty()) {
@@ -14,6 +22,11 @@ uint32_t Offers::get_count(ClientKey key) const {
 }
 
 void OfferAllocator::set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now) {
+  for (auto& [version_id, version] : blocked_versions_) {
+    if (demands.contains(version_id)) {
+      version.update_time = now;
+    }
+  }
   clients_[key] = {hospital_name, std::move(demands), now};
 }
 
@@ -23,13 +36,15 @@ bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfil
   const std::pair rank(has_only_backfill, own == blocked_versions_.end() ? now : own->second.start_time);
   return std::ranges::any_of(blocked_versions_, [&](const auto& entry) {
     const BlockedVersion& other = entry.second;
-    return std::pair(other.has_only_backfill, other.start_time + kProbeInterval) < rank;
+    return now - other.update_time <= kLagLimit &&
+           std::pair(other.has_only_backfill, other.start_time + kProbeInterval) < rank;
   });
 }
 
 Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now) {
   std::erase_if(clients_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
-  std::erase_if(blocked_versions_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
+  std::erase_if(blocked_versions_,
+                [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
   Offers offers;
   bool has_only_backfill = true;
   for (const auto& [key, client] : clients_) {
@@ -40,26 +55,32 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
     }
   }
   const Decision decision = decide_admission(load, {.is_bulk = true});
-  if (!offers.scan_counts.empty() && (decision == Decision::kBacklog || decision == Decision::kScanLimit ||
-                                      (is_admitted(decision) && must_yield(version_id, has_only_backfill, now)))) {
-    BlockedVersion& version =
-        blocked_versions_.try_emplace(version_id, BlockedVersion{.start_time = now}).first->second;
-    version.update_time = now;
-    version.has_only_backfill = has_only_backfill;
+  if (decision == Decision::kNoBundle || decision == Decision::kNoMemory) {
+    blocked_versions_.erase(version_id);
     return offers;
   }
-  blocked_versions_.erase(version_id);
+  if (offers.scan_counts.empty()) {
+    return offers;
+  }
+  BlockedVersion& version = blocked_versions_.try_emplace(version_id, BlockedVersion{now, now}).first->second;
+  version.has_only_backfill = has_only_backfill;
+  if (!is_admitted(decision) || must_yield(version_id, has_only_backfill, now)) {
+    return offers;
+  }
+  if (++version.offered_report_count == kMaxOfferedReportCount) {
+    blocked_versions_.erase(version_id);
+  }
   // The lowest is first. A client may have only one request, so it gets a second offer after the others have one.
   // Hospitals of equal urgency alternate, and all recent requests are equally urgent.
   const auto get_rank = [&](const auto& entry) {
     const WaitingClient& client = clients_.at(entry.first);
     const auto [priority, age, is_expiring] = client.demands.at(version_id);
-    const std::tuple urgency(priority, age > Duration::zero(), !is_expiring, -age);
+    const std::tuple urgency(priority, !is_expiring, age > Duration::zero(), -age);
     return std::tuple(priority == Priority::kBackfill, entry.second,
                       offer_number_ % kRoundRobinOfferInterval == 0 ? std::nullopt : std::optional(urgency),
                       last_offer_numbers_[client.hospital_name]);
   };
-  for (uint32_t count = offers.scan_counts.empty() ? 0 : count_spare_scans(load); count > 0; --count) {
+  for (uint32_t count = count_spare_scans(load); count > 0; --count) {
     auto& [key, scan_count] = *std::ranges::min_element(offers.scan_counts, {}, get_rank);
     ++scan_count;
     last_offer_numbers_[clients_.at(key).hospital_name] = ++offer_number_;

@@ -36,6 +36,8 @@ class OfferAllocator {
  public:
   // Replaces the client's demands. They expire after kLagLimit.
   void set_demands(ClientKey key, const std::string& hospital_name, Demands demands, TimePoint now);
+  // The leader has started a scan of the version.
+  void record_admission(ModelVersionId version_id) { blocked_versions_.erase(version_id); }
   // Call it once per report and version.
   Offers allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now);
 
@@ -46,11 +48,13 @@ class OfferAllocator {
     TimePoint update_time;
   };
 
-  // A version with waiting clients that has a bundle and memory, but no spare capacity.
+  // A version with waiting clients that has a bundle and memory, but has started no scan since `start_time`. An offer
+  // does not end that, since another version's scan may take the same capacity first.
   struct BlockedVersion {
     TimePoint start_time;
-    TimePoint update_time;
+    TimePoint update_time;  // Of its last demand.
     bool has_only_backfill = false;
+    size_t offered_report_count = 0;
   };
 
   // Whether the version must leave the spare capacity to a blocked one.

@@ -19,6 +19,9 @@ class OfferAllocatorTest : public ::testing::Test {
       }
       for (const auto& [key, count] : allocator_.allocate_offers({}, load_, now_).scan_counts) {
         counts[key] += count;
+        if (count > 0) {
+          allocator_.record_admission({});
+        }
       }
     }
     return counts;
@@ -57,7 +60,9 @@ TEST_F(OfferAllocatorTest, FloodOfAFastModelPausesUntilASlowModelHasSpareCapacit
     uint32_t offer_count = 0;
     for (size_t index = 0; index < report_count; ++index) {
       allocator_.set_demands(1, "other", {{slow_id, {}}}, now_);
-      allocator_.allocate_offers(slow_id, slow_load, now_);
+      if (allocator_.allocate_offers(slow_id, slow_load, now_).get_count(1) > 0) {
+        allocator_.record_admission(slow_id);
+      }
       offer_count += count_offers({{}}, 1)[0];
     }
     return offer_count;
@@ -65,6 +70,20 @@ TEST_F(OfferAllocatorTest, FloodOfAFastModelPausesUntilASlowModelHasSpareCapacit
   EXPECT_EQ(count_flood_offers(30), 11);
   slow_load.backlog = 0s;
   EXPECT_EQ(count_flood_offers(10), 10);
+}
+
+TEST_F(OfferAllocatorTest, UnusedOffersPauseAnotherModelOnlyBriefly) {
+  const ModelVersionId other_id{{1}};
+  allocator_.set_demands(1, "other", {{other_id, {}}}, now_);
+  allocator_.allocate_offers(other_id, load_, now_);
+  now_ += 2s;  // Its attempt has lost the capacity to another version, and its client backs off.
+  std::vector<uint32_t> offer_counts;
+  for (size_t index = 0; index < 6; ++index) {
+    allocator_.set_demands(1, "other", {{other_id, {}}}, now_);
+    offer_counts.push_back(count_offers({{}}, 1)[0]);
+    allocator_.allocate_offers(other_id, load_, now_);
+  }
+  EXPECT_THAT(offer_counts, ElementsAre(0, 0, 0, 1, 1, 1));
 }
 
 TEST_F(OfferAllocatorTest, DemandOfASilentClientExpires) {

@@ -45,14 +45,20 @@ inline constexpr size_t kRequestsPerExtraPair = 2;
 // A client with requests replaces its costliest unused pair at this interval, which is 10 times a TLS handshake.
 inline constexpr Duration kSubsetRotationInterval = std::chrono::seconds(1);
 
-// A request is expiring once it has waited for this fraction of its deadline. A lower one delays new scans for backlogs
-// that the spare capacity would serve in time.
+// A request that an outage has delayed is expiring once it has waited for this fraction of its deadline. A lower one
+// delays new scans for backlogs that the spare capacity would serve in time.
 inline constexpr double kExpiringAgeFraction = 0.85;
+// The same for a request that has waited although a pair was ready. There is no spare capacity then, so the backlog
+// needs the rest of the deadline.
+inline constexpr double kOverloadExpiringAgeFraction = 0.5;
 // From this fraction it may also use a token. Earlier, younger requests with tokens would pass older ones without.
 inline constexpr double kPromotionAgeFraction = 0.93;
 // No younger request is expiring, or delays newer ones. With short deadlines, that would make every scan of an overload
 // late and save none.
 inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;
+// New scans yield to a backlog for at most this many of its deadlines. One that lasts longer is a flood, or competes
+// with one, and would keep them late for good.
+inline constexpr int kMaxYieldDeadlineCount = 2;
 
 // Supply.
 
@@ -76,8 +82,8 @@ inline constexpr Duration kMaxRefillDuration = kDefaultLatencyTarget;
 inline constexpr auto kRoundRobinOfferInterval = static_cast<uint64_t>(1 / kTokenRateFraction);
 // A client's subset of the fleet without any request: one study and one faulty pair.
 inline constexpr size_t kMinSubsetSize = kStudyScanCount + 1;
-// Clients ignore an idle latency that no scan has confirmed for this long, so that a recovered pair is tried again.
-// A penalty has fallen to 5% by then.
-inline constexpr Duration kProfileLifetime = 3 * kPenaltyDecayTime;
+// Clients ignore an idle latency or a penalty that no scan has confirmed for this long, so that a recovered pair is
+// tried again, however slow it was.
+inline constexpr Duration kProfileLifetime = 2 * kPenaltyDecayTime;
 
 }  // namespace twinfer::admission

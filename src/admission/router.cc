@@ -94,8 +94,7 @@ void Router::end_attempt(RequestKey key, PairId pair_id, bool is_refused, TimePo
     queue.probe_time.reset();
     if (request.is_bulk) {
       request.backoff = std::clamp(2 * request.backoff, kReportInterval, 2 * kProbeInterval);
-      const bool is_expiring = is_near_deadline(request, kExpiringAgeFraction);
-      request.retry_time = now + (is_expiring ? std::min(request.backoff, kLagLimit) : request.backoff);
+      request.retry_time = now + (is_expiring(request) ? std::min(request.backoff, kLagLimit) : request.backoff);
     }
   }
   request.attempts.erase(attempt);
@@ -247,18 +246,38 @@ bool Router::is_near_deadline(const Request& request, double age_fraction) const
          to_seconds(age) > age_fraction * to_seconds(request.deadline - request.submission_time);
 }
 
+bool Router::is_expiring(const Request& request) const {
+  const Queue& queue = queues_.at(request.version_id);
+  const bool has_seen_outage = request.submission_time <= queue.outage_time;
+  return routing_time_ < queue.yield_end_time &&
+         is_near_deadline(request, has_seen_outage ? kExpiringAgeFraction : kOverloadExpiringAgeFraction);
+}
+
 void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
-  queue.is_oldest_first = std::ranges::any_of(kLivePriorities, [&](Priority priority) {
+  if (!queue.has_late_request()) {
+    queue.yield_end_time = TimePoint::max();
+  }
+  queue.is_oldest_first = false;
+  for (const Priority priority : kLivePriorities) {
     const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
-    return oldest != queue.bulk.end() && *oldest < Position(priority, routing_time_ - kMinBacklogAge, 0) &&
-           (is_near_deadline(requests_.at(std::get<RequestKey>(*oldest)), kExpiringAgeFraction) ||
-            std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load));
-  });
+    if (oldest == queue.bulk.end() || routing_time_ >= queue.yield_end_time) {
+      return;
+    }
+    // Another client's expiring requests hold no queue that is far from its own deadline.
+    const Request& request = requests_.at(std::get<RequestKey>(*oldest));
+    if (is_expiring(request) ||
+        (is_near_deadline(request, kOverloadExpiringAgeFraction) &&
+         std::ranges::any_of(get_candidates(version_id), &PairLoad::has_expiring_demand, &Candidate::load))) {
+      queue.is_oldest_first = true;
+      queue.yield_end_time = std::min(
+          queue.yield_end_time, routing_time_ + kMaxYieldDeadlineCount * (request.deadline - request.submission_time));
+    }
+  }
 }
 
 // A promoted request may use its hospital's tokens and the reserve, and an urgent one never waits behind it.
 AttemptClass Router::get_attempt_class(const Request& request) const {
-  const bool is_promoted = is_near_deadline(request, kPromotionAgeFraction) ||
+  const bool is_promoted = (is_expiring(request) && is_near_deadline(request, kPromotionAgeFraction)) ||
                            (request.priority == Priority::kUrgent && queues_.at(request.version_id).is_oldest_first);
   return {.is_bulk = request.is_bulk && !is_promoted};
 }
@@ -270,7 +289,7 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, Priori
   }
   get_candidates(version_id);
   const PairLoad& reference = queue.reference_load;
-  const bool has_late_requests = !queue.bulk.empty() && std::get<Priority>(*queue.bulk.begin()) != Priority::kBackfill;
+  const bool has_late_requests = queue.has_late_request();
   const Duration max_age =
       has_late_requests ? reference.target - reference.idle_latency - reference.get_spare_backlog() : reference.target;
   bool has_capacity = priority == Priority::kUrgent || !queue.is_oldest_first;
@@ -348,7 +367,7 @@ Demands Router::find_demands(PairId pair_id, TimePoint now) const {
     const Queue& queue = queues_.at(request.version_id);
     const bool is_recent = request.submission_time >= queue.get_recent_time(now);
     const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time,
-                        is_near_deadline(request, kExpiringAgeFraction)};
+                        is_expiring(request)};
     Demand& first = demands.try_emplace(request.version_id, demand).first->second;
     const bool is_older = queue.is_oldest_first && demand.priority == first.priority && demand.age > first.age;
     first = demand.priority < first.priority || is_older ? demand : first;

@@ -96,7 +96,10 @@ class Router {
     TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
     // It has a backlog, and a request of this or another client is expiring. Only urgent requests then pass older ones.
     bool is_oldest_first = false;
+    // From then until no late request waits, none is expiring and the queue is not oldest first.
+    TimePoint yield_end_time = TimePoint::max();
 
+    bool has_late_request() const { return !bulk.empty() && std::get<Priority>(*bulk.begin()) != Priority::kBackfill; }
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
     // The submission time from which requests are recent.
     TimePoint get_recent_time(TimePoint now) const {
@@ -124,6 +127,7 @@ class Router {
   void start_second_attempts();
   void update_queue_order(ModelVersionId version_id, Queue& queue);
   bool is_near_deadline(const Request& request, double age_fraction) const;
+  bool is_expiring(const Request& request) const;
   // Without the age.
   AttemptClass get_attempt_class(const Request& request) const;
   void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);

@@ -103,14 +103,27 @@ TEST_F(RouterTest, OnlyAClientWithABacklogYieldsToAnotherClientsExpiringRequest)
   loads_[0].has_expiring_demand = true;
   add_request(0);
   route_after(0s);
-  add_request(1, Priority::kLive, 1min);
+  add_request(1, Priority::kLive, 1min, 100s);
+  const std::vector<PairLoad> loads = std::exchange(loads_, {});  // An outage, so that the request is not expiring.
   route_after(100ms);
+  loads_ = loads;
   add_request(2);
   route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(0));
   loads_[0].has_expiring_demand = false;
   route_after(100ms);
   EXPECT_THAT(keys_, ElementsAre(0, 2));
+}
+
+TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
+  loads_ = {kIdleLoad};
+  loads_[0].offer_count = 0;
+  loads_[0].has_expiring_demand = true;
+  add_request(0, Priority::kLive, 1min, 10min);
+  route_after(100ms);
+  add_request(1);
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(1));
 }
 
 TEST_F(RouterTest, BulkWaitsWhileOnlyLiveScansFit) {

@@ -23,8 +23,9 @@ constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
 constexpr size_t kExtraQueuedChunkCount = 2;
 
-void send_heartbeat_response(transport::Connection& connection) {
+void send_heartbeat_response(transport::Connection& connection, const config::DealerConfig& config) {
   wire::DealerResponse response;
+  response.set_memory_limit_bytes(config.node.memory_limit_bytes);
   *response.mutable_heartbeat() = get_own_evaluation();
   connection.send_message(response);
 }
@@ -103,7 +104,7 @@ void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection
                                              schedule_jobs();
                                            }
                                          }});
-  send_heartbeat_response(*link->connection);
+  send_heartbeat_response(*link->connection, config_);
 }
 
 Dealer::Server* Dealer::find_server(LinkIterator link) {
@@ -375,7 +376,7 @@ Status Dealer::check_link(LinkIterator link) {
   TWINFER_RETURN_IF_ERROR(link->heartbeat.check_silence());
   Server* server = find_server(link);
   if (link->connection->get_queued_byte_count() == 0) {
-    send_heartbeat_response(*link->connection);
+    send_heartbeat_response(*link->connection, config_);
     if (server != nullptr) {
       server->last_progress_time = loop_.get_time();
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "dealer/material_cache.h"
 #include "dealer/order.h"
 
 namespace twinfer::dealer {
@@ -74,6 +75,17 @@ std::vector<std::string> DealerClient::list_failed_dealers() const {
     }
   }
   return names;
+}
+
+bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
+  std::optional<size_t> max_limit_bytes;
+  for (const Link* link : select_links()) {
+    if (link->is_usable() && !has_failed_at_partner(*link)) {
+      max_limit_bytes =
+          std::max(max_limit_bytes.value_or(0), link->memory_limit_bytes == 0 ? SIZE_MAX : link->memory_limit_bytes);
+    }
+  }
+  return max_limit_bytes && !fits_dealer_memory(plan, *max_limit_bytes);
 }
 
 std::vector<DealerInfo> DealerClient::get_dealers() const {
@@ -230,6 +242,7 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
     start_ordering(link);
   }
   if (response.has_heartbeat()) {
+    link.memory_limit_bytes = response.memory_limit_bytes();
     return {};
   }
   if (response.is_progress_report()) {

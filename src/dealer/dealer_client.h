@@ -31,6 +31,9 @@ class DealerClient {
   std::vector<std::string> list_failed_dealers() const;
   void set_partner_failures(std::set<std::string> dealer_names) { partner_failures_ = std::move(dealer_names); }
 
+  // True if there is an available dealer, and each has reported a memory limit that is too low for `plan`.
+  bool exceeds_memory_limits(const protocol::Plan& plan) const;
+
   // These mean what their namesakes in supply/bundle_source.h do.
   std::vector<DealerInfo> get_dealers() const;
   void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done);
@@ -47,6 +50,7 @@ class DealerClient {
     bool has_failed = false;  // Since it was last usable.
     TimePoint retry_time;
     TimePoint progress_time;
+    size_t memory_limit_bytes = 0;  // 0 if the dealer reports none.
     Lifetime lifetime;
 
     bool is_usable() const { return connection != nullptr && heartbeat.is_peer_verified(); }

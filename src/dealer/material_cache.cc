@@ -15,10 +15,18 @@ bool are_keys_equal(const MaterialKey& left, const MaterialKey& right) {
          CRYPTO_memcmp(&left.weight_mask_seeds, &right.weight_mask_seeds, sizeof(left.weight_mask_seeds)) == 0;
 }
 
+size_t get_max_mask_bytes(size_t memory_limit_bytes) { return memory_limit_bytes / 2; }
+
 }  // namespace
 
+bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes) {
+  return plan.weights_memory_bytes <= get_max_mask_bytes(memory_limit_bytes) &&
+         plan.memory_bytes <= protocol::get_max_plan_bytes(memory_limit_bytes);
+}
+
 MaterialCache::MaterialCache(size_t memory_limit_bytes)
-    : max_byte_count_(memory_limit_bytes / 2), max_plan_bytes_(protocol::get_max_plan_bytes(memory_limit_bytes)) {}
+    : max_byte_count_(get_max_mask_bytes(memory_limit_bytes)),
+      max_plan_bytes_(protocol::get_max_plan_bytes(memory_limit_bytes)) {}
 
 Result<Material> MaterialCache::load_material(const MaterialKey& key, const std::string& version_description,
                                               TimePoint time) {

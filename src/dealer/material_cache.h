@@ -27,6 +27,9 @@ struct Material {
   std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
 };
 
+// False if a dealer with `memory_limit_bytes` cannot hold the plan and one of its weight masks.
+bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes);
+
 // Thread-safe. Concurrent loads of one key compute it once.
 class MaterialCache {
  public:

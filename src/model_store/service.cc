@@ -142,6 +142,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     wire::VendorResponse response;
     response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
     response.set_lacks_bundles(!response.is_prepared() && lacks_bundles_(version_id));
+    response.set_is_prepared(response.is_prepared() || abandon_preparation_(version_id));
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,

@@ -16,16 +16,19 @@ class ModelService {
   static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
 
-  // `prepare_activation` returns whether the vendor need not wait any longer.
+  // `prepare_activation` returns whether the vendor need not wait any longer. `abandon_preparation` returns
+  // whether the pair cannot get bundles of the version, however long the vendor waits.
   ModelService(
       EventLoop& loop, ModelStore& store, std::string organisation,
       Callback<bool(ModelVersionId)> prepare_activation = [](ModelVersionId) { return true; },
-      Callback<bool(ModelVersionId)> lacks_bundles = [](ModelVersionId) { return false; })
+      Callback<bool(ModelVersionId)> lacks_bundles = [](ModelVersionId) { return false; },
+      Callback<bool(ModelVersionId)> abandon_preparation = [](ModelVersionId) { return false; })
       : loop_(loop),
         store_(store),
         organisation_(std::move(organisation)),
         prepare_activation_(std::move(prepare_activation)),
-        lacks_bundles_(std::move(lacks_bundles)) {}
+        lacks_bundles_(std::move(lacks_bundles)),
+        abandon_preparation_(std::move(abandon_preparation)) {}
 
   bool serves_peer(const identity::Identity& peer) const;
 
@@ -49,6 +52,7 @@ class ModelService {
   std::string organisation_;
   Callback<bool(ModelVersionId)> prepare_activation_;
   Callback<bool(ModelVersionId)> lacks_bundles_;
+  Callback<bool(ModelVersionId)> abandon_preparation_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
 };

@@ -49,11 +49,12 @@ InputShare decode_input_share(const model_store::ServedModel* model, bool is_see
 
 class ClientService::Responder final : public AttemptClient {
  public:
-  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, Hospital& hospital, size_t charged_bytes,
-            std::string hospital_name, std::string model_name)
+  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, ModelVersionId version_id,
+            Hospital& hospital, size_t charged_bytes, std::string hospital_name, std::string model_name)
       : service_(service),
         client_id_(client_id),
         attempt_id_(attempt_id),
+        version_id_(version_id),
         hospital_(&hospital),
         charged_bytes_(charged_bytes),
         hospital_name_(std::move(hospital_name)),
@@ -75,6 +76,9 @@ class ClientService::Responder final : public AttemptClient {
       wire::ClientResponse response;
       *response.mutable_update() = update;
       client->connection->send_message(response, std::move(payload));
+    }
+    if (update.has_accepted()) {
+      service_.offer_allocator_.record_admission(version_id_);
     }
     if (update.has_output()) {
       service_.usage_.count_attempt(hospital_name_, model_name_, attempt_id_);
@@ -100,6 +104,7 @@ class ClientService::Responder final : public AttemptClient {
   ClientService& service_;
   uint64_t client_id_;
   AttemptId attempt_id_;
+  ModelVersionId version_id_;
   Hospital* hospital_;
   size_t charged_bytes_;
   std::string hospital_name_;
@@ -360,7 +365,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()),
                                        message.is_probe()}},
       decode_input_share(model.get(), message.is_seed(), payload),
-      std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes, hospital_name, model_name));
+      std::make_unique<Responder>(*this, client_id, attempt_id, version_id, hospital, charged_bytes, hospital_name,
+                                  model_name));
 
   if (model == nullptr) {
     attempt->send_refusal(make_error(server_.catalog.classify_missing_version(version_id),
@@ -433,7 +439,7 @@ void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
   const wire::LoadReport report = callbacks_.report_load();
-  if (supply_monitor_.update_versions(server_.catalog, report, server_.loop.get_time())) {
+  if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {
     for (const auto& [client_id, client] : clients_) {
       send_servable_versions(client);
     }

@@ -28,6 +28,7 @@ class ClientService {
     Callback<wire::LoadReport()> report_load;
     Callback<uint32_t(const std::string& hospital_name)> count_tokens;
     Callback<void(const admission::Demands&)> on_demands;
+    std::function<SupplyState(ModelVersionId)> get_supply_state;
   };
 
   ClientService(ServerContext& server, UsageRecorder& usage, Callbacks callbacks);

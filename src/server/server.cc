@@ -55,7 +55,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           [this](ModelVersionId version_id) {
             return !check_readiness().is_ok() || session_->prepare_activation(version_id);
           },
-          [this](ModelVersionId version_id) { return lacks_bundles(version_id); }),
+          [this](ModelVersionId version_id) { return lacks_bundles(version_id); },
+          [this](ModelVersionId version_id) {
+            return session_ != nullptr && session_->abandon_preparation(version_id);
+          }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
@@ -89,6 +92,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  if (session_ != nullptr) {
                    session_->record_waiting_requests(demands);
                  }
+               },
+           .get_supply_state =
+               [this](ModelVersionId version_id) {
+                 return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {

@@ -3,25 +3,30 @@
 namespace twinfer::server {
 
 bool SupplyMonitor::update_versions(const model_store::ModelCatalog& catalog, const wire::LoadReport& report,
-                                    TimePoint now) {
-  std::map<ModelVersionId, TimePoint> expiry_times;
-  for (const wire::VersionLoad& version : report.versions()) {
-    const ModelVersionId version_id = *ModelVersionId::parse_bytes(version.version_id());
-    expiry_times[version_id] = version.bundle_count() > 0 ? now + kSupplyTimeout : supply_expiry_times_[version_id];
+                                    const std::function<SupplyState(ModelVersionId)>& get_state, TimePoint now) {
+  // A new session must show its own supply.
+  std::erase_if(supply_expiry_times_,
+                [&](const auto& entry) { return now >= entry.second || report.versions().empty(); });
+  for (auto& [version_id, expiry_time] : supply_expiry_times_) {
+    if (get_state(version_id).is_progressing) {
+      expiry_time = now + kSupplyTimeout;
+    }
   }
-  const auto has_supply = [&](const auto& entry) { return now < entry.second; };
+  for (const wire::VersionLoad& version : report.versions()) {
+    if (version.bundle_count() > 0) {
+      supply_expiry_times_[*ModelVersionId::parse_bytes(version.version_id())] = now + kSupplyTimeout;
+    }
+  }
   const auto is_active = [&](const auto& entry) { return catalog.is_active(*entry.second); };
-  const bool can_load = expiry_times.empty() ? std::ranges::none_of(catalog.get_versions(), is_active)
-                                             : std::ranges::any_of(expiry_times, has_supply);
+  const bool can_load = report.versions().empty() ? std::ranges::none_of(catalog.get_versions(), is_active)
+                                                  : !supply_expiry_times_.empty();
   std::set<ModelVersionId> version_ids;
   for (const auto& [version_id, model] : catalog.get_versions()) {
-    const auto loaded = expiry_times.find(version_id);
-    if (report.is_ready() &&
-        (party_ == Party::kFollower || (loaded == expiry_times.end() ? can_load : has_supply(*loaded)))) {
+    if (report.is_ready() && (party_ == Party::kFollower || supply_expiry_times_.contains(version_id) ||
+                              (can_load && get_state(version_id).is_on_demand))) {
       version_ids.insert(version_id);
     }
   }
-  supply_expiry_times_ = std::move(expiry_times);
   return std::exchange(servable_version_ids_, version_ids) != version_ids;
 }
 

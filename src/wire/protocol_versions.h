@@ -22,7 +22,7 @@ struct VersionRange {
 struct ProtocolVersions {
   VersionRange client{6, 8};
   VersionRange peer{1, 2};
-  VersionRange dealer{1, 1};
+  VersionRange dealer{1, 2};
 
   const VersionRange& get_range(Protocol protocol) const {
     return protocol == Protocol::kClient ? client : protocol == Protocol::kPeer ? peer : dealer;

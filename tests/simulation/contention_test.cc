@@ -63,13 +63,17 @@ class SupplyContentionTest : public SimulationTest {
       simulation_->get_hospital(1).submit_model_scan("other", 20s, priority);
     }
   }
-  void expect_timely_results(size_t rate_scans_per_s) {
+  void expect_timely_results(size_t rate_scans_per_s, Duration max_latency = 3s) {
     for (size_t index = 0; index < 20 * rate_scans_per_s; ++index) {
       simulation_->get_hospital(0).submit_scan(3s, Priority::kLive);
       simulation_->run_for(1000ms / rate_scans_per_s);
     }
     simulation_->run_for(3s);
     EXPECT_EQ(count_successes(), get_history().size());
+    const auto get_latency_s = [](const RequestRecord& record) {
+      return to_seconds(*record.response_time - record.submission_time);
+    };
+    EXPECT_LE(get_latency_s(std::ranges::max(get_history(), {}, get_latency_s)), to_seconds(max_latency));
   }
 };
 
@@ -82,6 +86,52 @@ TEST_F(SupplyContentionTest, BackfillOfAnotherModelGetsOnlyTheSpareSupply) {
   expect_timely_results(4);
   EXPECT_EQ(simulation_->get_hospital(1).get_history()[10].status, client::RequestStatus::kSucceeded);
   finish_simulation();
+}
+
+TEST_F(SupplyContentionTest, GenerationForALargeModelsBackfillLeavesLiveScansTimely) {
+  scenario_.dealer_count = 0;
+  scenario_.server.pool_bundle_count = 8;
+  scenario_.max_task_duration = 16ms;
+  start_two_models(ModelKind::kLargeResidual);
+  submit_other_scans(100, Priority::kBackfill);
+  expect_timely_results(2, 800ms);
+  EXPECT_EQ(simulation_->get_hospital(1).get_history()[0].status, client::RequestStatus::kSucceeded);
+}
+
+TEST_F(SupplyContentionTest, FloodOfALargeModelLeavesASmallOneTheRemainingMemory) {
+  scenario_.server.node.memory_limit_bytes = 9 << 20;
+  start_two_models(ModelKind::kLargeResidual);
+  submit_other_scans(300, Priority::kLive);
+  expect_timely_results(4, 220ms);
+}
+
+TEST_F(SupplyContentionTest, OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood) {
+  scenario_.dealer_count = 1;
+  scenario_.dealer_supply_bundles_per_s = 10;
+  scenario_.hospital_count = 4;
+  // With the short deadline, new scans first yield to their backlog for 60 s. Each hospital then sends 30.
+  for (const auto& [deadline, recovery_time, max_late_count] : {std::tuple(600s, 45s, 0), {30s, 105s, 10}}) {
+    start_simulation();
+    const TimePoint start_time = get_time();
+    for (size_t index = 0; index < 120 * 24; ++index) {
+      if (index == 20 * 24) {
+        simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s, .server_index = 1});
+      }
+      simulation_->get_hospital(0).submit_scan(30s, Priority::kLive);
+      if (index % 4 == 0) {
+        simulation_->get_hospital(1 + index / 4 % 3).submit_scan(deadline, Priority::kLive);
+      }
+      simulation_->run_for(1000ms / 24);
+    }
+    simulation_->run_for(3s);
+    const auto is_late = [&](const RequestRecord& record) {
+      return record.submission_time > start_time + recovery_time &&
+             (record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s);
+    };
+    for (const size_t index : {1, 2, 3}) {
+      EXPECT_LE(std::ranges::count_if(simulation_->get_hospital(index).get_history(), is_late), max_late_count);
+    }
+  }
 }
 
 TEST_F(SupplyContentionTest, ModelThatTheDealersRefuseDelaysNoOther) {
@@ -116,10 +166,119 @@ TEST_F(SupplyContentionTest, PairReplacesDealersThatOnlyTheFollowerCannotReach) 
   finish_simulation();
 }
 
+class ReadinessTest : public SimulationTest {
+ protected:
+  std::vector<std::string> list_unservable_models() {
+    wire::NodeStatus status;
+    get_node(0).process->server->describe_evaluation(status);
+    return {status.unservable_model_names().begin(), status.unservable_model_names().end()};
+  }
+  // Returns whether the leader reports an unservable model at any time of `duration`.
+  bool wait_for_unservable_model(Duration duration) {
+    return simulation_->run_until([this] { return !list_unservable_models().empty(); }, duration);
+  }
+  bool wait_for_bundle() {
+    return simulation_->run_until(
+        [this] { return get_load(0).versions_size() > 0 && get_load(0).versions(0).bundle_count() > 0; }, 300s);
+  }
+  void expect_servable_during_slow_refill() {
+    offer_load(1, 1s, 60s);
+    EXPECT_FALSE(wait_for_unservable_model(22s));
+    EXPECT_EQ(get_load(0).versions(0).bundle_count(), 0);
+    EXPECT_TRUE(wait_for_bundle());
+  }
+};
+
+TEST_F(ReadinessTest, ModelStaysServableWhileADealersBundleTakesOverTwentySeconds) {
+  scenario_.dealer_count = 1;
+  scenario_.model_kind = ModelKind::kResidual;
+  scenario_.server.pool_bundle_count = 1;
+  start_simulation();
+  for (const char* name : {"pair0-party0", "pair0-party1"}) {
+    simulation_->get_environment().internet.set_link_conditions("dealer0", name, {.bandwidth_mbit_s = 0.1});
+  }
+  expect_servable_during_slow_refill();
+}
+
+TEST_F(ReadinessTest, ModelStaysServableWhileAGeneratedBundleTakesOverTwentySeconds) {
+  scenario_.dealer_count = 0;
+  scenario_.server.pool_bundle_count = 1;
+  scenario_.worker_thread_count = 1;
+  scenario_.max_task_duration = 2s;
+  start_simulation();
+  ASSERT_TRUE(wait_for_bundle());
+  expect_servable_during_slow_refill();
+}
+
+TEST_F(ReadinessTest, ModelBecomesUnservableIfItsDealerDeliversNothing) {
+  scenario_.dealer_count = 1;
+  scenario_.dealer_supply_bundles_per_s = 0.001;
+  start_simulation();
+  offer_load(1, 1s, 60s);
+  EXPECT_TRUE(wait_for_unservable_model(30s));
+}
+
+TEST_F(ReadinessTest, UnloadedModelIsUnservableIfItExceedsTheDealersMemory) {
+  simulation_.emplace(scenario_);
+  Cluster& cluster = simulation_->get_cluster();
+  cluster.set_dealer_memory_limit(
+      4 * get_node(0).process->server->get_catalog().find_active_version("tiny")->plan->weights_memory_bytes);
+  simulation_->start_fault({.kind = FaultKind::kSupplyOutage, .duration = 1s});
+  simulation_->run_for(3s);
+  for (const char* name : {"second", "third", "fourth", "fifth"}) {
+    ASSERT_TRUE(simulation_->publish_model(name, ModelKind::kTiny, true));
+    simulation_->run_for(1s);
+  }
+  ASSERT_TRUE(simulation_->publish_model("large", ModelKind::kLargeResidual, true));
+  simulation_->run_for(3s);
+  EXPECT_EQ(get_load(0).versions_size(), 4);
+  EXPECT_THAT(list_unservable_models(), ::testing::ElementsAre("large"));
+}
+
+TEST_F(ReadinessTest, ModelsThatAlternateInMemoryStayServable) {
+  for (const size_t dealer_count : {0, 2}) {
+    scenario_.dealer_count = dealer_count;
+    scenario_.server.node.memory_limit_bytes = 2 << 20;
+    start_simulation();
+    ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kTiny, true));
+    while (simulation_->publish_model("inactive", ModelKind::kTiny, false)) {
+    }
+    simulation_->start_fault({.kind = FaultKind::kServerCrash});
+    simulation_->run_for(5s);
+    for (const char* name : {"tiny", "other", "tiny", "other"}) {
+      simulation_->get_hospital(0).submit_model_scan(name, 10s, Priority::kLive);
+      EXPECT_FALSE(wait_for_unservable_model(25s)) << dealer_count;
+    }
+    finish_simulation();
+  }
+}
+
 TEST_F(SimulationTest, SeedsWithLittleMemoryServeTheSecondVersion) {
   for (const uint64_t seed : {75951, 87641}) {
     EXPECT_EQ(run_scenario(generate_scenario(seed)).violation.value_or(""), "");
   }
+}
+
+TEST_F(SimulationTest, ModelIsServedBesideAFloodWithOneRunningScan) {
+  EXPECT_EQ(run_scenario(generate_scenario(10393)).violation.value_or(""), "");
+}
+
+// The follower returns with an old disk while the vendor waits for the second version's bundles.
+TEST_F(SimulationTest, ActivationEndsEarlyIfTheFollowerHasLostTheShare) {
+  EXPECT_EQ(run_scenario(generate_scenario(29865)).violation.value_or(""), "");
+}
+
+TEST_F(SimulationTest, RecoveredPairGetsAScanWithinThirtySeconds) {
+  scenario_.pair_count = 2;
+  start_simulation();
+  offer_load(4, 5s);
+  simulation_->start_fault({.kind = FaultKind::kWorkerStall, .duration = 10s});
+  offer_load(4, 10s);
+  const TimePoint recovery_time = get_time();
+  offer_load(1, 30s);
+  EXPECT_TRUE(std::ranges::any_of(get_history(), [&](const RequestRecord& record) {
+    return record.submission_time >= recovery_time && record.pair_id == 0U;
+  }));
 }
 
 TEST_F(SimulationTest, UnequalSessionTimeoutsEndNoSession) {

@@ -7,28 +7,15 @@ namespace {
 using namespace std::chrono_literals;
 using KnownIssueTest = SimulationTest;
 
-TEST(FailedCheckTest, DISABLED_FailedCheckSurvivesACrashWithAFullDisk) {
+TEST(FailedCheckTest, DISABLED_FailedCheckSurvivesACrashWithAFailingDisk) {
   twinfer::testing::SimulatedEventLoop loop;
   twinfer::testing::SimulatedExecutor executor(loop);
   const auto directory = std::make_shared<model_store::testing::SimulatedModelDisk>();
   server::FailedCheckLog log(loop, executor, directory, 0);
-  directory->is_full = true;
+  directory->is_failing = true;
   log.record_failure({{1}});
   directory->lose_power();
   EXPECT_EQ(directory->list_files()->size(), 1);
-}
-
-TEST_F(KnownIssueTest, DISABLED_RecoveredPairGetsAScanWithinThirtySeconds) {
-  scenario_.pair_count = 2;
-  start_simulation();
-  offer_load(4, 5s);
-  simulation_->start_fault({.kind = FaultKind::kWorkerStall, .duration = 10s});
-  offer_load(4, 10s);
-  const TimePoint recovery_time = get_time();
-  offer_load(1, 30s);
-  EXPECT_TRUE(std::ranges::any_of(get_history(), [&](const RequestRecord& record) {
-    return record.submission_time >= recovery_time && record.pair_id == 0U;
-  }));
 }
 
 TEST_F(KnownIssueTest, DISABLED_PairWithSlowGenerationRecoversWithinTenSeconds) {
@@ -42,16 +29,22 @@ TEST_F(KnownIssueTest, DISABLED_PairWithSlowGenerationRecoversWithinTenSeconds) 
   EXPECT_EQ(simulation_->finish_run().violation.value_or(""), "");
 }
 
-TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeconds) {
-  scenario_.dealer_count = 1;
-  scenario_.dealer_supply_bundles_per_s = 1.0 / 30;
-  scenario_.server.pool_bundle_count = 1;
+TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool) {
+  scenario_.dealer_count = 0;
+  scenario_.hospital_count = 2;
+  scenario_.server.pool_bundle_count = 2;
+  scenario_.max_task_duration = 150ms;
   start_simulation();
-  offer_load(1, 2s, 60s);
-  simulation_->run_for(22s);
-  wire::NodeStatus status;
-  get_node(0).process->server->describe_evaluation(status);
-  EXPECT_EQ(status.unservable_model_names_size(), 0);
+  ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
+  for (size_t index = 0; index < 10; ++index) {
+    simulation_->get_hospital(1).submit_model_scan("other", 60s, admission::Priority::kBackfill);
+  }
+  for (size_t index = 0; index < 30; ++index) {
+    simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
+    simulation_->run_for(1s);
+  }
+  simulation_->run_for(5s);
+  EXPECT_EQ(count_successes(), get_history().size());
 }
 
 TEST_F(KnownIssueTest, DISABLED_WatermarksOfPastSessionsAreBounded) {

@@ -160,24 +160,36 @@ TEST_P(SimulatedLoadTest, FluctuatingBandwidthBehindLongQueuesKeepsTheRunningSca
 
 class FastLinkTest : public SimulatedLoadTest {
  protected:
-  void expect_timely_cold_start(size_t memory_divisor) {
+  FastLinkTest() {
     scenario_.peer_link.bandwidth_mbit_s *= 10;
     scenario_.worker_thread_count = 32;
     // A weight mask's credit window is not scaled down, so one mask per scan would reserve too much.
-    scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : memory_divisor;
-    start_simulation();
-    schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
+    scenario_.server.node.memory_limit_bytes /= has_mask_per_scan() ? 1 : 64;
+  }
+
+  void expect_timely_results(HospitalRange hospitals) {
     run_until_time(20s);
-    const Summary summary = summarize_requests(0s, 10s);
+    const Summary summary = summarize_requests(0s, 10s, hospitals);
     EXPECT_EQ(summary.get_miss_count(), 0);
     EXPECT_LE(get_quantile(summary.succeeded_s, 0.99), 3);
   }
 };
 
-TEST_P(FastLinkTest, FastLinkIsUsedFromAColdStart) { expect_timely_cold_start(48); }
+TEST_P(FastLinkTest, FastLinkIsUsedFromAColdStartWithScaledMemory) {
+  start_simulation();
+  schedule_load(8 * get_capacity_scans_per_s(), 0s, 10s);
+  expect_timely_results({});
+}
 
-// A known failure with seed 0: the running scans fill the memory, and the p99 exceeds the target.
-TEST_P(FastLinkTest, DISABLED_FastLinkIsUsedFromAColdStartWithScaledMemory) { expect_timely_cold_start(64); }
+using FastLinkFloodTest = FastLinkTest;
+
+// Such a pair keeps no reserve for live scans.
+TEST_P(FastLinkFloodTest, FloodThatFillsTheMemoryLeavesOtherHospitalsTimely) {
+  start_simulation();
+  schedule_load(12 * get_capacity_scans_per_s(), 0s, 10s, kFirstHospital);
+  schedule_load(4 * get_capacity_scans_per_s(), 0s, 10s, kOtherHospitals);
+  expect_timely_results(kOtherHospitals);
+}
 
 TEST_P(SimulatedLoadTest, CutBetweenRegionsOnlyDelaysRequestsWithALongerDeadline) {
   scenario_.pair_count = 4;
@@ -195,6 +207,21 @@ TEST_P(SimulatedLoadTest, BacklogAboveTheSpareCapacityDelaysNewRequestsInsteadOf
   cut_regions(5s, 20s);
   run_until_time(90s);
   EXPECT_EQ(summarize_requests(0s, 60s).get_miss_count(), 0);
+}
+
+using PartialOutageTest = SimulatedLoadTest;
+
+// The third pair has about half of the needed capacity.
+TEST_P(PartialOutageTest, NoRequestExpiresWhileTwoOfThreePairsAreDown) {
+  scenario_.pair_count = 3;
+  start_simulation();
+  schedule_load(2.2 * get_capacity_scans_per_s(), 0s, 55s, {}, 30s);
+  run_until_time(5s);
+  for (const size_t server_index : {0, 2}) {
+    simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 35s, .server_index = server_index});
+  }
+  run_until_time(85s);
+  EXPECT_EQ(summarize_requests(0s, 55s).get_miss_count(), 0);
 }
 
 // The same backlog is far from its deadline.
@@ -260,6 +287,10 @@ TEST_P(SimulatedLoadTest, FailoversTakeAtMostFiveSeconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, SimulatedLoadTest, list_load_parameters(), format_load_parameters);
+INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, PartialOutageTest, ::testing::Values(LoadParameters{4096, 0}),
+                         format_load_parameters);
+INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, FastLinkFloodTest, ::testing::Values(LoadParameters{4096, 1}),
+                         format_load_parameters);
 INSTANTIATE_TEST_SUITE_P(ScansPerWeightMask, FastLinkTest, list_load_parameters(), format_load_parameters);
 
 }  // namespace

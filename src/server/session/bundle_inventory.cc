@@ -16,6 +16,8 @@ constexpr Duration kIdleTimeout = 10min;
 // After the vendor's last request. Its command waits for other pairs for half of this time.
 constexpr Duration kActivationTimeout = 1min;
 constexpr Duration kLoadRetryDelay = 200ms;
+// It exceeds the interval at which a server copies missing shares from its operator's other servers.
+constexpr Duration kPreparationLoadTimeout = 5s;
 constexpr Duration kPrefillDelayAfterEviction = 1min;
 // From the time at which the version can start a scan. It exceeds a client's longest backoff.
 constexpr Duration kClaimDuration = 3 * admission::kProbeInterval;
@@ -89,6 +91,7 @@ bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   version.demand_time = session_.server.loop.get_time();
   if (std::exchange(version.state, VersionState::kActivating) != VersionState::kActivating) {
     version.next_prefill_time = {};
+    version.preparation_time = *version.demand_time;
     return false;  // The next refill raises the target.
   }
   if (version.pool == nullptr) {
@@ -102,6 +105,19 @@ bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   const bool is_overloaded =
       std::ranges::any_of(versions_, [](const auto& other) { return other.second.has_unmet_demand; });
   return pool.get_opened_count() >= std::max<size_t>(is_overloaded ? 0 : version.plan.target_slot_count, 1);
+}
+
+bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
+  const auto entry = versions_.find(version_id);
+  if (entry == versions_.end() || entry->second.state != VersionState::kActivating) {
+    return false;
+  }
+  Version& version = entry->second;
+  if (!version.load_error || session_.server.loop.get_time() - version.preparation_time < kPreparationLoadTimeout) {
+    return false;
+  }
+  version.state = VersionState::kStandby;
+  return true;
 }
 
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
@@ -321,7 +337,8 @@ std::pair<const ModelVersionId, BundleInventory::Version>* BundleInventory::find
   return oldest;
 }
 
-// The versions that lack memory claim it in rotation. Backfill takes none from live scans.
+// The versions that lack memory claim it in rotation. Backfill takes none from live scans. A claim is for one scan, so
+// a version that has a running one competes for further memory like any other.
 void BundleInventory::update_claim() {
   const TimePoint now = session_.server.loop.get_time();
   const auto is_servable = [this](const auto& entry) {
@@ -343,7 +360,7 @@ void BundleInventory::update_claim() {
   std::pair<const ModelVersionId, Version>* claimant = nullptr;
   for (auto& entry : versions_) {
     const Version& version = entry.second;
-    if (version.has_unmet_demand && is_servable(entry) &&
+    if (version.has_unmet_demand && is_servable(entry) && !version.pool->has_running_scan() &&
         memory_.get_free_bytes() < version.pool->get_required_bytes() &&
         !(version.has_only_backfill && std::ranges::any_of(versions_, has_live_scans)) &&
         (claimant == nullptr || version.claim_time < claimant->second.claim_time)) {
@@ -354,6 +371,11 @@ void BundleInventory::update_claim() {
     claimant->second.claim_time = now;
     claim_ = MemoryClaim{.version_id = claimant->first};
   }
+}
+
+size_t BundleInventory::get_claimed_bytes() const {
+  const VersionPool* pool = claim_ ? find_pool(claim_->version_id) : nullptr;
+  return pool == nullptr || pool->has_running_scan() ? 0 : pool->get_required_bytes();
 }
 
 void BundleInventory::schedule_claim_end() {
@@ -470,11 +492,14 @@ bool BundleInventory::must_defer_order(const Version& version) const {
   if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + admission::kStudyScanCount) {
     return true;
   }
-  // Backfill waits while live scans need the supply at its full speed.
-  return version.has_only_backfill && std::ranges::any_of(versions_, [](const auto& entry) {
+  // Backfill waits while live scans need the supply at its full speed. A pair generates its orders in sequence and
+  // cannot abort one, so backfill leaves one of its two orders to them.
+  const bool has_blocking_order = !session_.source.can_abort_work() && pool.get_oldest_order_time() != TimePoint::max();
+  return version.has_only_backfill && std::ranges::any_of(versions_, [&](const auto& entry) {
            const Version& other = entry.second;
-           return other.has_live_demand && other.pool != nullptr && other.plan.pacing_duration == Duration::zero() &&
-                  other.pool->get_oldest_order_time() != TimePoint::max();
+           return other.has_live_demand && other.pool != nullptr &&
+                  (has_blocking_order || (other.plan.pacing_duration == Duration::zero() &&
+                                          other.pool->get_oldest_order_time() != TimePoint::max()));
          });
 }
 
@@ -541,7 +566,7 @@ VersionPool* BundleInventory::find_pool(ModelVersionId version_id) const {
   return version == versions_.end() ? nullptr : version->second.pool.get();
 }
 
-Status BundleInventory::check_version(ModelVersionId version_id) {
+Status BundleInventory::check_version(ModelVersionId version_id) const {
   const VersionPool* pool = find_pool(version_id);
   if (pool == nullptr && session_.server.catalog.find_version(version_id) == nullptr) {
     return make_error(ErrorCode::kNotFound, "model version {} is retired", version_id.to_hex());
@@ -555,6 +580,22 @@ Status BundleInventory::check_version(ModelVersionId version_id) {
                       needed_bytes / 0x1p20, memory_.get_limit_bytes(party) / 0x1p20);
   }
   return {};
+}
+
+SupplyState BundleInventory::get_supply_state(ModelVersionId version_id) const {
+  const auto served = session_.server.catalog.find_version(version_id);
+  const auto entry = versions_.find(version_id);
+  const VersionPool* pool = find_pool(version_id);
+  if (!check_version(version_id).is_ok() || (pool != nullptr && pool->has_last_order_failed()) ||
+      (entry != versions_.end() && entry->second.load_error) ||
+      (served != nullptr && session_.server.dealer_client.exceeds_memory_limits(*served->plan))) {
+    return {};
+  }
+  const auto is_busy = [](const auto& other) { return other.second.pool != nullptr && other.second.pool->is_busy(); };
+  return {
+      .is_on_demand = pool == nullptr || entry->second.has_unmet_demand ||
+                      (pool->get_slot_count() == 0 && get_available_bytes(version_id) < pool->get_next_scan_bytes()),
+      .is_progressing = std::ranges::any_of(versions_, is_busy)};
 }
 
 Error BundleInventory::explain_shortage(ModelVersionId version_id) const {

@@ -21,6 +21,9 @@ class BundleInventory {
   void record_consumption(ModelVersionId version_id);
   // Prefills a version that its vendor is about to activate. Returns false while a wait would give it more bundles.
   bool prepare_activation(ModelVersionId version_id);
+  // Returns true if the servers have failed to load the version for several seconds of its preparation, as when the
+  // follower has lost the share. The next preparation gets the same time.
+  bool abandon_preparation(ModelVersionId version_id);
   // Loads, unloads and orders. `running_bundle_bytes` are those that the running scans have not consumed yet.
   Status refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
 
@@ -40,7 +43,8 @@ class BundleInventory {
   std::vector<ModelVersionId> list_versions() const;
   // Fails if no wait can help: the version was retired before the session loaded it, or not even one of its scans fits
   // beside the stored models.
-  Status check_version(ModelVersionId version_id);
+  Status check_version(ModelVersionId version_id) const;
+  SupplyState get_supply_state(ModelVersionId version_id) const;
   // Why the version has no ready bundle.
   Error explain_shortage(ModelVersionId version_id) const;
 
@@ -51,6 +55,7 @@ class BundleInventory {
     SessionModel loaded_model;  // While the follower is loading it too.
     bool is_loading = false;
     std::optional<Error> load_error;
+    TimePoint preparation_time;  // The start of its last activation.
     TimePoint next_load_time;
     TimePoint next_prefill_time;
 
@@ -91,7 +96,8 @@ class BundleInventory {
   void update_claim();
   void schedule_claim_end();
   bool has_claim(ModelVersionId version_id) const { return claim_ && claim_->version_id == version_id; }
-  size_t get_claimed_bytes() const { return claim_ ? find_pool(claim_->version_id)->get_required_bytes() : 0; }
+  // 0 while a scan of the claim's version runs.
+  size_t get_claimed_bytes() const;
   // Frees one bundle or one version for the claim of `claimant`. Returns false if none can be freed yet.
   bool free_memory_for(VersionPool& claimant);
   void free_required_memory();

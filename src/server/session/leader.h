@@ -22,8 +22,12 @@ class Leader final : public SessionRole {
     return tracker_.count_tokens(hospital_name, get_time());
   }
   bool prepare_activation(ModelVersionId version_id) override { return inventory_.prepare_activation(version_id); }
+  bool abandon_preparation(ModelVersionId version_id) override { return inventory_.abandon_preparation(version_id); }
   void record_waiting_requests(const admission::Demands& demands) override {
     inventory_.record_waiting_requests(demands);
+  }
+  SupplyState get_supply_state(ModelVersionId version_id) const override {
+    return inventory_.get_supply_state(version_id);
   }
   void handle_heartbeat(const wire::PeerHeartbeat& heartbeat) override { inventory_.handle_heartbeat(heartbeat); }
 

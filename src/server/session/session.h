@@ -24,7 +24,9 @@ class Session {
   void submit_attempt(std::unique_ptr<Attempt> attempt);
   wire::LoadReport report_load() const;
   bool prepare_activation(ModelVersionId version_id) { return role_->prepare_activation(version_id); }
+  bool abandon_preparation(ModelVersionId version_id) { return role_->abandon_preparation(version_id); }
   void record_waiting_requests(const admission::Demands& demands) { role_->record_waiting_requests(demands); }
+  SupplyState get_supply_state(ModelVersionId version_id) const { return role_->get_supply_state(version_id); }
   uint32_t count_tokens(const std::string& hospital_name) const { return role_->count_tokens(hospital_name); }
   size_t get_buffered_bytes() const { return engine_.get_counters().buffered_bytes; }
 

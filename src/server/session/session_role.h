@@ -9,6 +9,7 @@
 #include "server/attempt.h"
 #include "server/session/batch_runner.h"
 #include "server/session/record_log.h"
+#include "server/supply_monitor.h"
 #include "supply/bundle_source.h"
 
 namespace twinfer::server {
@@ -48,7 +49,9 @@ class SessionRole {
   virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
   // See BundleInventory::prepare_activation().
   virtual bool prepare_activation(ModelVersionId /*version_id*/) { return true; }
+  virtual bool abandon_preparation(ModelVersionId /*version_id*/) { return false; }
   virtual void record_waiting_requests(const admission::Demands& /*demands*/) {}
+  virtual SupplyState get_supply_state(ModelVersionId /*version_id*/) const { return {}; }
 
   // The fields of a heartbeat that only one role sends.
   virtual void extend_heartbeat(wire::PeerHeartbeat& /*heartbeat*/) const {}

@@ -134,6 +134,7 @@ void VersionPool::handle_half(SlotIterator slot, const Status& outcome) {
     fail_slot(slot, outcome.get_error());
   } else if (slot->is_ready()) {
     slot->order_reservation = {};
+    has_last_order_failed_ = false;
     refusals_.erase(slot->order.dealer_name);
     selector_.record_delivery(slot->order.dealer_name, slot->order_time, slot->due_time);
   }
@@ -158,6 +159,7 @@ void VersionPool::drop_timed_out_slots() {
 void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
   spdlog::warn("bundle order at {} failed: {}", slot->order.dealer_name, error.message);
   session_.server.metrics.failed_bundles.Increment();
+  has_last_order_failed_ = true;
   const TimePoint now = session_.server.loop.get_time();
   if (error.code == dealer::kOrderRefusalCode) {  // The dealer still supplies other versions.
     refusals_.insert_or_assign(slot->order.dealer_name, Refusal{error, now + kRefusedOrderRetryDelay});

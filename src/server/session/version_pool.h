@@ -40,6 +40,12 @@ class VersionPool {
   }
   bool has_weight_mask() const { return !masks_.is_empty(); }
   bool has_running_scan() const { return running_scan_count_ > 0; }
+  bool has_last_order_failed() const { return has_last_order_failed_; }
+  // True during a scan, the preparation of a weight mask, or an order that follows no failed one.
+  bool is_busy() const {
+    return has_running_scan() || !masks_.are_all_prepared() ||
+           (get_ready_count() < slots_.size() && !has_last_order_failed_);
+  }
   // TimePoint::max() without an incomplete order.
   TimePoint get_oldest_order_time() const;
   // Set if every available dealer has refused its last order of this version.
@@ -120,6 +126,7 @@ class VersionPool {
   std::map<std::string, Refusal> refusals_;  // By dealer.
   size_t running_scan_count_ = 0;
   bool has_served_ = false;
+  bool has_last_order_failed_ = false;
   Duration pacing_duration_{};
 };
 

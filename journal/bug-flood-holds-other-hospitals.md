@@ -1,0 +1,21 @@
+# After an outage, a flood keeps other hospitals late for good
+
+**Found by** an independent tester of the core (a model). It was a regression of [the fix for late requests](bug-late-requests-expire.md).
+
+**Symptom.** During one hospital's flood, a server was down for 20 s. All 300 later scans of three gateways were late or pending.
+
+**Cause.** A client with a request older than 15 s held its new scans while any client had an expiring request, which a flood always
+has. It then used no token, so its held scans renewed its backlog.
+
+**Fix.** A client yields only if its own backlog is past half of its deadline, and for at most two deadlines. After that its
+requests are not expiring until its backlog is gone. A flood thus stops being expiring, and keeps its own new scans timely.
+
+**Failed attempts.** With the first rule alone, clients with a deadline of 30 s stayed at a latency of 28 s. Giving their oldest requests
+the tokens lost requests in an overload, and left the latency at 15 s. Ending the yield after several expiries depends on expiries,
+which the promotion at 93% mostly prevents.
+
+**Cost.** Beside a flood, a client with a short deadline is late for up to two deadlines after an outage, and part of its backlog
+expires. A gateway's backlog gets a part of every fourth offer.
+
+**Test.** `OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood` and `BacklogThatIsFarFromItsDeadlineHoldsNoNewScan`.
+`OnlyAClientWithABacklogYields...` keeps its assertions, and its old request now has a deadline of 100 s instead of 24 hours.

@@ -1,0 +1,25 @@
+# A model's readiness does not follow its supply
+
+**Found by** the review of [the readiness rule](readiness-and-upgrades.md), an independent tester of the model lifecycle (a model), and
+a new test.
+
+**Symptom.** Three cases:
+
+1. A model was unservable while a bundle took over 20 s.
+2. A fifth active model counted as servable, although it exceeded the dealers' memory.
+3. Of two models that do not fit in memory together, one was unservable until a scan arrived, which no client sends to an unready model.
+
+**Cause.** The rule saw only whether a version was loaded, and when its pool last held a bundle.
+
+**Fix.** The 20 s do not run while the pair works on an order, a weight mask or a scan, unless the version's last order has failed. A version
+that waits for memory counts like one that is not loaded. Dealers report their memory limit in dealer protocol 2, and such a version
+counts only if it fits one of them.
+
+**Rejected.** Loading every active version once costs a weight mask per version and session. Progress reports from a dealer that waits for
+its supply limit would keep orders there for a minute, which now move to another dealer after 5 s.
+
+**Cost.** A stalled dealer shows up to one `bundle_timeout_s` later. A dealer of release 0.2.0 reports no limit, so case 2 needs upgraded dealers.
+
+**Test.** `ReadinessTest`. It replaces the script of case 2, which holds, and the expected failure of case 1. That used a dealer with a supply
+limit of one bundle per 30 s, which sends nothing and lets every order time out. A leader cannot tell it from a stalled dealer, so
+the new tests slow the dealer's link and the pair's workers, and require that the silent dealer's model is unservable.
