@@ -22,6 +22,9 @@ struct Organisation {
   std::set<std::string> revoked_serial_numbers;
   // Names that belong to this vendor, whoever published under them first.
   std::set<std::string> model_names;
+  // Whether a short revoked serial number that a listed intermediate CA has means that CA, or only a certificate below
+  // it.
+  std::optional<bool> revokes_listed_ca;
 };
 
 // Immutable and thread-safe. Copies share the certificates.
@@ -47,6 +50,8 @@ class TrustStore final : public SignatureVerifier {
   // By organisation: the expiry of its last CA. The earliest among the hospitals has the key "(hospitals)", since their
   // names are not public.
   std::map<std::string, std::chrono::sys_seconds> get_authority_expiry_times() const;
+  // Until this time, no validity period ends on which authenticate_chain() can have relied for `chain`.
+  std::chrono::sys_seconds get_revalidation_time(const CertificateChain& chain) const;
 
  private:
   struct Authority {
@@ -54,6 +59,7 @@ class TrustStore final : public SignatureVerifier {
     std::string organisation;
     std::set<Role> roles;
     std::set<std::string> revoked_serial_numbers;
+    std::optional<bool> revokes_listed_ca;
   };
 
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;
@@ -62,6 +68,7 @@ class TrustStore final : public SignatureVerifier {
   Result<RecordSigner> identify_subject(const CertificateChain& chain, unsigned long verification_flags) const;
 
   std::vector<Authority> authorities_;
+  std::chrono::sys_seconds first_authority_expiry_time_ = std::chrono::sys_seconds::max();
   std::set<Identity> nodes_;
   std::set<std::string> revoked_unique_serial_numbers_;
   std::map<std::string, std::string> model_owners_;

@@ -112,7 +112,7 @@ TEST_F(SupplyContentionTest, OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlo
   // With the short deadline, new scans first yield to their backlog for 60 s. Each hospital then sends 30.
   for (const auto& [deadline, recovery_time, max_late_count] : {std::tuple(600s, 45s, 0), {30s, 105s, 10}}) {
     start_simulation();
-    const TimePoint start_time = get_time();
+    const TimePoint check_time = get_time() + recovery_time;
     for (size_t index = 0; index < 120 * 24; ++index) {
       if (index == 20 * 24) {
         simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s, .server_index = 1});
@@ -125,7 +125,7 @@ TEST_F(SupplyContentionTest, OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlo
     }
     simulation_->run_for(3s);
     const auto is_late = [&](const RequestRecord& record) {
-      return record.submission_time > start_time + recovery_time &&
+      return record.submission_time > check_time &&
              (record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s);
     };
     for (const size_t index : {1, 2, 3}) {

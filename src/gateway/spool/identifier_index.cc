@@ -4,9 +4,20 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kMaxExpiredCount = 250;
+// Above the size of a study of radiographs. Each image of a larger one rewrites the list.
+constexpr int kMaxEarlierImageCount = 32;
+constexpr const char* kInsertStatement = "INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING";
 
 std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
   return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
+}
+
+void change_acquisition_row(Transaction& transaction, const char* statement, const std::string& id,
+                            const wire::ImageIdentifiers& identifiers) {
+  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
+    transaction.execute_statement(statement,
+                                  {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id});
+  }
 }
 
 std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
@@ -19,6 +30,18 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
   return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
 }
 
+void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclusion) {
+  auto uids = previous.earlier_sop_instance_uids();
+  *uids.Add() = previous.identifiers().sop_instance_uid();
+  auto& earlier_uids = *exclusion.mutable_earlier_sop_instance_uids();
+  for (const std::string& uid : uids) {
+    if (uid != exclusion.identifiers().sop_instance_uid() && std::ranges::count(earlier_uids, uid) == 0) {
+      *earlier_uids.Add() = uid;
+    }
+  }
+  earlier_uids.DeleteSubrange(0, std::max(earlier_uids.size() - kMaxEarlierImageCount, 0));
+}
+
 }  // namespace
 
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
@@ -26,10 +49,17 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
                                     {IdentifierKind::kStudyInstanceUid, identifiers.study_instance_uid()},
                                     {IdentifierKind::kAccessionNumber, identifiers.accession_number()}}) {
     if (!value.empty()) {
-      transaction.execute_statement("INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING",
-                                    {compute_identifier_digest(transaction, kind, value), id});
+      transaction.execute_statement(kInsertStatement, {compute_identifier_digest(transaction, kind, value), id});
     }
   }
+}
+
+void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  change_acquisition_row(transaction, kInsertStatement, id, identifiers);
+}
+
+void unindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  change_acquisition_row(transaction, "DELETE FROM identifiers WHERE digest = ?1 AND id = ?2", id, identifiers);
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
@@ -53,8 +83,17 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
     state.set_exclusion_count(state.exclusion_count() + 1);
     index_identifiers(transaction, id, exclusion.identifiers());
   }
-  exclusion.set_submission_count(previous ? previous->submission_count() + 1 : 1);
-  exclusion.set_time_us(state.database_time_us());
+  if (exclusion.cause() == kRejectionNoteCause) {  // So that the watermark shows a restore that loses the note.
+    transaction.allocate_event_number();
+  }
+  if (exclusion.submission_count() == 0) {
+    exclusion.set_submission_count(1);
+    exclusion.set_time_us(state.database_time_us());
+  }
+  if (previous) {
+    exclusion.set_submission_count(exclusion.submission_count() + previous->submission_count());
+    add_earlier_images(*previous, exclusion);
+  }
   transaction.execute_statement(
       "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
       {id, state.exclusion_count(), transaction.get_clock_us(),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/spool/identifier_index.h"
+#include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
 
@@ -91,6 +92,7 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   }
   if (outcome == wire::REPORT_OUTCOME_DROPPED) {  // So that the watermark shows a restore that revives the report.
     transaction.allocate_event_number();
+    record_request_change(transaction, id);
   }
   subtract_from_counters(transaction, rows[0]);
   transaction.add_used_bytes(-int64_t(rows[0][3].integer + rows[0][5].integer));
@@ -99,6 +101,7 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_retention_start_us(get_retention_start_us(transaction));
+    unindex_acquisition(transaction, id, stored->origin().identifiers());
     stored->set_report_outcome(outcome);
     stored->set_report_end_time_us(transaction.get_state().database_time_us());
     stored->set_report_refusal_count(uint32_t(rows[0][1].integer));
@@ -165,6 +168,18 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
   return report;
 }
 
+Status check_release_order(Transaction& transaction, const std::string& id, const std::optional<Receipt>& receipt) {
+  const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  if (!receipt || !stored.is_ok()) {
+    return {};
+  }
+  if (receipt->is_delayed(transaction.get_clock_us()) &&
+      stored->refused_correction_number() > receipt->position.event_count) {
+    return Error{ErrorCode::kUnavailable, "an image may have corrected the report since this message began"};
+  }
+  return check_change_order(transaction, stored->origin().identifiers(), stored->key_digest(), receipt);
+}
+
 }  // namespace
 
 Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter& filter, Duration timeout,
@@ -177,6 +192,9 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
     lock.unlock();
     auto report = database_.run_write([&](Transaction& transaction) -> Result<std::optional<LeasedReport>> {
       std::optional<LeasedReport> leased;
+      if (is_paused_) {
+        return leased;
+      }
       for (size_t count = 0; !leased && count < kMaxDamagedCount && transaction.get_state().undelivered_count() > 0;
            ++count) {
         const std::optional<SqlRow> row = find_due_report(transaction, filter);
@@ -303,10 +321,11 @@ Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<Req
   });
 }
 
-Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
+Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt) {
   // Other transactions run between the batches, so that leases are renewed.
   const auto release_batch = [&](Transaction& transaction) -> Result<size_t> {
     if (id) {
+      TWINFER_RETURN_IF_ERROR(check_release_order(transaction, id->to_bytes(), receipt));
       if (!release_hold(transaction, id->to_bytes())) {
         return make_error(ErrorCode::kNotFound, "request {} has no held report", id->to_hex());
       }
@@ -325,8 +344,12 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id) {
   return total_count;
 }
 
-Status ReportQueue::hold_study(std::string_view study_instance_uid) {
+Status ReportQueue::hold_study(std::string_view study_instance_uid, uint64_t message_id) {
+  wire::ImageIdentifiers study;
+  study.set_study_instance_uid(std::string(study_instance_uid));
   return database_.run_write([&](Transaction& transaction) {
+    record_change(transaction, study, "", message_id);
+    transaction.renew_leases();  // Stores the state, also if the study's first image is still being received.
     for (const std::string& id :
          list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, study_instance_uid, "", INT32_MAX)) {
       hold_report(transaction, id, HoldCause::kPossibleCorrection);
@@ -341,6 +364,12 @@ void ReportQueue::repair_schedules(Transaction& transaction) {
       "(lane IN (0, 1, 2, 3, 4, 5) AND due_us > ?2 AND refusal_count < ?3)",
       {get_lane(Priority::kLive, true), transaction.get_clock_us() + to_microseconds(kMaxRetryDelay),
        kMaxRefusalCount});
+}
+
+void ReportQueue::set_paused(bool is_paused) {
+  if (is_paused_.exchange(is_paused) && !is_paused) {
+    notify_waiters();
+  }
 }
 
 void ReportQueue::notify_waiters() {
@@ -386,10 +415,12 @@ void ReportQueue::hold_report(Transaction& transaction, const std::string& id, H
   hold_reports(transaction, "request_id = ?1 AND coalesce(hold_cause, 0) < " + std::to_string(int(cause)), id, cause);
 }
 
-void ReportQueue::hold_all_reports(Transaction& transaction) {
+void ReportQueue::hold_all_reports(Transaction& transaction, uint64_t last_number) {
   constexpr HoldCause kCause = HoldCause::kRestoredSpool;
-  if (const size_t count =
-          hold_reports(transaction, "coalesce(hold_cause, CAST(0 AS BIGINT)) < ?1", uint64_t(kCause), kCause)) {
+  const std::string condition = fmt::format(
+      "coalesce(hold_cause, 0) < {} AND NOT EXISTS (SELECT 1 FROM requests WHERE id = request_id AND number > ?1)",
+      int(kCause));
+  if (const size_t count = hold_reports(transaction, condition, last_number, kCause)) {
     spdlog::warn("holding {} reports, which a later correction may have withdrawn; see /v1/reports/held", count);
   }
 }
@@ -403,7 +434,12 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
     return false;
   }
   transaction.get_state().set_held_count(transaction.get_state().held_count() - 1);
-  const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  if (stored.is_ok() && stored->has_similar_successor()) {
+    const size_t previous_size = stored->ByteSizeLong();
+    stored->clear_has_similar_successor();
+    update_request(transaction, id, *stored, previous_size);
+  }
   if (!stored.is_ok() || RequestState(stored->state()) != RequestState::kPending) {
     schedule_report(transaction, id, stored.is_ok() ? Priority(stored->priority()) : Priority::kLive);
   }

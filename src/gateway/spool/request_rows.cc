@@ -93,7 +93,7 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
   if (row[kHasReport].integer == 0) {
     start_retention(transaction, id);
   } else if (stored.is_ok() && stored->is_outcome_lost()) {  // The list of held reports names the image to resend.
-    ReportQueue::hold_report(transaction, id, HoldCause::kRestoredSpool);
+    ReportQueue::hold_report(transaction, id, HoldCause::kLostOutcome);
   } else if (row[kIsReportWaiting].integer != 0) {
     ReportQueue::schedule_report(transaction, id, stored.is_ok() ? Priority(stored->priority()) : Priority::kLive);
   }
@@ -136,6 +136,7 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
   }
   if (!contents.delivery_context.empty()) {
     ReportQueue::insert_report(transaction, contents.id, contents.delivery_context, contents.preview);
+    index_acquisition(transaction, contents.id, stored.origin().identifiers());
   }
   if (contents.hold_cause) {
     ReportQueue::hold_report(transaction, contents.id, *contents.hold_cause);
@@ -158,6 +159,9 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
       {contents.id, number, queue.priority, queue.version_id, queue.sender, input.size(), now_us + stored.timeout_us(),
        acceptor_token, acceptor_token == 0 ? 0 : now_us + to_microseconds(kAcceptorPreference)});
   adjust_queue(transaction, queue, 1, input.size());
+  if (get_result_bytes(contents.version) > input.size()) {
+    transaction.get_state().set_has_large_results(true);
+  }
   transaction.add_used_bytes(int64_t(input.size()));
 }
 
@@ -333,6 +337,10 @@ bool has_unindexed_requests(Transaction& transaction) {
   const uint64_t last_number = transaction.get_state().unindexed_event_count();
   return last_number > 0 &&
          !transaction.query_rows("SELECT 1 FROM requests WHERE number <= ?1 LIMIT 1", {last_number}).empty();
+}
+
+uint64_t get_result_bytes(const std::shared_ptr<const model::ModelVersion>& version) {
+  return version == nullptr ? 0 : model::get_output_element_count(version->manifest.program) * sizeof(int32_t);
 }
 
 QueueKey get_queue_key(Transaction& transaction, const wire::SpooledRequest& stored) {
