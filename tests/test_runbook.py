@@ -13,8 +13,10 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import edit_file, parse_logits, wait_until
+from conftest import REPOSITORY, edit_file, parse_logits, wait_until
 from gateway_client import create_certificate, send_http_request
+from harness.cluster import Cluster
+from harness.programs import Program
 from runbook_fleet import SECTIONS, UNIT, Fleet
 from small_models import compile_deep_model, compile_linear_model, write_scans
 
@@ -76,17 +78,19 @@ class Clients:
 
     @contextlib.contextmanager
     def load_gateway(self):
-        """Yields a function that waits for 10 further results. Every result must be right."""
-        latencies_s = []
+        """Yields a function that waits for the open requests, and for 10 further results. Every result must be right."""
+        latencies_s, thread_ids = [], []
 
         def check_result():
             result = self.classify_scan()
             assert result["logits_fixed_point"] == self.logits_by_version[result["model_version"]]
             latencies_s.append(result["latency_s"])
+            thread_ids.append(threading.get_ident())
 
         def wait_for_results():
-            earlier_count = len(latencies_s)
-            wait_until(lambda: len(latencies_s) >= earlier_count + 10, 60)
+            earlier_count = len(thread_ids)
+            wait_until(lambda: len(thread_ids) >= earlier_count + 10, 60)
+            wait_until(lambda: set(thread_ids[earlier_count:]) == set(thread_ids), 60)
 
         with repeat_in_background(check_result):
             wait_for_results()
@@ -359,6 +363,31 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
     assert (fleet.root / "ward/data").exists() == (spool == "sqlite")
 
 
+def test_a_gateway_keeps_the_replacement_of_every_pair_when_its_spool_is_restored(fleet, tmp_path):
+    old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
+    data_directory, address = fleet.root / "ward/data/gateway", fleet.variables["ward"]["ADDRESS"]
+    cache_directory = tmp_path / re.search("(?m)^CacheDirectory=(.*)", UNIT)[1]
+    cache_directory.mkdir(parents=True)
+    fleet.variables["ward"]["CACHE_DIRECTORY"] = str(cache_directory)
+    fleet.sign_pairs()
+    fleet.start_nodes(*old_names, "ward")
+    fleet.run_section("Stop a node", "ward")
+    shutil.copytree(data_directory, tmp_path / "backup")
+    fleet.run_section("Start a gateway", "ward")
+    fleet.add_pair(1)
+    fleet.sign_pairs()
+    fleet.apply_cluster_file(old_names)
+    fleet.start_nodes(*new_names)
+    wait_until(lambda: len(send_http_request(address, "/v1/status").json["pairs"]) == 2)
+    fleet.stop_nodes(*old_names)
+    fleet.run_section("Stop a node", "ward")
+    shutil.rmtree(data_directory)
+    shutil.copytree(tmp_path / "backup", data_directory)
+    fleet.run_section("Start a gateway", "ward")
+    assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
+    wait_until(lambda: send_http_request(address, "/v2/health/ready").status == 200, 20)
+
+
 def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_another_cluster_id(
     fleet, run_twinfer, tmp_path
 ):
@@ -421,7 +450,7 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
     model = compile_linear_model(run_twinfer, tmp_path, "linear", seed=1)
     new_logits = parse_logits(run_twinfer("reference", model, clients.scans, "--json").stdout)
     fleet.send_file("editor", "cluster.toml", "publisher")
-    with clients.load_gateway():
+    with clients.load_gateway() as wait_for_results:
         output = fleet.run_section("Publish the new version", "publisher", MODEL_FILE=str(model)).stdout
         version = re.search(r"version (\w+) is published", output)[1]
         trial = fleet.run_section(
@@ -434,10 +463,11 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
             fleet.run_section("Activate a version", "publisher", VERSION=activated_version)
             wait_until(lambda expected=activated_version: clients.classify_scan()["model_version"] == expected)
         fleet.run_section("Retire the previous version", "publisher", PREVIOUS_VERSION=clients.version)
-    share_paths = list(fleet.root.glob(f"*/data/server/models/{clients.version}.share"))
-    assert len(share_paths) == 2
-    run_twinfer("model", "retire", clients.version, "--force", *fleet.get_client_flags("publisher"))
-    wait_until(lambda: not any(path.exists() for path in share_paths))
+        share_paths = list(fleet.root.glob(f"*/data/server/models/{clients.version}.share"))
+        assert len(share_paths) == 2
+        wait_for_results()
+        run_twinfer("model", "retire", clients.version, "--force", *fleet.get_client_flags("publisher"))
+        wait_until(lambda: not any(path.exists() for path in share_paths))
 
 
 def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, run_twinfer, twinfer_binary, tmp_path):
@@ -530,6 +560,38 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     clients.check_results()
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
         assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
+
+
+@pytest.mark.parametrize("variable", ["TWINFER_RELEASED_BINARY", "TWINFER_PREVIOUS_BINARY"])
+def test_a_release_serves_again_after_an_abandoned_upgrade(variable, twinfer_binary, tmp_path):
+    if variable not in os.environ:
+        pytest.skip(f"{variable} does not name the binary of an earlier release")
+    release, name = Program(Path(os.environ[variable])), "pair0-party0"
+    cluster = Cluster(release, tmp_path / "cluster")
+
+    def run_section(title):
+        data_directory = cluster.get_node_directory(name) / "data"
+        script = "systemctl() { :; }; chown() { :; }\n" + SECTIONS[title]
+        environment = {"PATH": f"{twinfer_binary.parent}:{os.environ['PATH']}", "NAME": name}
+        script = script.replace("/var/lib/twinfer/server", str(data_directory))
+        subprocess.run(["bash", "-euc", script], cwd=tmp_path, env=environment, check=True)
+
+    def infer_scan():
+        flags = ["--cluster", cluster.file, "--model", "chest", "--json"]
+        return parse_logits(release.run_process("infer", data_directory / "scan.png", *flags).stdout)
+
+    data_directory = REPOSITORY / "tests/data/release_0_1_0"
+    with cluster.run_nodes("--dealers", 2, "--round-trip-ms", 0):
+        cluster.publish_model(Path(shutil.copy(data_directory / "chest.twm", tmp_path)))
+        expected_logits = infer_scan()
+        run_section("Back up a server")
+        cluster.stop_nodes([name], signal.SIGTERM)
+        Cluster(Program(twinfer_binary), cluster.directory).restart_node(name)
+        cluster.stop_nodes([name], signal.SIGTERM)
+        run_section("Abandon an upgrade")
+        run_section("Restore a server")
+        cluster.restart_node(name)
+        assert infer_scan() == expected_logits != [None]
 
 
 def test_each_block_stops_at_its_first_failed_command_and_keeps_the_shell(tmp_path):

@@ -14,15 +14,19 @@ from gateway_client import compile_chest_model
 from mock_pacs import create_scan, start_reporting_gateway
 from small_models import write_scans
 from spool_operations import (
+    create_rejection_note,
     deliver_reports,
+    discard_witnesses,
     inject_fault,
     is_ready,
+    iterate_distinct_interruptions,
     kill_at_each_sync,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
     restart_with_library,
     run_spool_command,
+    store_scan,
 )
 from test_gateway_resends import change_scan, take_snapshot
 
@@ -72,6 +76,13 @@ def test_stalled_disk_makes_the_gateway_unready_until_it_syncs_again(gateway):
         assert gateway.submit_scan(gateway.scan).status == 503
     wait_until(lambda: is_ready(gateway))
     assert gateway.wait_for_result(submit_scan(gateway))["status"] == "succeeded"
+
+
+def test_poll_that_starts_early_in_a_stall_is_answered_during_it(gateway):
+    restart_with_library(gateway, "disk_fault_shim")
+    path = f"/v1/requests/{submit_scan(gateway)}"
+    with ThreadPoolExecutor() as pool, inject_fault(gateway, "disk_fault", "stalled"):
+        pool.submit(wait_until, lambda: gateway.send_request(path).status == 503, 20).result(25)
 
 
 def test_failed_read_is_no_lasting_damage(gateway_without_pair):
@@ -172,7 +183,26 @@ def test_recovery_keeps_a_correction_that_only_the_log_has(gateway, damage):
     assert deliver_reports(gateway) == ["RIGHT"]
 
 
-@pytest.mark.parametrize("change", ["correction", "erasure", "drop"])
+@pytest.mark.parametrize("size", [0, 1])
+def test_refused_start_on_an_emptied_file_keeps_the_log_for_the_recovery(gateway, size):
+    stop_gateway(gateway)
+    old_contents = gateway.spool_file.read_bytes()
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([create_scan()])
+    requests = list_requests(gateway)
+    stop_gateway(gateway)
+    log_file, log = move_changes_to_the_log(gateway.spool_file, old_contents)
+    log_file.write_bytes(log)
+    os.truncate(gateway.spool_file, size)
+    start_error = read_start_error(gateway)
+    assert log_file.exists()
+    assert "twinfer spool recover" in start_error
+    run_spool_command(gateway, "recover")
+    gateway.cluster.restart_node("gateway0")
+    assert list_requests(gateway) == requests
+
+
+@pytest.mark.parametrize("change", ["correction", "erasure", "drop", "rejection_note"])
 def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     scan = create_scan(PatientID="WRONG")
     gateway.store_scans([scan])
@@ -184,11 +214,14 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
         gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     elif change == "erasure":
         gateway.run_requests_command("erase", "--patient-id", "WRONG")
+    elif change == "rejection_note":
+        store_scan(gateway, create_rejection_note(scan))
     else:
         assert gateway.send_request(f"/v1/reports/{request['request_id']}/drop", method="POST").status == 200
     gateway.cluster.kill_node("gateway0")
     gateway.spool_file.write_bytes(old_contents)
     gateway.spool_file.with_name("spool.sqlite-wal").unlink()
+    discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert list_hold_causes(gateway) == ["restored_spool"]
 
@@ -232,6 +265,27 @@ def test_recovery_reports_lost_results_also_when_it_is_repeated(gateway, has_ind
     assert ("is damaged" in gateway.send_request(f"/v1/requests/{request_id}").json["error"]) == has_index
 
 
+def test_recovery_can_be_killed_at_each_sync_and_repeated_after_a_correction_and_an_erasure(gateway):
+    wrong, erased, kept = (create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"]))
+    gateway.store_scans([wrong, erased, kept])
+    kept_request = list_requests(gateway)[0]
+    stop_gateway(gateway)
+    for _ in iterate_distinct_interruptions(gateway, "recover"):
+        gateway.cluster.restart_node("gateway0")
+        gateway.store_scans([change_scan(wrong, PatientID="RIGHT")])
+        gateway.run_requests_command("erase", "--patient-id", "ERASED")
+        assert not (gateway.data_directory / "recovery").exists()
+        gateway.cluster.kill_node("gateway0")
+        assert "recovered 3 requests" in run_spool_command(gateway, "recover").stdout
+        gateway.cluster.restart_node("gateway0")
+        assert gateway.wait_for_result(kept_request["request_id"]) == kept_request
+        assert gateway.send_request("/v1/reports/release", method="POST").json == {"report_count": 2}
+        assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
+        gateway.cluster.kill_node("gateway0")
+        refuse_all_reports(gateway)
+        gateway.pacs.stored_reports.clear()
+
+
 def stop_with_expiring_request(gateway):
     stop_gateway(gateway)
     gateway.config_file.write_text("backfill_timeout_s = 5\n" + gateway.config_file.read_text())
@@ -251,6 +305,19 @@ def test_failure_stays_explicit_after_a_change_of_the_files_owner(gateway):
         assert gateway.wait_for_result(request_id)["status"] == "failed"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result is in no file")
+def test_restored_request_that_had_succeeded_never_shows_failed(gateway):
+    request_id, gateway.cluster.database_url = stop_with_expiring_request(gateway), None
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.restart_nodes(["pair0-party0", "gateway0"])
+    gateway.wait_for_result(request_id)
+    gateway.cluster.stop_nodes(["gateway0", "pair0-party0"], signal.SIGKILL)
+    restore_snapshot(includes_watermark=True)
+    run_spool_command(gateway, "mark-restored")
+    with run_unready_gateway(gateway):
+        assert gateway.wait_for_result(request_id)["status"] != "failed"
+
+
 @contextlib.contextmanager
 def run_unready_gateway(gateway):
     def is_listening():
@@ -266,8 +333,11 @@ def run_unready_gateway(gateway):
             process.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recent snapshot of the volume equals a restart")
-def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
+NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a witness, it equals a restart")
+
+
+@pytest.mark.parametrize("has_witness", [True, pytest.param(False, marks=NO_WITNESS)])
+def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_witness):
     scan, gateway.cluster.database_url = create_scan(PatientID="WRONG"), None
     gateway.store_scans([scan])
     gateway.cluster.kill_node("gateway0")
@@ -276,6 +346,8 @@ def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway):
     gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
+    if not has_witness:
+        discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert "WRONG" not in deliver_reports(gateway)
 

@@ -100,7 +100,23 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
     router_.add_request(index, pending.request.version->id, pending.request.priority,
                         pending.submission_time - pending.request.age, pending.deadline);
     request_routing();
+    if (submission_listener_ && !pending.request.pair_id) {
+      loop_.post(lifetime_.bind_callback([this, version = pending.request.version] {
+        if (submission_listener_) {
+          submission_listener_(version);
+        }
+      }));
+    }
   }
+}
+
+std::vector<std::shared_ptr<const model::ModelVersion>> Client::list_requested_versions() const {
+  std::vector<std::shared_ptr<const model::ModelVersion>> versions;
+  versions.reserve(requests_.size());
+  for (const auto& [index, pending] : requests_) {
+    versions.push_back(pending.request.version);
+  }
+  return versions;
 }
 
 bool Client::withdraw_request(RequestId id, const Error& cause) {
@@ -118,6 +134,9 @@ bool Client::withdraw_request(RequestId id, const Error& cause) {
 void Client::handle_response(PairChannel& channel, Party party, const wire::ClientResponse& response, Buffer payload) {
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
+  }
+  if (response.has_witness() && witness_listener_) {
+    witness_listener_(channel, response.witness());
   }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
@@ -198,10 +217,6 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
   }
   if (error.code == ErrorCode::kNotFound) {
     ModelResolver::exchange_records({&channel, party}, *pending.request.version);
-    // Other pairs may still retain the version, so the search must go on.
-    if (is_retired(*pending.request.version)) {
-      pending.pair_ids_without_version.insert(channel.get_pair().id);
-    }
   }
   if (error.code == ErrorCode::kResourceExhausted) {
     capacity_errors_.insert_or_assign(pending.request.version->id, error);
@@ -212,7 +227,7 @@ void Client::handle_refusal(PendingRequest& pending, Attempt& attempt, Party par
 }
 
 void Client::run_periodic_checks() {
-  pool_.update_channels(requests_.size(), resolver_.needs_more_pairs());
+  pool_.update_channels(requests_.size(), needs_all_pairs_ || resolver_.needs_more_pairs());
   report_pending_versions();
   resolver_.advance_queries();
   for (auto next = requests_.begin(); next != requests_.end();) {
@@ -258,10 +273,10 @@ void Client::check_expiry(PendingRequest& pending) {
   }
 }
 
+// A refusal proves no deletion, since a server with a new disk may still be copying a retained share.
 bool Client::is_version_deleted(const PendingRequest& pending) const {
   const model::VerifiedRecord* retirement = resolver_.find_retirement(*pending.request.version);
-  return retirement != nullptr && (retirement->is_forced || pending.pair_ids_without_version.size() >=
-                                                                std::max<size_t>(pool_.get_fleet_size(), 1));
+  return retirement != nullptr && retirement->is_forced;
 }
 
 Error Client::explain_expiry(const PendingRequest& pending) const {
@@ -273,6 +288,12 @@ Error Client::explain_expiry(const PendingRequest& pending) const {
   }
   if (pending.last_error) {
     return *pending.last_error;
+  }
+  if (checked_pair_ids_ && std::ranges::none_of(pool_.get_channels(), [this](const PairChannel* channel) {
+        return channel->is_ready() && checked_pair_ids_->contains(channel->get_pair().id);
+      })) {
+    return make_error(ErrorCode::kUnavailable,
+                      "no ready pair has passed a canary since the spool's restore, which needs two pairs to compare");
   }
   if (const auto error = capacity_errors_.find(pending.request.version->id); error != capacity_errors_.end()) {
     return error->second;
@@ -296,7 +317,9 @@ bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();
   const auto retry_time = pending.earliest_retry_times.find(pair_id);
-  return now < pending.deadline && pending.request.pair_id.value_or(pair_id) == pair_id &&
+  const bool is_allowed = pending.request.pair_id ? pending.request.pair_id == pair_id
+                                                  : !checked_pair_ids_ || checked_pair_ids_->contains(pair_id);
+  return now < pending.deadline && is_allowed &&
          (retry_time == pending.earliest_retry_times.end() || retry_time->second <= now);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "model/lifecycle.h"
 #include "wire/load_codec.h"
 
 namespace twinfer::client {
@@ -121,6 +122,39 @@ bool PairChannel::supports_fleet_messages(Party party) const {
   return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
 }
 
+void PairChannel::send_record(Party party, const wire::SignedRecord& record) {
+  constexpr size_t kFormerMaxHeaderBytes = size_t{8} << 10;
+  wire::ClientRequest request;
+  *request.mutable_lifecycle_record() = record;
+  const auto& connection = get_link(party).connection;
+  const bool has_former_limit = connection && connection->get_protocol_version() < wire::kLargeRecordVersion;
+  if (has_former_limit && request.ByteSizeLong() > kFormerMaxHeaderBytes) {
+    request.mutable_lifecycle_record()->clear_scope();  // Release 0.2.0 does not check it.
+    request.mutable_lifecycle_record()->clear_scope_signature();
+  }
+  if (request.ByteSizeLong() <= (has_former_limit ? kFormerMaxHeaderBytes : model::kMaxHospitalHeaderBytes)) {
+    send_request(party, request);
+  }
+}
+
+bool PairChannel::awaits_witness() const {
+  return std::ranges::any_of(links_, [](const Link& link) {
+    return link.connection
+               ? link.connection->get_protocol_version() >= wire::kWitnessVersion && !link.has_returned_witness
+               : !link.last_error;
+  });
+}
+
+void PairChannel::send_witness(const std::string& witness) {
+  wire::ClientRequest request;
+  request.set_witness(witness);
+  for (const Party party : kParties) {
+    if (get_link(party).has_returned_witness) {
+      send_request(party, request);
+    }
+  }
+}
+
 void PairChannel::send_demands(const admission::Demands& demands) {
   const bool is_due = demand_time_ ? demands.empty() || loop_.get_time() - *demand_time_ >= admission::kReportInterval
                                    : !demands.empty();
@@ -217,6 +251,8 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     link.last_error.reset();
   } else if (response->has_servable_versions()) {
     link.servable_versions = response->servable_versions();
+  } else if (response->has_witness() && std::exchange(link.has_returned_witness, true)) {
+    return;  // The gateway answers it, so a repetition would let a server time the event loop.
   }
   observer_.handle_response(*this, party, *response, std::move(message.payload));
 }

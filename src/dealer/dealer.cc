@@ -23,8 +23,9 @@ constexpr Duration kMaxPacingDuration = 10s;
 // Beyond one chunk per worker.
 constexpr size_t kExtraQueuedChunkCount = 2;
 
-void send_heartbeat_response(transport::Connection& connection) {
+void send_heartbeat_response(transport::Connection& connection, const config::DealerConfig& config) {
   wire::DealerResponse response;
+  response.set_memory_limit_bytes(config.node.memory_limit_bytes);
   *response.mutable_heartbeat() = get_own_evaluation();
   connection.send_message(response);
 }
@@ -103,7 +104,7 @@ void Dealer::accept_connection(std::unique_ptr<transport::Connection> connection
                                              schedule_jobs();
                                            }
                                          }});
-  send_heartbeat_response(*link->connection);
+  send_heartbeat_response(*link->connection, config_);
 }
 
 Dealer::Server* Dealer::find_server(LinkIterator link) {
@@ -324,7 +325,13 @@ void Dealer::run_job(Job& job) {
                                     generation->seeds[get_party_index(get_partner(region))],
                                     generation->seeds[get_party_index(region)], region);
     }
-    return generation->generator->generate_next_chunk();
+    protocol::BundleGenerator& generator = *generation->generator;
+    Buffer chunk = generator.generate_next_chunk();
+    if (!generator.has_next_chunk() && !generator.get_weight_mask().has_intact_layers()) {
+      cache->erase_mask(generation->key);
+      return make_error(ErrorCode::kUnavailable, "a weight mask has changed in memory, which may be faulty");
+    }
+    return chunk;
   };
   run_in_background(workers_, job.sequence_number, loop_, std::move(generate_chunk),
                     lifetime_.bind_callback([this, sequence_number = job.sequence_number](Result<Buffer> chunk) {
@@ -375,7 +382,7 @@ Status Dealer::check_link(LinkIterator link) {
   TWINFER_RETURN_IF_ERROR(link->heartbeat.check_silence());
   Server* server = find_server(link);
   if (link->connection->get_queued_byte_count() == 0) {
-    send_heartbeat_response(*link->connection);
+    send_heartbeat_response(*link->connection, config_);
     if (server != nullptr) {
       server->last_progress_time = loop_.get_time();
     }

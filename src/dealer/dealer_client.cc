@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "dealer/material_cache.h"
 #include "dealer/order.h"
 
 namespace twinfer::dealer {
@@ -74,6 +75,17 @@ std::vector<std::string> DealerClient::list_failed_dealers() const {
     }
   }
   return names;
+}
+
+bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
+  std::optional<size_t> max_limit_bytes;
+  for (const Link* link : select_links()) {
+    if (link->is_usable() && !has_failed_at_partner(*link)) {
+      max_limit_bytes =
+          std::max(max_limit_bytes.value_or(0), link->memory_limit_bytes == 0 ? SIZE_MAX : link->memory_limit_bytes);
+    }
+  }
+  return max_limit_bytes && !fits_dealer_memory(plan, *max_limit_bytes);
 }
 
 std::vector<DealerInfo> DealerClient::get_dealers() const {
@@ -230,6 +242,7 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
     start_ordering(link);
   }
   if (response.has_heartbeat()) {
+    link.memory_limit_bytes = response.memory_limit_bytes();
     return {};
   }
   if (response.is_progress_report()) {
@@ -253,10 +266,14 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
   const bool holds_corrections = link.dealer.region == party_;
   if (response.has_seed() && !half && response.seed().has_corrections() == holds_corrections) {
     TWINFER_ASSIGN_OR_RETURN(const Seed seed, parse_seed(response.seed().seed()));
-    half = {seed, holds_corrections ? protocol::kRole1 : protocol::kRole0};
+    half = {seed,
+            holds_corrections ? protocol::kRole1 : protocol::kRole0,
+            {},
+            std::make_shared<protocol::ChunkChecksums>()};
   } else if (response.has_chunk_index() && half && response.chunk_index() == half->chunks.size() &&
              message.payload.size() == chunk_byte_counts[half->chunks.size()]) {
     half->chunks.push_back(std::move(message.payload));
+    half->checksums->add_chunks(half->chunks);
   } else {
     return make_error(ErrorCode::kProtocolViolation,
                       "a message for bundle {} is out of order, has the wrong size, or is for the other region",

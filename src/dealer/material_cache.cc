@@ -15,10 +15,18 @@ bool are_keys_equal(const MaterialKey& left, const MaterialKey& right) {
          CRYPTO_memcmp(&left.weight_mask_seeds, &right.weight_mask_seeds, sizeof(left.weight_mask_seeds)) == 0;
 }
 
+size_t get_max_mask_bytes(size_t memory_limit_bytes) { return memory_limit_bytes / 2; }
+
 }  // namespace
 
+bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes) {
+  return plan.weights_memory_bytes <= get_max_mask_bytes(memory_limit_bytes) &&
+         plan.memory_bytes <= protocol::get_max_plan_bytes(memory_limit_bytes);
+}
+
 MaterialCache::MaterialCache(size_t memory_limit_bytes)
-    : max_byte_count_(memory_limit_bytes / 2), max_plan_bytes_(protocol::get_max_plan_bytes(memory_limit_bytes)) {}
+    : max_byte_count_(get_max_mask_bytes(memory_limit_bytes)),
+      max_plan_bytes_(protocol::get_max_plan_bytes(memory_limit_bytes)) {}
 
 Result<Material> MaterialCache::load_material(const MaterialKey& key, const std::string& version_description,
                                               TimePoint time) {
@@ -47,6 +55,16 @@ Result<Material> MaterialCache::load_material(const MaterialKey& key, const std:
 void MaterialCache::erase_unused_masks(TimePoint time) {
   const std::lock_guard lock(mutex_);
   while (!masks_.empty() && masks_.back()->last_use_time < time) {
+    erase_oldest_mask();
+  }
+}
+
+void MaterialCache::erase_mask(const MaterialKey& key) {
+  const std::lock_guard lock(mutex_);
+  const auto position =
+      std::ranges::find_if(masks_, [&](const auto& entry) { return are_keys_equal(entry->key, key); });
+  if (position != masks_.end()) {
+    masks_.splice(masks_.end(), masks_, position);
     erase_oldest_mask();
   }
 }

@@ -27,6 +27,9 @@ struct Material {
   std::shared_ptr<const protocol::DealerWeightMask> weight_mask;
 };
 
+// False if a dealer with `memory_limit_bytes` cannot hold the plan and one of its weight masks.
+bool fits_dealer_memory(const protocol::Plan& plan, size_t memory_limit_bytes);
+
 // Thread-safe. Concurrent loads of one key compute it once.
 class MaterialCache {
  public:
@@ -37,6 +40,8 @@ class MaterialCache {
   Result<Material> load_material(const MaterialKey& key, const std::string& version_description, TimePoint time);
   // Erases the weight masks whose last use was before `time`.
   void erase_unused_masks(TimePoint time);
+  // The next load of its key expands it again.
+  void erase_mask(const MaterialKey& key);
   // Of the weight masks.
   size_t get_byte_count() const;
   std::map<ModelVersionId, model::Digest> get_plan_digests() const;

@@ -15,6 +15,8 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
+constexpr size_t kMaxWitnessBytes = 256;
+constexpr size_t kMaxWitnessCountPerHospital = 256;
 constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
@@ -49,11 +51,12 @@ InputShare decode_input_share(const model_store::ServedModel* model, bool is_see
 
 class ClientService::Responder final : public AttemptClient {
  public:
-  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, Hospital& hospital, size_t charged_bytes,
-            std::string hospital_name, std::string model_name)
+  Responder(ClientService& service, uint64_t client_id, AttemptId attempt_id, ModelVersionId version_id,
+            Hospital& hospital, size_t charged_bytes, std::string hospital_name, std::string model_name)
       : service_(service),
         client_id_(client_id),
         attempt_id_(attempt_id),
+        version_id_(version_id),
         hospital_(&hospital),
         charged_bytes_(charged_bytes),
         hospital_name_(std::move(hospital_name)),
@@ -75,6 +78,9 @@ class ClientService::Responder final : public AttemptClient {
       wire::ClientResponse response;
       *response.mutable_update() = update;
       client->connection->send_message(response, std::move(payload));
+    }
+    if (update.has_accepted()) {
+      service_.offer_allocator_.record_admission(version_id_);
     }
     if (update.has_output()) {
       service_.usage_.count_attempt(hospital_name_, model_name_, attempt_id_);
@@ -100,6 +106,7 @@ class ClientService::Responder final : public AttemptClient {
   ClientService& service_;
   uint64_t client_id_;
   AttemptId attempt_id_;
+  ModelVersionId version_id_;
   Hospital* hospital_;
   size_t charged_bytes_;
   std::string hospital_name_;
@@ -227,6 +234,9 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
   if (request.has_description()) {
     return handle_description(client, request.description());
   }
+  if (request.has_witness()) {
+    return store_witness(client, request.witness());
+  }
   if (request.has_usage_counter()) {
     return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
   }
@@ -254,12 +264,43 @@ Status ClientService::handle_description(Client& client, const wire::ClientDescr
   const bool is_first = !std::exchange(client.description, description);
   if (is_first) {
     send_servable_versions(client);
+    send_witness(client);
   }
   // A later description with an error answers an update, which is not repeated.
   if (is_first || description.pair_update_error().empty()) {
     send_pair_update(client);
   }
   return {};
+}
+
+Status ClientService::store_witness(const Client& client, const std::string& witness) {
+  if (witness.size() > kMaxWitnessBytes) {
+    return make_error(ErrorCode::kProtocolViolation, "the witness has {} bytes, above the limit of {}", witness.size(),
+                      kMaxWitnessBytes);
+  }
+  const auto& peer = client.connection->get_peer();
+  auto& witnesses = hospitals_.at(peer.organisation).witnesses;
+  std::erase_if(witnesses, [&](const auto& entry) { return entry.first == peer.name; });
+  if (witnesses.size() == kMaxWitnessCountPerHospital) {
+    witnesses.erase(witnesses.begin());
+  }
+  witnesses.emplace_back(peer.name, witness);
+  return {};
+}
+
+void ClientService::send_witness(const Client& client) const {
+  if (client.description->gateway_name().empty() || client.connection->get_protocol_version() < wire::kWitnessVersion) {
+    return;
+  }
+  const auto& peer = client.connection->get_peer();
+  wire::ClientResponse response;
+  response.set_witness("");
+  for (const auto& [name, witness] : hospitals_.at(peer.organisation).witnesses) {
+    if (name == peer.name) {
+      response.set_witness(witness);
+    }
+  }
+  client.connection->send_message(response);
 }
 
 void ClientService::handle_cluster_change() {
@@ -360,7 +401,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
                      .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()),
                                        message.is_probe()}},
       decode_input_share(model.get(), message.is_seed(), payload),
-      std::make_unique<Responder>(*this, client_id, attempt_id, hospital, charged_bytes, hospital_name, model_name));
+      std::make_unique<Responder>(*this, client_id, attempt_id, version_id, hospital, charged_bytes, hospital_name,
+                                  model_name));
 
   if (model == nullptr) {
     attempt->send_refusal(make_error(server_.catalog.classify_missing_version(version_id),
@@ -433,7 +475,7 @@ void ClientService::broadcast_load() {
   server_.loop.post_after(kReportPollInterval, lifetime_.bind_callback([this] { broadcast_load(); }));
   close_slow_readers();
   const wire::LoadReport report = callbacks_.report_load();
-  if (supply_monitor_.update_versions(server_.catalog, report, server_.loop.get_time())) {
+  if (supply_monitor_.update_versions(server_.catalog, report, callbacks_.get_supply_state, server_.loop.get_time())) {
     for (const auto& [client_id, client] : clients_) {
       send_servable_versions(client);
     }

@@ -55,7 +55,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
           [this](ModelVersionId version_id) {
             return !check_readiness().is_ok() || session_->prepare_activation(version_id);
           },
-          [this](ModelVersionId version_id) { return lacks_bundles(version_id); }),
+          [this](ModelVersionId version_id) { return lacks_bundles(version_id); },
+          [this](ModelVersionId version_id) {
+            return session_ != nullptr && session_->abandon_preparation(version_id);
+          }),
       model_replicator_(resources.loop, resources.network, resources.random, config_.node, model_store_),
       ledger_writer_(resources.loop, resources.ledger_executor, resources.ledger),
       failed_checks_(resources.loop, resources.ledger_executor, resources.failed_check_directory, failed_check_count),
@@ -76,8 +79,10 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                .failed_checks = failed_checks_,
                .ledger_writer = ledger_writer_,
                .metrics = metrics_},
-      usage_recorder_(resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
-                      config_.node.cluster.pairs.at(config_.location.pair_index).id),
+      usage_recorder_(
+          resources.loop, resources.model_executor, resources.usage_store, config_.location.party,
+          usage::compute_pair_id(config_.node.cluster.pairs.at(config_.location.pair_index).servers[0].identity.name,
+                                 config_.node.cluster.pairs.at(config_.location.pair_index).servers[1].identity.name)),
       client_service_(
           context_, usage_recorder_,
           {.on_attempt = [this](std::unique_ptr<Attempt> attempt) { submit_attempt(std::move(attempt)); },
@@ -89,8 +94,21 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  if (session_ != nullptr) {
                    session_->record_waiting_requests(demands);
                  }
+               },
+           .get_supply_state =
+               [this](ModelVersionId version_id) {
+                 return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  model_service_.set_idle_check([this] {
+    const wire::LoadReport report = report_load();
+    const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
+    return !check_readiness().is_ok() ||
+           (report.running_scan_count() == 0 && std::ranges::none_of(report.versions(), has_bundles));
+  });
+  const auto update_model_owners = [this] { usage_recorder_.set_model_owners(catalog_.get_records().get_owners()); };
+  update_model_owners();
+  catalog_.add_change_listener(update_model_owners);
   auto on_join = [this](const wire::PeerJoin& join, std::unique_ptr<PeerConnection> connection) {
     if (session_ != nullptr) {
       session_->handle_join(join, std::move(connection));
@@ -201,6 +219,11 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
     status.set_pairs_serial_number(update.serial_number);
   } else if (!update.cluster_id.empty()) {
     status.set_pair_update_error(update.validity.get_error().message);
+  }
+  for (const config::PairEntry& pair : config_.node.cluster.pairs) {
+    for (const config::Endpoint& server : pair.servers) {
+      status.add_cluster_server_names(server.identity.name);
+    }
   }
   for (const auto& [name, is_servable] : client_service_.get_model_states()) {
     if (!is_servable) {

@@ -49,8 +49,10 @@ Status check_format(SqliteDatabase& database, std::string_view schema_name, cons
 
 Result<uint64_t> read_format_version(SqliteDatabase& database, std::string_view schema_name,
                                      const SqliteFormat& format) {
-  if (check_format(database, schema_name, {format.name, format.magic, format.version - 1}).is_ok()) {
-    return format.version - 1;
+  for (uint64_t version = format.oldest_version; version < format.version; ++version) {
+    if (check_format(database, schema_name, {format.name, format.magic, version}).is_ok()) {
+      return version;
+    }
   }
   TWINFER_RETURN_IF_ERROR(check_format(database, schema_name, format));
   return format.version;
@@ -65,7 +67,7 @@ Result<SqliteDatabase> open_durable_database(const std::filesystem::path& path, 
   TWINFER_RETURN_IF_ERROR(enable_write_ahead_log(database));
   // The log may end in a commit that is only in the page cache. If its sync has failed, no later sync writes it, and
   // a power loss would break the checksum chain of every commit after it. See journal/library-assumptions.md.
-  TWINFER_RETURN_IF_ERROR(database.truncate_log());
+  TWINFER_RETURN_IF_ERROR(format.has_slow_readers ? database.truncate_or_rewrite_log() : database.truncate_log());
   TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path()));
   TWINFER_RETURN_IF_ERROR(sync_directory(path.parent_path() / ".."));
   return database;

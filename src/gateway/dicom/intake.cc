@@ -6,6 +6,7 @@
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
 #include "gateway/dicom/secondary_capture.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/telemetry.h"
 
 namespace twinfer::gateway {
@@ -61,7 +62,12 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   Submission submission = create_submission(*attributes, claimant, caller, receipt);
   StoreOutcome outcome;
   Status correction_status;
-  if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
+  if (const Status copy_status = check_is_not_result(*attributes).is_ok()
+                                     ? service_.hold_other_patients_copies(submission, file_contents)
+                                     : Status();
+      !copy_status.is_ok()) {
+    outcome = refuse_instance(copy_status.get_error());
+  } else if (!study_instance_uid.empty() && study_instance_uid != attributes->study_instance_uid) {
     instances_.count_outcome("wrong_study");
     outcome = {StoreStatus::kWrongStudy, "the instance is not in the study that the URL names"};
     record_refusal({ErrorCode::kInvalidArgument, outcome.comment}, caller);
@@ -70,7 +76,8 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     outcome = refuse_instance(record_refusal(status.get_error(), caller));
     if (is_wrong_patient_note(*attributes)) {
       spdlog::warn("a rejection note holds the undelivered reports of its study");
-      correction_status = service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid());
+      correction_status =
+          service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid(), receipt.message_id);
     }
   } else {
     std::vector<StoreOutcome> outcomes(config_.model_names.size());
@@ -82,6 +89,14 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     if (outcome.status != StoreStatus::kOutOfResources || service_.is_spool_reachable()) {
       correction_status = correct_other_models(submission, file_contents, config_.model_names);
     }
+  }
+  // A spool that moves into this one later may have the image.
+  if (correction_status.is_ok() && outcome.status == StoreStatus::kWrongStudy) {
+    correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment});
+  } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered &&
+             is_wrong_patient_note(*attributes)) {
+    correction_status =
+        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)});
   }
   if (!correction_status.is_ok()) {
     outcome = refuse_instance(correction_status.get_error());
@@ -129,7 +144,7 @@ StoreOutcome DicomIntake::submit_instance(const Submission& submission, const Di
     const bool can_correct = !attributes.sop_instance_uid.empty() &&
                              (acceptance.get_error().code != ErrorCode::kUnavailable || service_.is_spool_reachable());
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
-    service_.record_exclusion(submission, acceptance.get_error());
+    std::ignore = service_.record_exclusion(submission, acceptance.get_error());
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());
   }
   instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");

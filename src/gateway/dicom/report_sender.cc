@@ -19,6 +19,8 @@ constexpr Duration kGrowthDelay = 40ms;
 constexpr Duration kGrowthRetryDelay = 2s;
 constexpr Duration kMinOutageDelay = 500ms;
 constexpr Duration kMaxOutageDelay = 15s;
+// A report that takes longer to build, as with thousands of labels, is checked again for a withdrawal.
+constexpr Duration kMaxCheckAge = 10ms;
 // First attempts may occupy most associations, and retries only a few.
 constexpr std::chrono::seconds kFirstResponseTimeout = 10s;
 constexpr std::chrono::seconds kRetryResponseTimeout = 30s;
@@ -78,13 +80,31 @@ void ReportSender::run_worker(Worker& worker) {
       if (report || (report = claim_next_report(worker))) {
         log_queue_error(deliver_report(association, *std::exchange(report, std::nullopt)));
       } else {
-        association.release_association();
+        try_release_association(worker);
       }
     }
     const std::scoped_lock lock(mutex_);
     worker.occupancy = {};
     open_association_count_ -= was_opened ? 1 : 0;
     association_closed_.notify_all();
+  }
+}
+
+// A PACS may answer a release late. The other associations then stay open, so that reports can still leave.
+bool ReportSender::may_release_association() const {
+  return releasing_association_count_ < std::max<size_t>(max_association_count_ / 4, 1) ||
+         stop_source_.stop_requested();
+}
+
+void ReportSender::try_release_association(Worker& worker) {
+  std::unique_lock lock(mutex_);
+  if (may_release_association()) {
+    ++releasing_association_count_;
+    worker.occupancy = {true, {Priority::kLive, false}};  // So that the urgent reports' share stays free.
+    lock.unlock();
+    worker.association.release_association();
+    lock.lock();
+    --releasing_association_count_;
   }
 }
 
@@ -137,7 +157,7 @@ std::optional<LeasedReport> ReportSender::claim_next_report(Worker& worker) {
   }
   std::unique_lock lock(mutex_);
   // An overlay takes about kGrowthDelay, so with one idle association each burst would wait for further ones.
-  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1)) {
+  if (idle_association_count_ >= std::max<size_t>(max_association_count_ / 4, 1) && may_release_association()) {
     return std::nullopt;
   }
   ++idle_association_count_;
@@ -188,7 +208,14 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
   Status status;
   if (!report.is_report_stored) {
+    const TimePoint start_time = get_time();
     const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
+    if (get_time() - start_time > kMaxCheckAge) {
+      TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
+      if (!is_current) {
+        return {};
+      }
+    }
     status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
   }
   if (status.is_ok() && !report.is_report_stored) {

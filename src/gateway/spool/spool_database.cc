@@ -110,11 +110,22 @@ std::shared_ptr<const model::ModelVersion> Transaction::read_version(const std::
   return version.is_ok() ? versions_[id] = *version : nullptr;
 }
 
+std::set<std::string> Transaction::list_model_names() {
+  std::set<std::string> names;
+  for (const SqlRow& row : query_rows("SELECT id FROM versions")) {
+    if (const auto version = read_version(row[0].bytes)) {
+      names.insert(version->manifest.name);
+    }
+  }
+  return names;
+}
+
 Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& creation_permission) {
   // A former primary may accept connections, and only a transaction shows that it cannot commit.
   for (size_t attempt_count = 1;; ++attempt_count) {
     Status status = commit_transaction([&] { prepare_tables(max_downtime, creation_permission); });
     if (status.is_ok() || is_disk_error(status) || attempt_count >= transaction_.connection_->get_server_count()) {
+      initial_state_ = get_committed_state();
       return status;
     }
   }
@@ -148,8 +159,6 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
   // Format 3 stored only the part before the slash.
   if (stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
     mark_restored("its storage has changed");
-  } else if (!has_tables && watermark_.spool_id != 0) {
-    mark_restored("it has format 1, and this gateway has used a later format");
   } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
@@ -187,7 +196,17 @@ void SpoolDatabase::create_tables() {
 Status SpoolDatabase::declare_restored(std::string_view evidence) {
   return run_write([&](Transaction&) {
     mark_restored(evidence);
+    if (transaction_.state_.move_id() != 0) {
+      transaction_.state_.add_abandoned_move_ids(transaction_.state_.move_id());
+    }
     transaction_.state_.clear_move_id();
+    return Status();
+  });
+}
+
+Status SpoolDatabase::declare_restored_before_opening(std::string_view evidence) {
+  return run_write([&](Transaction&) {
+    mark_restored(evidence, initial_state_.event_count());
     return Status();
   });
 }
@@ -305,17 +324,28 @@ void SpoolDatabase::update_watermark_file() {
   }
 }
 
+Watermark SpoolDatabase::get_watermark() const {
+  const std::lock_guard lock(mutex_);
+  return watermark_;
+}
+
+wire::SpoolState SpoolDatabase::get_committed_state() const {
+  const std::lock_guard lock(mutex_);
+  return committed_state_;
+}
+
 SpoolPosition SpoolDatabase::get_position() const {
   const std::lock_guard lock(mutex_);
   return {watermark_.event_count, committed_clock_us_};
 }
 
 Status SpoolDatabase::read_directly(const Body& body) {
-  {
+  std::unique_lock lock(transaction_mutex_, std::defer_lock);
+  do {
     std::unique_lock health_lock(mutex_);
     TWINFER_RETURN_IF_ERROR(wait_unless_stalled(health_lock, [&] { return check_progress().is_ok(); }));
-  }
-  const std::lock_guard lock(transaction_mutex_);
+    // ThreadSanitizer does not intercept the wait for a mutex on the steady clock.
+  } while (!lock.try_lock_until(std::chrono::system_clock::now() + kStallCheckInterval));
   const Status status = transaction_.connection_->run_read([&] {
     if (load_state()) {
       body(transaction_);
@@ -384,6 +414,9 @@ Status SpoolDatabase::commit_transaction(const std::function<void()>& body) {
   if (status.is_ok()) {
     watermark_ = {transaction_.state_.spool_id(), transaction_.state_.event_count()};
     committed_clock_us_ = transaction_.get_clock_us();
+    if (transaction_.has_writes_) {
+      committed_state_ = transaction_.state_;
+    }
   } else {
     transaction_.versions_.clear();
     transaction_.renewal_deadline_us_ = 0;
@@ -444,7 +477,9 @@ bool SpoolDatabase::load_state() {
                                                             int64_t(to_microseconds(kMaxClockStep))));
   state.set_database_time_us(database_time_us);
   state.set_commit_count(state.commit_count() + 1);
-  if (state.spool_id() == watermark_.spool_id && state.event_count() < watermark_.event_count) {
+  if (watermark_.spool_id != 0 && state.spool_id() != watermark_.spool_id) {
+    mark_restored("this gateway has last used another spool");
+  } else if (state.event_count() < watermark_.event_count) {
     mark_restored(fmt::format("it lacks {} events", watermark_.event_count - state.event_count()));
     state.set_event_count(watermark_.event_count);
   }
@@ -459,12 +494,12 @@ void SpoolDatabase::rebuild_state() {
   };
   wire::SpoolState& state = transaction_.state_;
   state.Clear();
-  state.set_spool_id(get_system_random().generate_uint64());
+  state.set_spool_id(watermark_.spool_id != 0 ? watermark_.spool_id : get_system_random().generate_uint64());
   state.set_storage_identity(transaction_.connection_->read_storage_identity("spool"));
   state.set_clock_us(std::max(query_integer("max(retention_start_us)", "requests"),
                               query_integer("max(due_us)", "reports WHERE refusal_count = 0")));
-  state.set_event_count(
-      std::max(query_integer("max(number)", "requests"), query_integer("max(end_number)", "requests")));
+  state.set_event_count(std::max({query_integer("max(number)", "requests"),
+                                  query_integer("max(end_number)", "requests"), int64_t(watermark_.event_count)}));
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
                        query_integer("sum(length(preview))", "previews"));
@@ -473,22 +508,24 @@ void SpoolDatabase::rebuild_state() {
   transaction_.has_writes_ = true;
 }
 
-void SpoolDatabase::mark_restored(std::string_view evidence) {
+void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_number) {
   spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
-  transaction_.state_.set_restored_event_count(transaction_.state_.event_count());
+  transaction_.state_.set_restored_event_count(
+      std::min(std::max(last_number, transaction_.state_.restored_event_count()), transaction_.state_.event_count()));
   transaction_.state_.set_clock_us(get_retention_start_us(transaction_) +
                                    1);  // Orders the restore among the deliveries.
   transaction_.state_.set_restore_clock_us(transaction_.get_clock_us());
-  hold_all_reports();
+  hold_all_reports(last_number);
   transaction_.renewal_deadline_us_ = 0;
   transaction_.versions_.clear();
   transaction_.has_writes_ = true;
 }
 
-void SpoolDatabase::hold_all_reports() {
-  ReportQueue::hold_all_reports(transaction_);
+void SpoolDatabase::hold_all_reports(uint64_t last_number) {
+  ReportQueue::hold_all_reports(transaction_, last_number);
   transaction_.state_.set_holds_format1_reports(true);
-  transaction_.state_.set_uncertain_event_count(transaction_.state_.event_count());
+  transaction_.state_.set_uncertain_event_count(
+      std::min(std::max(last_number, transaction_.state_.uncertain_event_count()), transaction_.state_.event_count()));
 }
 
 void SpoolDatabase::store_state() {
