@@ -25,7 +25,8 @@ So the reports are false. The new suppression ignores only the libc calls that F
 | Experiment | Result |
 |---|---|
 | LeakSanitizer without the suppression, after 1 and after 30 repetitions of the tests | 80,700 and 80,846 bytes |
-| The same, with the font map freed at the exit | 288 bytes in 2 blocks |
+| A gateway's resident memory after each 1,000 of 5,000 overlays, drawn for 6 clients at once, with random names in 9 scripts | 89.5, 91.1, 91.5, 91.7 and 91.6 MiB, with constant thread and descriptor counts |
+| LeakSanitizer, with the font map freed at the exit | 288 bytes in 2 blocks |
 
 The reported blocks are the font map's cached patterns, whose links are offsets. The suppression cannot be narrower: Debian's library has no
 frame pointers and no symbols for these functions. It matches only blocks that Fontconfig allocates, and twinfer calls no function of it.
