@@ -32,7 +32,7 @@ The 866 further radiographs are mostly of adults, from the GitHub repository `ie
 
 ## A model of 0.1.0 cannot be repaired
 
-Its `Requantize` has no `is_clip`. A graph with a ReLU, and the same graph with a Clip at the calibrated range, therefore give the same
+Its `Requantize` has no `is_clip`. A graph with a ReLU, and the same graph with a Clip at the calibrated range, can therefore give the same
 program and weights, but have different right scores for a clamped scan. No server or client can compute both. Even for a known ReLU,
 twice the range needs up to three times the accumulator's, and 24 of the fine-tuned model's 31 rings have 31 or 32 bits.
 
