@@ -9,6 +9,9 @@
 
 **Rejected options and cost.** A second row would count the file as both excluded and scored. Each run reads the excluded files
 twice, and the replacement needs a writable directory. A file that is both renamed and changed counts as a new one.
+The first version removed a row for its path alone. An independent tester (a model) showed that a run in another working directory then
+deleted another patient's row. So the SOP Instance UID must be equal if the row has one, and each replacement is named on stderr
+(`test_another_instance_keeps_the_exclusion_at_its_path`).
 
 **Test.** `test_repaired_file_gets_a_row_instead_of_its_exclusion`, `test_changed_scan_is_found_under_another_path` and
 `StudyFileTest.ReplacedFileStaysLockedAndTakesFurtherRows`.

@@ -7,7 +7,7 @@
 **Cause.** The lists knew only the lateral word of these descriptions. Only `PA and` named a frontal image beside a decubitus or
 oblique one.
 
-**Fix.** In "X and lateral", with the conjunction in any of about 20 languages, X is a further view unless it is a body part. So
+**Fix.** In the Series Description "X and lateral", with one of 12 conjunctions, X is a further view unless it is a body part. So
 a frontal word need not be listed. A list that has a frontal and a lateral item before the oblique or decubitus one names all
 three, and `with decubitus` equals `and decubitus`. Another attribute must still tell which image this is.
 
@@ -15,5 +15,7 @@ The same tester noted that `LTLAT`, `CXRLAT` and `LLATERAL` were scored. They ar
 
 **Rejected options and cost.** If View Position always won, the lateral images of devices that write a fixed `AP` would be scored.
 A comma alone separates no views, since some devices write `CHEST,AP,DECUBITUS` for one.
+The first version also had the conjunctions `e`, `i` and `y`, and applied to protocols. An independent tester (a model) showed that it scored
+the Swedish `Lungor i profil`, which 0.2.0 refused.
 
 **Test.** `test_further_words_keep_the_eligibility`.

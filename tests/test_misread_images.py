@@ -114,7 +114,9 @@ def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides a shear of one pixel per row")
 def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
-    samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(200, size=(95, 96), dtype=np.uint16)
+    samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(
+        200, size=(95, 96), dtype=np.uint16
+    )
     assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
 
 

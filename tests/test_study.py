@@ -238,17 +238,28 @@ def test_repaired_file_gets_a_row_instead_of_its_exclusion(run_twinfer, gateway,
     scans, output = [tmp_path / f"scans/{name}.dcm" for name in ("broken", "repaired", "valid")], tmp_path / "link.csv"
     output.symlink_to(tmp_path / "study.csv")
     scans[0].parent.mkdir()
-    contents = write_dataset(create_scan(), scans[2]).read_bytes()
+    contents = write_dataset(dataset := create_scan(), scans[2]).read_bytes()
     for scan in scans[:2]:
         scan.write_bytes(contents[:-100])
     arguments = list_arguments(gateway, scans[0].parent, output)
     run_twinfer(*arguments)
     unchanged_rows = [row for row in read_rows(output) if row["scan"] != str(scans[1])]
-    write_dataset(create_scan(PatientID="REPAIRED"), scans[1])
+    dataset.PatientID = "REPAIRED"
+    write_dataset(dataset, scans[1])
     assert "2 already in" in run_twinfer(*arguments).stdout
     *rows, last_row = read_rows(tmp_path / "study.csv")
     assert (rows, last_row["status"], last_row["patient_id"]) == (unchanged_rows, "succeeded", "REPAIRED")
     assert "3 already in" in run_twinfer(*arguments).stdout
+
+
+def test_another_instance_keeps_the_exclusion_at_its_path(run_twinfer, gateway, tmp_path):
+    scan, output = tmp_path / "scan.dcm", tmp_path / "study.csv"
+    run_twinfer(*list_arguments(gateway, write_dataset(create_scan(PatientID="A", ViewPosition="LL"), scan), output))
+    result = run_twinfer(*list_arguments(gateway, write_dataset(create_scan(PatientID="B"), scan), output), check=False)
+    assert (result.returncode, [(row["patient_id"], row["status"]) for row in read_rows(output)]) == (
+        1,
+        [("A", "excluded")],
+    )
 
 
 class MetadataHandler(http.server.BaseHTTPRequestHandler):

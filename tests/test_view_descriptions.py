@@ -13,6 +13,10 @@ OTHER_VIEWS = [
     {"ViewPosition": "AP", "SeriesDescription": "Chest oblique AP + grid"},
     {"ViewPosition": "PA", "SeriesDescription": "Chest RAO PA & ribs"},
     {"ViewPosition": "", "ProtocolName": "Chest decubitus AP + grid"},
+    {"ViewPosition": "", "ProtocolName": "Chest upright and lateral"},
+    {"ViewPosition": "", "ProtocolName": "Lungor i profil"},
+    {"ViewPosition": "AP", "SeriesDescription": "Lungor i profil"},
+    {"ViewPosition": "AP", "SeriesDescription": "Chest Room E LAT"},
     {"ViewPosition": "", "ProtocolName": "Chest lateral arms in front"},
     *[
         {"ViewPosition": "AP", "SeriesDescription": text}

@@ -102,7 +102,7 @@ std::vector<ViewStatement> list_view_statements(const DicomAttributes& attribute
   std::vector<ViewStatement> statements = {
       {"ViewPosition", list_views(attributes.view_position)},
       {"ViewCodeSequence", list_views(attributes.view_code)},
-      {"SeriesDescription", list_views(attributes.series_description, /*accepts_ambiguous_word=*/false)}};
+      {"SeriesDescription", list_views(attributes.series_description, /*is_overruling=*/true)}};
   // A view that list_views() does not know, such as MLO, matches its own term.
   if (std::vector<TermSet>& views = statements[0].views; !attributes.view_position.empty() && views.size() <= 1) {
     views.resize(1);
@@ -200,7 +200,7 @@ bool is_dose_screen(const DicomAttributes& attributes) {
   const bool describes_radiograph =
       !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
       !names_dose(normalize_words(attributes.image_type)) &&
-      (!list_views(attributes.series_description, /*accepts_ambiguous_word=*/false).empty() ||
+      (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
        (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
   return names_dose(description) && !describes_radiograph &&
          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});

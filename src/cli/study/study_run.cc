@@ -96,20 +96,34 @@ std::string format_instance_name(StudyRow row) {
   return fmt::format("{} {}", row["sop_instance_uid"], std::filesystem::path(row["scan"]).filename().string());
 }
 
-// The row of an excluded file has no result, so a file that was repaired since gets a new row instead.
+// The row of an excluded file has no result, so a file that was repaired since gets a new row instead. A file
+// with another SOP Instance UID may be another patient's, under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
   std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
   for (const std::filesystem::path& scan : scans) {
     scans_by_name.emplace(resolve_scan_name(format_text_cell(scan.string())), scan);
   }
+  imaging::DecoderPool decoders({.process_count = 1});
   std::vector<StudyRow> rows = file.get_rows();
   const size_t removed_count = std::erase_if(rows, [&](const StudyRow& row) {
     const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
     if (row.at("status") != "excluded" || scan == scans_by_name.end()) {
       return false;
     }
-    const Result<std::string> digest = format_file_digest(read_file(scan->second, imaging::kMaxFileByteCount));
-    return digest.is_ok() && *digest != row.at("file_sha256");
+    const Result<std::string> contents = read_file(scan->second, imaging::kMaxFileByteCount);
+    if (const auto digest = format_file_digest(contents); !digest.is_ok() || *digest == row.at("file_sha256")) {
+      return false;
+    }
+    if (const std::string& uid = row.at("sop_instance_uid"); !uid.empty()) {
+      const Result<DicomAttributes> attributes =
+          contents.is_ok() ? decoders.read_dicom_attributes(*contents) : contents.get_error();
+      if (!attributes.is_ok() || format_text_cell(attributes->sop_instance_uid) != uid) {
+        return false;
+      }
+    }
+    std::fprintf(stderr, "%s: the file has changed since it was excluded, so its row is replaced\n",
+                 row.at("scan").c_str());
+    return true;
   });
   return removed_count > 0 ? file.replace_rows(std::move(rows)) : Status();
 }

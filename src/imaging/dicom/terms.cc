@@ -106,7 +106,8 @@ constexpr const char* kFrontalPhrases =
     "ARKA ON,ON ARKA,后 前,後 前,前 后,前 後,후 전,전 후,"
     "POSTERO ANTERIORE,ANTERO POSTERIORE,POSTERO ANTERIEUR,ANTERO POSTERIEUR,DV,VD,ФРОНТАЛЬНАЯ,"
     "正 面,正 位,正 側,正 侧,정 면,정 측";
-constexpr const char* kConjunctions = "AND,UND,ET,E,Y,I,SI,ES,JA,OG,OCH,IR,VE,VA,И,І,ТА,ΚΑΙ";
+// Without single Latin letters, which also mean "in", or name a room.
+constexpr const char* kConjunctions = "AND,UND,ET,SI,JA,OG,OCH,VE,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
     "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,"
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
@@ -307,7 +308,7 @@ TermSet list_body_parts(std::string_view value) {
 
 bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnownBodyParts, terms); }
 
-std::vector<TermSet> list_views(std::string_view text, bool accepts_ambiguous_word) {
+std::vector<TermSet> list_views(std::string_view text, bool is_overruling) {
   // The French "décubitus dorsal" means supine.
   std::string words = absl::StrReplaceAll(
       expand_synonyms(absl::StrReplaceAll(std::string(text), {{"&", " AND "}, {"+", " AND "}}), kViewSynonyms),
@@ -337,11 +338,12 @@ std::vector<TermSet> list_views(std::string_view text, bool accepts_ambiguous_wo
   if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
     views.push_back({"PA", "FRONTAL"});
   }
-  if (views.empty() && (contains_listed_phrase(words, kFrontalPhrases) || has_view_before_lateral(words))) {
+  if (views.empty() &&
+      (contains_listed_phrase(words, kFrontalPhrases) || (is_overruling && has_view_before_lateral(words)))) {
     views.push_back({"AP", "PA", "FRONTAL"});
   }
   if (contains_listed_phrase(words, kLateralPhrases) ||
-      ((accepts_ambiguous_word || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
+      ((!is_overruling || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
     views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
   }
   return views;

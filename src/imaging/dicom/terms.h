@@ -25,9 +25,10 @@ TermSet list_body_parts(std::string_view value);
 // Whether one of `terms` is a common body part, rather than a site's own word.
 bool has_known_body_part(const TermSet& terms);
 
-// One element for each view that `text` names, with every term that may stand for that view. Without
-// `accepts_ambiguous_word`, a word with a further meaning, such as PROFILE, counts only beside a frontal view.
-std::vector<TermSet> list_views(std::string_view text, bool accepts_ambiguous_word = true);
+// One element for each view that `text` names, with every term that may stand for that view. With `is_overruling`, the
+// result may contradict another attribute, so doubts favour the frontal view: a word with a further meaning, such as
+// PROFILE, counts only beside a frontal view, and X in "X and lateral" is one.
+std::vector<TermSet> list_views(std::string_view text, bool is_overruling = false);
 
 // Whether a value of ViewPosition has only words such as UNKNOWN or SUPINE, which say nothing about the view.
 bool is_unspecified_view(std::string_view view_position);
