@@ -9,7 +9,7 @@ vendor's model out of service, although `config check` had passed.
 unique only per issuer.
 
 **Fix.** Either reading can do harm: an outage, or a stolen CA that stays trusted. So such a file is refused until
-`revokes_listed_ca` says which is meant. Release 0.2.0 ignores that key, so one file serves a mixed fleet.
+`revokes_listed_ca` says which is meant. Nodes of 0.2.0 ignore that key, but their `config check` needs `--allow-unknown-keys`.
 
 **Cost.** One more key, which only such files need, and an upgrade step for them.
 

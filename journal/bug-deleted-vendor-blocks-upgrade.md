@@ -7,7 +7,8 @@
 **Cause.** It counted no server that has a model whose activation is rejected, and nobody was left to retire that model.
 
 **Fix.** A model that no ready server serves does not count for the guard. Plain `status` and the alert still report it, since a
-CA may also be removed by mistake. The runbook now says how to retire it.
+CA may also be removed by mistake. The runbook now says how to retire it. The first attempt took every server that did
+not report the model for one that serves it, which a tester broke with an empty disk. A server's status now names its active models.
 
 **Cost.** None.
 

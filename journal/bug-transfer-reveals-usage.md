@@ -9,7 +9,9 @@ former vendor's model, and the former vendor saw nothing.
 
 **Fix.** A server stores the owner with each counter. A client's counter covers a whole day and goes to every pair, so one that
 grows on the day of a transfer, or arrives late for an earlier day, may mix both vendors' scans. It belongs to neither.
-Subtracting the count at the transfer was rejected: the servers hold different copies at that moment.
+Subtracting the count at the transfer was rejected: the servers hold different copies at that moment. A tester then showed that a
+server with a new file knows of no transfer. So a client also names the owner in its counter, and starts a new counter when the
+owner changes. A client of 0.2.0 does not, so such a server can still show its count of that one day to the new owner.
 
 **Cost.** [Usage format 2](bug-flipped-usage-count.md). The new owner gets its counts of the day of the transfer only from an
 operator. The rows of 0.2.0 go to the owner at the upgrade.

@@ -327,6 +327,11 @@ def test_a_deleted_vendors_model_blocks_no_restart_and_can_be_retired(start_clus
         guard = ["status", "--min-serving-pairs", 1, "--without-server", "pair0-party0"]
         wait_until(lambda: run_command(cluster, *guard, check=False).returncode == 0, 20)
 
+        cluster.stop_nodes(["pair1-party1"], signal.SIGTERM)
+        shutil.rmtree(cluster.get_node_directory("pair1-party1") / "data")
+        cluster.restart_node("pair1-party1")
+        wait_until(lambda: run_command(cluster, *guard, check=False).returncode == 0)
+
         edit_file(cluster.file, "\nname = 'vendor'", r"\g<0>\nmodel_names = ['other']")
         cluster.run_command("reload")
         run_command(cluster, "model", "retire", version, "--force")

@@ -218,6 +218,12 @@ void print_gateways(const Json& gateways) {
   }
 }
 
+bool may_serve_model(const wire::NodeStatus& status, const std::string& name) {
+  const bool lists_active_models = !status.cluster_server_names().empty();
+  return std::ranges::count(status.unserved_model_names(), name) == 0 &&
+         (!lists_active_models || std::ranges::count(status.active_model_names(), name) > 0);
+}
+
 // `nodes` begins with both servers of each pair.
 Status check_serving_pairs(const StatusOptions& options, const config::ClusterConfig& cluster,
                            const std::vector<NodeQuery>& nodes) {
@@ -229,7 +235,7 @@ Status check_serving_pairs(const StatusOptions& options, const config::ClusterCo
   // No restart can take a model out of service that no server serves.
   const auto is_unserved_everywhere = [&](const std::string& name) {
     return std::all_of(nodes.begin(), nodes.begin() + 2 * std::ssize(cluster.pairs), [&](const NodeQuery& server) {
-      return !is_ready(server) || std::ranges::count(server.status->unserved_model_names(), name) > 0;
+      return !is_ready(server) || !may_serve_model(*server.status, name);
     });
   };
   const auto is_serving = [&](const NodeQuery& node) {

@@ -104,7 +104,9 @@ Status run_usage(const UsageOptions& options) {
     }
   }
   if (!options.archive_path.empty()) {
-    TWINFER_RETURN_IF_ERROR(merge_archive(options.archive_path, request.usage_query(), counters));
+    if (const Status status = merge_archive(options.archive_path, request.usage_query(), counters); !status.is_ok()) {
+      return add_context(status.get_error(), "--archive");
+    }
   }
   print_totals(counters, failed_server_count, options.monitor.prints_json);
   if (failed_server_count > 0) {

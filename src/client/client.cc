@@ -189,7 +189,9 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     status = attempt.add_output_share(party, update.output(), payload);
     if (status.is_ok() && attempt.has_output()) {
       pending.last_pair_id = pair.id;
-      reporter_.count_request(attempt.get_channel(), pending.request.version->manifest.name, attempt.get_id());
+      const std::string& model_name = pending.request.version->manifest.name;
+      reporter_.count_request(attempt.get_channel(), model_name, resolver_.find_owner(model_name).value_or(""),
+                              attempt.get_id());
       finish_request(pending, attempt.take_output());
     }
   }

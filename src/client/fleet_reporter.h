@@ -20,7 +20,8 @@ class FleetReporter {
   void handle_connection(PairChannel& channel, Party party) const;
   void handle_pair_update(const std::string& signed_update);
   // Called once per request, a canary too, when an attempt on `channel` has both output shares.
-  void count_request(PairChannel& channel, const std::string& model_name, AttemptId attempt_id);
+  void count_request(PairChannel& channel, const std::string& model_name, const std::string& vendor_name,
+                     AttemptId attempt_id);
 
  private:
   void broadcast_description();

@@ -68,6 +68,7 @@ class ModelResolver {
   void add_unconfirmed_record(const wire::SignedRecord& signed_record);
   // The keys of the unconfirmed records that a majority has refuted since the last call.
   std::set<std::string> take_refuted_keys() { return std::exchange(refuted_keys_, {}); }
+  std::optional<std::string> find_owner(const std::string& model_name) const { return records_.find_owner(model_name); }
   // Adds records from the client's own storage. From then on, every name with a record is polled, used or not.
   void restore_records(const std::vector<wire::SignedRecord>& records);
   // Applies the verifier's new revocations and owners. Forgets revoked records, since the vendor cannot list a

@@ -199,9 +199,14 @@ class SqliteLedger final : public Ledger {
 
 // `sessions` only summarises `records`. A wrong row would fail every handshake, so the table is then built again.
 Status repair_sessions(SqliteDatabase& database) {
-  constexpr const char* kCountWrongRows =
-      "SELECT count(*) FROM sessions WHERE record_count IS NOT "
-      "(SELECT max(sequence_number) + 1 FROM records WHERE session_id = sessions.session_id)";
+  // The recursion finds the sessions of `records` with one index lookup each.
+  constexpr const char* kCountWrongRows = R"(
+    WITH RECURSIVE recorded (id) AS (
+      SELECT min(session_id) FROM records
+      UNION ALL SELECT (SELECT min(session_id) FROM records WHERE session_id > id) FROM recorded WHERE id IS NOT NULL)
+    SELECT count(*) FROM (SELECT id FROM recorded UNION SELECT session_id FROM sessions)
+    WHERE (SELECT record_count FROM sessions WHERE session_id = id)
+      IS NOT (SELECT max(sequence_number) + 1 FROM records WHERE session_id = id))";
   return database.run_transaction([&]() -> Status {
     TWINFER_ASSIGN_OR_RETURN(const uint64_t wrong_row_count, database.query_integer(kCountWrongRows));
     if (wrong_row_count == 0) {

@@ -187,6 +187,7 @@ TEST_F(SqliteLedgerTest, RebuildsDamagedWatermarksAndRefusesDamagedRecords) {
                 ElementsAre(Watermark{session_id_, 3}))
         << assignment;
   }
+  EXPECT_THAT(*(*damage_and_open("DELETE FROM sessions"))->get_watermarks(), ElementsAre(Watermark{session_id_, 3}));
   EXPECT_THAT(damage_and_open("UPDATE records SET session_id = randomblob(16) WHERE sequence_number = 2"),
               IsError(ErrorCode::kDataLoss, "move ledger.sqlite* away"));
 }

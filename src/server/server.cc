@@ -226,6 +226,7 @@ void Server::describe_evaluation(wire::NodeStatus& status) const {
     }
   }
   for (const auto& [name, is_servable] : client_service_.get_model_states()) {
+    status.add_active_model_names(name);
     if (!is_servable) {
       status.add_unservable_model_names(name);
     }

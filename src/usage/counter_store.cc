@@ -24,7 +24,8 @@ constexpr std::string_view kVersion2Additions = R"(
 
 constexpr const char* kInsertOrUpdate = R"(
   INSERT INTO counters VALUES (
-    NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, coalesce((SELECT vendor FROM model_owners WHERE model = ?4 AND first_day <= ?1), ''))
+    NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7,
+    coalesce((SELECT vendor FROM model_owners WHERE model = ?4 AND first_day <= ?1 AND ?8 IN ('', vendor)), ''))
   ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = excluded.vendor WHERE count < ?6)";
 constexpr const char* kCountCopies =
     "SELECT count(*) FROM counters WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5)";
@@ -124,7 +125,7 @@ Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& count
       if (copy_count > 0 || source != wire::UsageCounter::SOURCE_CLIENT || counter_count < max_daily_counter_count_) {
         TWINFER_RETURN_IF_ERROR(database_->run_statement(
             kInsertOrUpdate, {counter.day(), counter.hospital_name(), source, counter.model_name(), Bytes(id.bytes),
-                              counter.count(), compute_checksum(counter)}));
+                              counter.count(), compute_checksum(counter), counter.vendor_name()}));
       }
     }
     return {};

@@ -120,5 +120,23 @@ TEST_F(CounterStoreTest, ACounterNamesAVendorOnlyIfAllOfItsCountsAreFromThatVend
   EXPECT_THAT(vendor_names, ::testing::ElementsAre("", "first", "first", "", "second"));
 }
 
+TEST_F(CounterStoreTest, ANewFileGivesTheNewOwnerNoCountFromBeforeTheTransfer) {
+  LocalCounters client(UsageCounter::SOURCE_CLIENT);
+  std::vector<UsageCounter> copies;
+  for (const char* vendor_name : {"first", "first", "second"}) {
+    copies.push_back(client.increment_counter(key_, AttemptId::generate(get_system_random()), vendor_name));
+  }
+  ASSERT_TRUE(open_store()->merge_counters(copies, {{"chest", "second"}}, key_.day).is_ok());
+
+  wire::UsageQuery query;
+  query.set_last_day(key_.day);
+  const wire::UsagePage page = *open_store()->read_page(query);
+  std::map<std::string, uint32_t> counts;
+  for (const UsageCounter& counter : page.counters()) {
+    counts[counter.vendor_name()] += counter.count();
+  }
+  EXPECT_EQ(counts, (std::map<std::string, uint32_t>{{"", 2}, {"second", 1}}));
+}
+
 }  // namespace
 }  // namespace twinfer::usage

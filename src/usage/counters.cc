@@ -45,10 +45,13 @@ Status validate_counter(const wire::UsageCounter& counter) {
   return {};
 }
 
-const wire::UsageCounter& LocalCounters::increment_counter(const Key& key, AttemptId attempt_id) {
+const wire::UsageCounter& LocalCounters::increment_counter(const Key& key, AttemptId attempt_id,
+                                                           const std::string& vendor_name) {
   const auto [entry, is_new] = counters_.try_emplace(key);
   wire::UsageCounter& counter = entry->second;
-  if (is_new) {
+  if (is_new || counter.vendor_name() != vendor_name) {
+    counter.set_count(0);
+    counter.set_vendor_name(vendor_name);
     std::erase_if(counters_, [&](const auto& other) { return other.first.day + kRetainedDayCount < key.day; });
     if (pair_id_) {
       std::memcpy(attempt_id.bytes.data(), &*pair_id_, sizeof(*pair_id_));

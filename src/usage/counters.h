@@ -45,7 +45,9 @@ class LocalCounters {
       : source_(source), pair_id_(pair_id) {}
 
   // A new counter takes `attempt_id` as its id. A pair's id, as a 64-bit number, replaces the first half of it.
-  const wire::UsageCounter& increment_counter(const Key& key, AttemptId attempt_id);
+  // Another `vendor_name` replaces the key's counter with a new one.
+  const wire::UsageCounter& increment_counter(const Key& key, AttemptId attempt_id,
+                                              const std::string& vendor_name = {});
   const std::map<Key, wire::UsageCounter>& get_counters() const { return counters_; }
 
  private:
