@@ -161,7 +161,7 @@ def test_cancellation_withdraws_the_report_of_an_image_whose_correction_has_new_
     assert [list_patients(gateway, image) for image in (correction, scan)] == [["RIGHT"] * 2, []]
 
 
-@pytest.mark.parametrize("prefix", ["Acquisition", "Content"])
+@pytest.mark.parametrize("prefix", ["Acquisition", "Content", "Study"])
 def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gateway, prefix):
     acquisition = {f"{prefix}Date": "20260102", f"{prefix}Time": f"0304{len(prefix):02}"}
     wrong = create_scan(PatientID="WRONG", **acquisition)
@@ -179,6 +179,16 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     assert [len(list_patients(gateway, scan)) for scan in scans] == [2, 0, 2, 2, 2]
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it cannot be told from one picture for two test patients"
+)
+def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway):
+    scans = [create_scan(PatientID="WRONG"), create_scan(PatientID="RIGHT")]
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans)
+    assert [list_patients(gateway, scan) for scan in scans] == [[], ["RIGHT"] * 2]
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):

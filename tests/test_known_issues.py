@@ -18,7 +18,7 @@ FIXED = ()
 
 SCRIPTS = {
     # Patients and reports
-    "correction_with_new_uids_recreates_wrong_patient": DETERMINISTIC,
+    "correction_with_new_uids_recreates_wrong_patient": FIXED,
     "upgrade_breaks_latin_patient_id": FIXED,
     "upgrade_refuses_cancel_of_one_study": FIXED,
     "upgrade_turns_scores_into_failure": FIXED,

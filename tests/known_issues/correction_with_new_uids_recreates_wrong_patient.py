@@ -1,7 +1,7 @@
 """Orthanc moves a study to the right patient, and the gateway then recreates the wrong one (the guide's step 6).
 
 Orthanc's modification gives the image new UIDs. A server is paused, so the first report is still pending. The image
-has no acquisition or content time. The administrator follows the guide: sends the corrected image, and deletes the
+has only a study time. The administrator follows the guide: sends the corrected image, and deletes the
 wrong patient in the PACS. In the control the modification keeps the SOP Instance UID.
 """
 

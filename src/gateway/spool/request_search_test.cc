@@ -102,6 +102,22 @@ TEST_F(RequestSearchTest, UnconvertedPatientIdIsFoundAndReplayedInUtf8) {
   EXPECT_THAT(find_patient("Ã©").requests, IsEmpty());  // Its Latin-1 bytes are those of "é" in UTF-8.
 }
 
+// Release 0.1.0 ignored the header Patient-ID.
+TEST_F(RequestSearchTest, RequestWithoutAnOriginIsReplayedForAnyPatientId) {
+  const RequestOptions options = {.identity = {"key"}, .input_seed = 1};
+  const std::string id = add_scan("", options).to_bytes();
+  ResendKey key = create_request(options).resend_key;
+  key.patient.emplace().set_patient_id("4711");
+  EXPECT_FALSE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+  run_in_transaction([&](Transaction& transaction) {
+    wire::SpooledRequest stored = *load_request(transaction, id);
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.clear_origin();
+    update_request(transaction, id, stored, previous_size);
+  });
+  EXPECT_TRUE(spool_->find_equal_request(key, Priority::kLive, request_timeout_).is_ok());
+}
+
 TEST_F(RequestSearchTest, RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy) {
   const auto has_single_patient = [&](const std::string& study, const std::string& patient_id,
                                       const std::optional<std::string>& digest) {

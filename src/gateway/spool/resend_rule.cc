@@ -43,7 +43,7 @@ bool is_equal_submission(Transaction& transaction, const std::string& id, const 
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
          stored.rendering() == key.rendering &&
-         (!key.patient ||
+         (!key.patient || !stored.has_origin() ||
           (list_stored_forms(key.patient->patient_id()).contains(patient.patient_id()) &&
            list_stored_forms(key.patient->issuer_of_patient_id()).contains(patient.issuer_of_patient_id()))) &&
          (key.instance_digest.empty() ||

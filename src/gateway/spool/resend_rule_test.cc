@@ -383,6 +383,20 @@ TEST_F(ResendRuleTest, SlowCopyUndoesNoCorrectionWithNewUids) {
   EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
 }
 
+TEST_F(ResendRuleTest, PlaceholderAcquisitionTimeOfABacklogCostsNoComparison) {
+  wire::ImageIdentifiers image;
+  image.set_acquisition_time("19010101000000");
+  for (int index = 0; index < 65; ++index) {
+    NewRequest request = create_request({.delivery_context = "context"});
+    *request.origin.mutable_identifiers() = image;
+    ASSERT_TRUE(spool_->add_request(request).is_ok());
+  }
+  image.set_patient_id("other");
+  image.set_sop_instance_uid(instance_);
+  const auto refuse_decoding = [](const model::Manifest&) { return Error{ErrorCode::kUnavailable, "no decoder"}; };
+  EXPECT_TRUE(hold_reports_of_same_acquisition(spool_->get_database(), {image, {}, refuse_decoding}).is_ok());
+}
+
 TEST_F(ResendRuleTest, DelayedCommandIsRefusedAfterALaterScan) {
   send_version({"A"});
   const Receipt receipt = create_receipt();

@@ -11,7 +11,8 @@
 namespace twinfer::gateway {
 namespace {
 
-constexpr size_t kCandidateBatchSize = 64;
+// A time that more undelivered reports share is a placeholder, as in an anonymised archive, and identifies nothing.
+constexpr size_t kMaxCandidateCount = 64;
 
 struct AcquisitionCandidate {
   std::string id;
@@ -37,24 +38,23 @@ bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const w
 
 Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatabase& database,
                                                                       const wire::ImageIdentifiers& image) {
-  std::vector<AcquisitionCandidate> candidates;
-  std::vector<std::string> ids;
-  do {
-    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-      ids = list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime, image.acquisition_time(),
-                             ids.empty() ? "" : ids.back(), kCandidateBatchSize);
-      for (const std::string& id : ids) {
-        const Result<wire::SpooledRequest> stored = load_request(transaction, id);
-        const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
-        // A damaged request's report is never sent.
-        if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image)) {
-          candidates.push_back({id, *stored, version});
-        }
+  return database.run_read([&](Transaction& transaction) -> Result<std::vector<AcquisitionCandidate>> {
+    std::vector<AcquisitionCandidate> candidates;
+    const std::vector<std::string> ids = list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime,
+                                                          image.acquisition_time(), "", kMaxCandidateCount + 1);
+    if (ids.size() > kMaxCandidateCount) {
+      return candidates;
+    }
+    for (const std::string& id : ids) {
+      const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+      const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
+      // A damaged request's report is never sent.
+      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image)) {
+        candidates.push_back({id, *stored, version});
       }
-      return Status();
-    }));
-  } while (ids.size() == kCandidateBatchSize);
-  return candidates;
+    }
+    return candidates;
+  });
 }
 
 Status check_acquisition_order(Transaction& transaction, const AcquiredImage& image, const std::string& id) {
