@@ -25,9 +25,6 @@ SCRIPTS = {
     # The spool
     "resend_after_restore_delivers_withdrawn_report": TIMING_DEPENDENT,
     "restore_steps_undo_erasure": DETERMINISTIC,
-    # Servers
-    "backfill_starves_other_model": TIMING_DEPENDENT,
-    "unloaded_model_counts_as_served": DETERMINISTIC,
 }
 
 
