@@ -10,3 +10,6 @@
 
 **Test.** `test_gateway_corrections.py`: `test_report_and_overlay_keep_a_right_justified_patient_id` and
 `test_real_scans_return_to_orthanc_from_a_pair_without_dealers`.
+
+**After an upgrade.** An equal resend of such an image gets a second report. That is intended: 0.2.0's report lacked the spaces, and
+so may be under another patient.

@@ -8,18 +8,18 @@ study without an ID, or with a right-justified one, counted as two patients if i
 **Cause.** Two of our own fixes changed what is stored: every value is now converted to UTF-8, and some get a digest of the name.
 Both compared new values with those of format 3.
 
-**Fix.** A stored value that is not UTF-8 matches a text if it is that text in any character set of the standard. That applies to
-searches, replays, overlays and the count of patients. A record now says whether its digest was computed, and one without it
-belongs to the patient of its study.
+**Fix.** A search reads a stored value that is not UTF-8 as Latin-1, like a new one. For a replay, an overlay or another image of the same
+study, it matches a text if it is that text in any character set of the standard. A record now says whether its digest was computed, and
+one without it belongs to the patient of its study.
 
-**Rejected.** Rewriting the records at the upgrade: they lack their character set, so only Latin-1 could be guessed.
+**Failed attempt.** Searching in every character set. A tester (a model) then erased the Latin-1 patient `Ø12` with the Latin-2 ID `Ř12`.
+Rewriting the records at the upgrade has the same problem, since they lack their character set.
 
-**Cost.** Until 0.2.0's requests expire, a search also finds an ID with the same bytes in another character set. A stored ID with
-an escape sequence is still found only by study, accession number or request id.
+**Cost.** An ID that 0.2.0 stored from Latin-9 or a single ISO 2022 term other than Latin-1 is found only by study, accession number or request id.
 
 **Ruled out.** GBK and GB18030 IDs with a backslash as a second byte, and ISO_IR 13, are found. In the last, the byte of `~` is an
 overline, as JIS X 0201 says.
 
-**Test.** `RequestSearchTest.UnconvertedPatientIdIsFoundAndReplayedInUtf8` and
+**Test.** `RequestSearchTest.UnconvertedPatientId*` and
 `RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy`. With a binary of 0.2.0, the scripts `upgrade_breaks_latin_patient_id`
 and `upgrade_refuses_cancel_of_one_study`.

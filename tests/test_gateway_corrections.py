@@ -171,7 +171,7 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
         change_scan(simultaneous, **acquisition),
         wrong,
         correction,
-        create_scan(PatientID="RIGHT", **acquisition),
+        create_scan(PatientID="RIGHT", IssuerOfPatientID="EAST", **acquisition),
         create_scan(PatientID="ANONYMOUS", PatientIdentityRemoved="YES", **acquisition),
     ]
     with reject_associations(gateway.pacs):

@@ -12,14 +12,6 @@ std::string compute_identifier_digest(Transaction& transaction, IdentifierKind k
   return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
 }
 
-void change_acquisition_row(Transaction& transaction, const char* statement, const std::string& id,
-                            const wire::ImageIdentifiers& identifiers) {
-  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
-    transaction.execute_statement(statement,
-                                  {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id});
-  }
-}
-
 std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
   const wire::ImageIdentifiers& image = exclusion.identifiers();
   std::string text = "exclusion";
@@ -55,11 +47,10 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
 }
 
 void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
-  change_acquisition_row(transaction, kInsertStatement, id, identifiers);
-}
-
-void unindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
-  change_acquisition_row(transaction, "DELETE FROM identifiers WHERE digest = ?1 AND id = ?2", id, identifiers);
+  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
+    transaction.execute_statement(kInsertStatement,
+                                  {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id});
+  }
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,

@@ -21,9 +21,8 @@ inline constexpr std::string_view kRejectionNoteCause =
 
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
-// Only a request with an undelivered report is found by its acquisition time, which many images may share.
+// For a request that enters the spool with a report.
 void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
-void unindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // The first ids above `after_id`.
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count);

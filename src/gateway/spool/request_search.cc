@@ -39,6 +39,13 @@ Status write_in_batches(SpoolDatabase& database, std::span<const Id> ids, const 
   return {};
 }
 
+// Any other reading of unconverted bytes than that of normalize_identifier() could select another patient.
+std::set<std::string> list_searched_forms(const std::string& value) {
+  std::set<std::string> forms = list_stored_forms(value);
+  std::erase_if(forms, [&](const std::string& form) { return form != value && normalize_identifier(form) != value; });
+  return forms;
+}
+
 FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow& row) {
   Result<wire::SpooledRequest> stored = open_request(transaction, id.to_bytes(), row[kMatchRecord].bytes);
   FoundRequest request = {.id = id,
@@ -68,7 +75,7 @@ void add_matches(Transaction& transaction, std::span<const std::string> ids, con
     transaction.send_query(rows[index], kMatchQuery, {ids[index]});
   }
   transaction.receive_rows();
-  const std::set<std::string> issuers = list_stored_forms(issuer.value_or(""));
+  const std::set<std::string> issuers = list_searched_forms(issuer.value_or(""));
   const auto has_issuer = [&](const wire::ImageIdentifiers& image) {
     return !issuer || issuers.contains(image.issuer_of_patient_id());
   };
@@ -124,21 +131,22 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
-// Format 3 has neither a patient digest nor a conversion of every value. The other images may supply both.
+// Format 3 has neither a patient digest nor a conversion of every value. Another image of the study may supply both.
 size_t count_patients(const std::vector<const wire::ImageIdentifiers*>& images) {
-  std::map<std::string, std::string> converted_values;  // By stored form.
+  std::map<std::pair<std::string, std::string>, std::string> converted_values;  // By study and stored form.
   for (const wire::ImageIdentifiers* image : images) {
     for (const std::string& value : {image->patient_id(), image->issuer_of_patient_id()}) {
-      if (converted_values.emplace(value, value).second) {
+      if (converted_values.emplace(std::pair(image->study_instance_uid(), value), normalize_identifier(value)).second) {
         for (const std::string& form : list_stored_forms(value)) {
-          converted_values[form] = value;
+          converted_values[{image->study_instance_uid(), form}] = normalize_identifier(value);
         }
       }
     }
   }
   using Patient = std::array<std::string, 3>;
   const auto create_patient = [&](const wire::ImageIdentifiers& image, const std::string& discriminator) {
-    return Patient{converted_values[image.patient_id()], converted_values[image.issuer_of_patient_id()], discriminator};
+    return Patient{converted_values[{image.study_instance_uid(), image.patient_id()}],
+                   converted_values[{image.study_instance_uid(), image.issuer_of_patient_id()}], discriminator};
   };
   std::set<Patient> patients;
   std::set<Patient> studies_with_digest;
@@ -204,13 +212,19 @@ std::vector<RequestId> SearchResult::list_request_ids() const {
 Status SearchResult::check_single_patient() const {
   const ReferencedIds references(requests);
   std::vector<const wire::ImageIdentifiers*> images;
+  std::set<std::string> study_uids;
   for (const FoundRequest& request : requests) {
+    study_uids.insert(request.stored.origin().identifiers().study_instance_uid());
     if (!request.is_damaged && !references.is_predecessor(request)) {
       images.push_back(&request.stored.origin().identifiers());
     }
   }
+  study_uids.erase("");
+  // No correction supersedes an exclusion, so that of a rejection note or a skipped image keeps the former patient.
   for (const auto& [id, exclusion] : exclusions) {
-    images.push_back(&exclusion.identifiers());
+    if (!study_uids.contains(exclusion.identifiers().study_instance_uid())) {
+      images.push_back(&exclusion.identifiers());
+    }
   }
   if (const size_t patient_count = count_patients(images); patient_count > 1) {
     return make_error(ErrorCode::kFailedPrecondition,
@@ -235,7 +249,7 @@ Status SearchResult::check_command_order(const Receipt& receipt) const {
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector) {
   const bool selects_id = selector.kind == IdentifierKind::kRequestId;
   SearchResult result;
-  for (const std::string& value : selects_id ? std::set{selector.value} : list_stored_forms(selector.value)) {
+  for (const std::string& value : selects_id ? std::set{selector.value} : list_searched_forms(selector.value)) {
     std::vector<std::string> ids;
     do {
       TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {

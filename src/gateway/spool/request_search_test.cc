@@ -85,14 +85,14 @@ TEST_F(RequestSearchTest, IssuersDistinguishPatientsWithOneId) {
 
 // Release 0.2.0 stored the bytes of a value that it could not convert.
 TEST_F(RequestSearchTest, UnconvertedPatientIdIsFoundAndReplayedInUtf8) {
-  for (const auto& [bytes, text] : {std::pair<std::string, std::string>("M\xdcLLER", "MÜLLER"), {"\xcfK3", "ЯK3"}}) {
-    const RequestOptions options = {.identity = {text}, .input_seed = 1};
-    const RequestId former_id = add_scan(bytes, options, bytes);
-    add_exclusion(bytes);
-    const RequestId current_id = add_scan(text, {}, text);
-    EXPECT_THAT(find_patient(text, text).list_request_ids(), UnorderedElementsAre(former_id, current_id));
-    EXPECT_TRUE(find_patient(text, text).check_single_patient().is_ok());
-    EXPECT_EQ(find_patient(text).exclusions.size(), 1);
+  const RequestOptions options = {.identity = {"key"}, .input_seed = 1};
+  const RequestId former_id = add_scan("\xd8K2", options, "\xd8K2");
+  add_exclusion("\xd8K2");
+  const RequestId current_id = add_scan("ØK2", {}, "ØK2");
+  EXPECT_THAT(find_patient("ØK2", "ØK2").list_request_ids(), UnorderedElementsAre(former_id, current_id));
+  EXPECT_TRUE(find_patient("ØK2", "ØK2").check_single_patient().is_ok());
+  EXPECT_EQ(find_patient("ØK2").exclusions.size(), 1);
+  for (const char* text : {"ØK2", "ŘK2"}) {
     ResendKey key = create_request(options).resend_key;
     key.patient.emplace().set_patient_id(text);
     key.patient->set_issuer_of_patient_id(text);
@@ -100,6 +100,35 @@ TEST_F(RequestSearchTest, UnconvertedPatientIdIsFoundAndReplayedInUtf8) {
   }
   add_scan("é");
   EXPECT_THAT(find_patient("Ã©").requests, IsEmpty());  // Its Latin-1 bytes are those of "é" in UTF-8.
+}
+
+TEST_F(RequestSearchTest, UnconvertedPatientIdHasAnotherCharacterSetOnlyInTheSameStudy) {
+  const auto has_single_patient = [](const std::string& second_study) {
+    SearchResult matches = {.requests = std::vector<FoundRequest>(2)};
+    for (const auto& [index, patient_id, study] : {std::tuple(0, "\xd8K2", "1"), {1, "ŘK2", second_study.c_str()}}) {
+      wire::ImageIdentifiers& image = *matches.requests[index].stored.mutable_origin()->mutable_identifiers();
+      image.set_patient_id(patient_id);
+      image.set_study_instance_uid(study);
+    }
+    return matches.check_single_patient().is_ok();
+  };
+  EXPECT_TRUE(has_single_patient("1"));
+  EXPECT_FALSE(has_single_patient("2"));
+  add_scan("\xd8K2");
+  EXPECT_THAT(find_patient("ŘK2").requests, IsEmpty());
+}
+
+TEST_F(RequestSearchTest, ExclusionInTheStudyOfARequestIsNoSecondPatient) {
+  SearchResult matches = {.requests = std::vector<FoundRequest>(1)};
+  wire::ImageIdentifiers& image = *matches.requests[0].stored.mutable_origin()->mutable_identifiers();
+  image.set_patient_id("right");
+  image.set_study_instance_uid("1");
+  wire::ImageIdentifiers& note = *matches.exclusions["note"].mutable_identifiers();
+  note.set_patient_id("wrong");
+  note.set_study_instance_uid("1");
+  EXPECT_TRUE(matches.check_single_patient().is_ok());
+  note.set_study_instance_uid("2");
+  EXPECT_FALSE(matches.check_single_patient().is_ok());
 }
 
 // Release 0.1.0 ignored the header Patient-ID.

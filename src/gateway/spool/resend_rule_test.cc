@@ -377,6 +377,7 @@ TEST_F(ResendRuleTest, SlowCopyUndoesNoCorrectionWithNewUids) {
   advance_clock(3s);
   EXPECT_FALSE(send_copy("C", slow));
   EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+  EXPECT_FALSE(send_copy("C", slow));
   send_copy("A", slow);
   EXPECT_THAT(deliver_to_patients(), IsEmpty());
   EXPECT_TRUE(send_copy("A", create_receipt()));

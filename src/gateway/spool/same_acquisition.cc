@@ -11,7 +11,7 @@
 namespace twinfer::gateway {
 namespace {
 
-// A time that more undelivered reports share is a placeholder, as in an anonymised archive, and identifies nothing.
+// A time that more requests share is a placeholder, as in an anonymised archive, and identifies nothing.
 constexpr size_t kMaxCandidateCount = 64;
 
 struct AcquisitionCandidate {
@@ -30,18 +30,30 @@ struct ComparedPicture {
   }
 };
 
+// A device's copy may lack the issuer that the PACS adds to its own.
 bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  const bool has_other_issuer = !first.issuer_of_patient_id().empty() && !second.issuer_of_patient_id().empty() &&
+                                first.issuer_of_patient_id() != second.issuer_of_patient_id();
   return first.sop_instance_uid() != second.sop_instance_uid() &&
-         (first.patient_id() != second.patient_id() || first.issuer_of_patient_id() != second.issuer_of_patient_id() ||
+         (first.patient_id() != second.patient_id() || has_other_issuer ||
           first.patient_digest() != second.patient_digest());
 }
 
+bool may_be_outdated(Transaction& transaction, const std::optional<Receipt>& receipt) {
+  return receipt && (receipt->is_abandoned() || receipt->is_delayed(transaction.get_clock_us()));
+}
+
+bool has_undelivered_report(const wire::SpooledRequest& stored) {
+  return stored.report_outcome() == wire::REPORT_OUTCOME_UNSPECIFIED;
+}
+
 Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatabase& database,
-                                                                      const wire::ImageIdentifiers& image) {
+                                                                      const AcquiredImage& image) {
   return database.run_read([&](Transaction& transaction) -> Result<std::vector<AcquisitionCandidate>> {
     std::vector<AcquisitionCandidate> candidates;
-    const std::vector<std::string> ids = list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime,
-                                                          image.acquisition_time(), "", kMaxCandidateCount + 1);
+    const std::vector<std::string> ids =
+        list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime, image.identifiers.acquisition_time(), "",
+                         kMaxCandidateCount + 1);
     if (ids.size() > kMaxCandidateCount) {
       return candidates;
     }
@@ -49,7 +61,8 @@ Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatab
       const Result<wire::SpooledRequest> stored = load_request(transaction, id);
       const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
       // A damaged request's report is never sent.
-      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image)) {
+      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image.identifiers) &&
+          (has_undelivered_report(*stored) || may_be_outdated(transaction, image.receipt))) {
         candidates.push_back({id, *stored, version});
       }
     }
@@ -59,7 +72,7 @@ Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatab
 
 Status check_acquisition_order(Transaction& transaction, const AcquiredImage& image, const std::string& id) {
   const std::optional<Receipt>& receipt = image.receipt;
-  if (!receipt || (!receipt->is_abandoned() && !receipt->is_delayed(transaction.get_clock_us()))) {
+  if (!may_be_outdated(transaction, receipt)) {
     return {};
   }
   for (const SqlRow& row : transaction.query_rows("SELECT number, record FROM requests WHERE id = ?1", {id})) {
@@ -84,9 +97,10 @@ Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredI
   if (image.identifiers.acquisition_time().empty()) {
     return {};
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto candidates, list_acquisition_candidates(database, image.identifiers));
+  TWINFER_ASSIGN_OR_RETURN(const auto candidates, list_acquisition_candidates(database, image));
   std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
   std::vector<std::string> ids;
+  std::vector<std::string> undelivered_ids;
   for (const auto& [id, stored, version] : candidates) {
     const auto [position, is_new] = pictures.try_emplace(version->id);
     std::optional<ComparedPicture>& picture = position->second;
@@ -100,6 +114,9 @@ Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredI
     }
     if (picture && picture->is_nearly_equal(stored)) {
       ids.push_back(id);
+      if (has_undelivered_report(stored)) {
+        undelivered_ids.push_back(id);
+      }
     }
   }
   if (ids.empty()) {
@@ -110,7 +127,7 @@ Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredI
     for (const std::string& id : ids) {
       TWINFER_RETURN_IF_ERROR(check_acquisition_order(transaction, image, id));
     }
-    for (const std::string& id : ids) {
+    for (const std::string& id : undelivered_ids) {
       ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
       record_request_change(transaction, id, image.receipt ? image.receipt->message_id : 0);
       spdlog::warn("another patient's image of the same acquisition holds the report of request {:02x}",

@@ -14,7 +14,8 @@ struct AcquiredImage {
 };
 
 // Holds the undelivered reports, of any model, with the image's acquisition time, a nearly equal picture, another
-// instance and another patient. kUnavailable if the image is delayed or abandoned, and may be older than such a report.
+// instance and another patient. kUnavailable if the image is delayed or abandoned, and may be older than such a report,
+// also a delivered one.
 Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image);
 // The same rule for two stored requests with one acquisition time.
 bool is_other_patients_copy(const wire::SpooledRequest& first, const wire::SpooledRequest& second);
