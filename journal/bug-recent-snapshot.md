@@ -26,15 +26,24 @@ gateway answered every witness of a server, which gave that server an echo for t
 channel under the key of the patients' rows. It now answers once per connection, and seals once a second and once per connection, under a derived key.
 
 **Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
-if those servers have restarted since. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
+if those servers have restarted since. `spool move` consults none. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
 that ran without servers after the snapshot, and took a correction, leaves exactly the same evidence. Releasing would trade a delay
 for a wrong patient's report.
 
-**Cost.** Client protocol 9. One message of 64 bytes per second and server. Each start connects to every pair, and delays reports by
-a handshake, or by 5 s if a server hangs or none answers. SQLite gateways that share a certificate and were cloned hold reports at a
-restart.
+An independent tester (a model) broke the first version, which kept one witness per certificate. Another gateway's witness was not
+returned, and a move, a recovery or a shared certificate replaced the evidence. Clones and a rebuilt state row raised false alarms. Now
+a server keeps one witness per connection, and returns all of the hospital's. Each recognised restore starts a new *timeline*, to which no
+earlier witness applies, and a witness also names the timeline that a recovery has replaced. Naming the predecessor
+of every timeline made an original count as restored once its copy had run further. A rebuilt or recovered state counts its commits from the
+time in microseconds, which exceeds every earlier count.
+
+**Cost.** Client protocol 9. One message of 73 bytes per second and server, and up to 256 of them per new connection. Each start
+connects to every pair, and delays reports by a handshake, or by 5 s if a server hangs or none answers. Of two clones of a disk, the
+one with fewer commits counts as restored once. So can a database whose clock steps back just
+after a gateway's start.
 
 **Tests.** `test_recent_snapshot_of_the_volume_sends_no_withdrawn_report`, the case `witness` of
-`test_restored_spool_holds_a_report_that_a_correction_had_withdrawn`, and `RestoreWitnessTest`. The tests of the other evidence
+`test_restored_spool_holds_a_report_that_a_correction_had_withdrawn`, and `RestoreWitnessTest`. Also
+`test_witness_recognises_a_snapshot_from_before_a_command` and `test_gateway_recognises_a_snapshot_by_the_witness_of_another_one`. The tests of the other evidence
 now restart the servers, so that the witness cannot pass them. The open cases are the two expected failures in
 `tests/test_spool_disk.py`.

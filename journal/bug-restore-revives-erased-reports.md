@@ -8,7 +8,7 @@ reports of an erased and a cancelled patient. A sender that replayed its history
 **Cause.** Only the [order of the steps](bug-restore-procedure.md) prevented it.
 
 **Fix.** A gateway on a restored spool repeats the erasures, cancellations and drops of its `access_log_file` before any report
-can leave. Request ids are never used again, so an entry cannot affect a later scan. An entry that is followed by `incomplete`
+can leave. An entry that is followed by `incomplete`
 is skipped. An erasure's entry also names its exclusions, each of which is erased unless it has a later image.
 
 **Cost.** Each start reads the access log while the spool has a row from before a restore or a long outage.

@@ -23,7 +23,7 @@ from spool_operations import (
     set_database_url,
     store_scan,
 )
-from test_gateway_resends import change_scan
+from test_gateway_resends import change_scan, take_snapshot
 
 BATCH_SIZE = 64
 
@@ -115,6 +115,56 @@ def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_ui
     assert list_hold_causes(moving) == ["possible_correction"]
 
 
+def test_moved_notes_and_final_refusals_hold_the_reports_of_the_database(gateways):
+    moving, shared = gateways
+    rejected, lateral, repeated = (
+        create_scan(index, PatientID=name) for index, name in enumerate(["REJECTED", "LATERAL", "REPEATED"])
+    )
+    assert [store_scan(shared, scan) for scan in (rejected, lateral, repeated)] == [200] * 3
+    store_scan(moving, create_rejection_note(rejected))
+    store_scan(moving, change_scan(lateral, ViewPosition="LL"))
+    moving.cluster.kill_node("gateway0")
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["REPEATED"]
+    assert list_hold_causes(moving) == ["possible_correction"] * 2
+
+
+def test_temporary_refusal_of_an_unchanged_image_holds_no_moved_report(gateways):
+    moving, shared = gateways
+    shared.cluster.kill_node("gateway1")
+    shared.config_file.write_text(f"{shared.config_file.read_text()}\n[pinned_versions]\nchest = '{'0' * 32}'\n")
+    shared.cluster.restart_node("gateway1")
+    assert store_scan(shared, scan := create_scan(PatientID="REPEATED")) != 200
+    moving.store_scans([scan])
+    moving.cluster.kill_node("gateway0")
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["REPEATED"]
+
+
+def test_gateway_recognises_a_snapshot_by_the_witness_of_another_one(gateways):
+    other, shared = gateways
+    other.cluster.stop_nodes(["gateway0", "gateway1"], signal.SIGKILL)
+    shutil.rmtree(other.data_directory)
+    set_database_url(other, shared.database_url)
+    # Another certificate of gateway0's hospital.
+    shared.config_file.write_text(shared.config_file.read_text().replace("gateway1", "hospital0"))
+    other.cluster.restart_node("gateway1")
+    assert store_scan(shared, scan := create_scan(PatientID="WRONG")) == 200
+    other.cluster.kill_node("gateway1")
+    other.cluster.database_url = shared.database_url
+    restore_snapshot = take_snapshot(shared)
+    other.cluster.restart_node("gateway1")
+    assert store_scan(shared, change_scan(scan, PatientID="RIGHT")) == 200
+    other.cluster.kill_node("gateway1")
+    restore_snapshot(includes_watermark=True)
+    other.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(other)
+
+
 def test_recovery_and_move_keep_the_exclusions(gateways):
     moving, shared = gateways
     for _ in range(2):
@@ -131,6 +181,7 @@ def test_recovery_and_move_keep_the_exclusions(gateways):
 def test_clones_of_a_spool_move_into_one_database_and_revive_no_erased_request(gateways):
     moving, shared = gateways
     moving.store_scans([create_scan(PatientID="COMMON"), create_scan(PatientID="ERASED")])
+    store_scan(moving, create_scan(PatientID="ERASED", ViewPosition="LL"))
     moving.cluster.kill_node("gateway0")
     image_directory = shutil.copytree(moving.data_directory, moving.data_directory.with_name("image"))
     for patient_id in ("FIRST", "SECOND"):

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from harness.postgres import start_postgres
+from harness.postgres import query_database, start_postgres
 from mock_pacs import create_scan
 from spool_operations import (
     deliver_reports,
@@ -98,8 +98,10 @@ def set_access_log_file(gateway, path):
     gateway.cluster.restart_node("gateway0")
 
 
-@pytest.mark.parametrize("evidence", ["command", "witness"])
-def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(gateway, tmp_path, evidence):
+@pytest.mark.parametrize("evidence", ["command", "witness", "move"])
+def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(
+    gateway, tmp_path, request, evidence
+):
     set_access_log_file(gateway, tmp_path / "access.log")
     gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
     store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
@@ -113,12 +115,78 @@ def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_acce
     gateway.send_request(f"/v1/reports/{dropped_id}/drop", method="POST")
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
-    if evidence == "command":
+    if evidence != "witness":
         run_spool_command(gateway, "mark-restored")
+    if evidence == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        run_spool_command(gateway, "move")
     gateway.cluster.restart_node("gateway0")
     wait_until(lambda: gateway.send_request("/v1/reports/release", method="POST").json["report_count"])
     assert deliver_reports(gateway) == ["KEPT"]
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
+
+
+def test_entry_that_is_repeated_late_undoes_no_resend(gateway, tmp_path):
+    set_access_log_file(gateway, log_file := tmp_path / "access.log")
+    gateway.store_scans(scans := [create_scan(PatientID=name) for name in ("ERASED", "CANCELLED")])
+    upload_id = gateway.wait_for_result(gateway.submit_scan(gateway.scan, key="key").json["request_id"])["request_id"]
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.run_requests_command("erase", "--request-id", upload_id)
+    gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
+    other_log_file = log_file.rename(tmp_path / "other.log")  # As if another gateway had it.
+    restore_spool(gateway, backup_directory)
+    gateway.store_scans(scans)
+    assert gateway.submit_scan(gateway.scan, key="key").json["request_id"] == upload_id
+    stop_gateway(gateway)
+    other_log_file.rename(log_file)
+    gateway.cluster.restart_node("gateway0")
+    assert deliver_reports(gateway) == ["CANCELLED", "ERASED"]
+    assert gateway.send_request(f"/v1/requests/{upload_id}").status == 200
+
+
+def test_running_gateway_repeats_the_erasures_of_its_access_log(gateway, tmp_path, replicated_postgres):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    stop_gateway(gateway)
+    shutil.rmtree(gateway.data_directory)
+    gateway.cluster.database_url = replicated_postgres.create_database()
+    set_database_url(gateway, gateway.cluster.database_url)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([create_scan(PatientID="ERASED")])
+    path = f"/v1/requests/{list_requests(gateway)[0]['request_id']}"
+    restore_snapshot = take_snapshot(gateway)
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    restore_snapshot(includes_watermark=False)
+    assert query_database(gateway.cluster.database_url, "SELECT count(*) FROM requests") == "1"
+    gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
+    wait_until(lambda: gateway.send_request(path).status == 404, 20)
+
+
+@pytest.mark.parametrize("command", ["recover", "move"])
+def test_witness_recognises_a_snapshot_from_before_a_command(gateway, request, command):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    for _ in range(40):  # More commits than a recovery and its start have.
+        submit_scan(gateway)
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.database_url, sqlite_text = None, gateway.config_file.read_text()
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    gateway.cluster.kill_node("gateway0")
+    if command == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+    else:
+        discard_witnesses(gateway)
+    run_spool_command(gateway, command)
+    gateway.cluster.restart_node("gateway0")
+    gateway.wait_for_result(submit_scan(gateway))
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    gateway.config_file.write_text(sqlite_text)
+    gateway.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(gateway)
 
 
 def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(gateway):

@@ -12,7 +12,8 @@ void print_summary(std::string_view verb, const gateway::TransferSummary& summar
 }
 
 Status move_spool(const gateway::GatewayConfig& config) {
-  TWINFER_ASSIGN_OR_RETURN(const gateway::TransferSummary summary, gateway::move_spool_to_database(config.spool));
+  TWINFER_ASSIGN_OR_RETURN(const gateway::TransferSummary summary,
+                           gateway::move_spool_to_database(config.spool, config.service.access_log_file));
   print_summary("moved", summary);
   fmt::print("the old spool is now {}.moved; delete it once the gateway runs\n",
              (config.spool.data_directory / gateway::kSpoolFileName).string());

@@ -135,8 +135,8 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
-  if (response.has_witness() && witness_listener_) {
-    witness_listener_(channel, response.witness());
+  if (response.has_witnesses() && witness_listener_) {
+    witness_listener_(channel, response.witnesses());
   }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {

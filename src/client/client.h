@@ -122,8 +122,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // One for each open request.
   std::vector<std::shared_ptr<const model::ModelVersion>> list_requested_versions() const;
 
-  // For a gateway: see src/gateway/restore_witness.h. `listener` gets the witness of each server that connects.
-  void set_witness_listener(Callback<void(PairChannel&, const std::string&)> listener) {
+  // For a gateway: see src/gateway/restore_witness.h. `listener` gets the witnesses of each server that connects.
+  void set_witness_listener(Callback<void(PairChannel&, const wire::Witnesses&)> listener) {
     witness_listener_ = std::move(listener);
   }
   // While this is true, the client connects to every pair.
@@ -205,7 +205,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   std::optional<std::vector<std::shared_ptr<const model::ModelVersion>>> pending_versions_;
   TimePoint next_report_time_;
   ScanListener scan_listener_;
-  Callback<void(PairChannel&, const std::string&)> witness_listener_;
+  Callback<void(PairChannel&, const wire::Witnesses&)> witness_listener_;
   bool needs_all_pairs_ = false;
   SubmissionListener submission_listener_;
   std::optional<std::set<PairId>> checked_pair_ids_;

@@ -119,7 +119,7 @@ TEST_F(ClientTest, RefusesAPairOfOneOperator) {
 TEST_F(ClientTest, PassesOnOnlyTheFirstWitnessOfAConnection) {
   start_fleet(1);
   size_t witness_count = 0;
-  client_->set_witness_listener([&](PairChannel&, const std::string&) { ++witness_count; });
+  client_->set_witness_listener([&](PairChannel&, const wire::Witnesses&) { ++witness_count; });
   pairs_[0]->repeats_witness = true;
   loop_.run_for(5s);
   EXPECT_EQ(witness_count, 2);

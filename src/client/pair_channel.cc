@@ -251,7 +251,7 @@ void PairChannel::handle_message(Party party, transport::Message message) {
     link.last_error.reset();
   } else if (response->has_servable_versions()) {
     link.servable_versions = response->servable_versions();
-  } else if (response->has_witness() && std::exchange(link.has_returned_witness, true)) {
+  } else if (response->has_witnesses() && std::exchange(link.has_returned_witness, true)) {
     return;  // The gateway answers it, so a repetition would let a server time the event loop.
   }
   observer_.handle_response(*this, party, *response, std::move(message.payload));

@@ -14,9 +14,18 @@ namespace {
 enum LoggedAction : uint8_t { kDrop, kCancel, kErase };
 constexpr std::array<std::string_view, 3> kLoggedActionNames = {"drop_report", "cancel", "erase"};
 
+struct LoggedEntry {
+  std::string client_name;
+  std::string time;
+};
+
+bool is_after_entry(int64_t time_us, const std::string& entry_time) {
+  return format_time(WallTime(WallTime::duration(time_us))) > entry_time;
+}
+
 struct LoggedChanges {
-  // By LoggedAction: the client's name, by request id. Omits a change that has failed and was not repeated.
-  std::array<std::map<RequestId, std::string>, 3> clients;
+  // By LoggedAction: the last entry, by request id. Omits a change that has failed and was not repeated.
+  std::array<std::map<RequestId, LoggedEntry>, 3> entries;
   // The time of each exclusion's last erasure. Its id has the size of a request's.
   std::map<RequestId, std::string> exclusion_times;
 };
@@ -33,11 +42,12 @@ LoggedChanges read_logged_changes(const std::filesystem::path& path) {
     Json entry = std::ranges::any_of(kLoggedActionNames, is_mentioned)
                      ? Json::parse(line, nullptr, /*allow_exceptions=*/false)
                      : Json();
-    if (!entry.is_object() || !entry["action"].is_string() || !entry["client"].is_string()) {
+    if (!entry.is_object() || !entry["action"].is_string() || !entry["client"].is_string() ||
+        !entry["time"].is_string()) {
       continue;
     }
     for (const Json& text : entry["exclusion_ids"]) {
-      if (const Result<RequestId> id = parse_logged_id(text); id.is_ok() && entry["time"].is_string()) {
+      if (const Result<RequestId> id = parse_logged_id(text); id.is_ok()) {
         changes.exclusion_times[*id] = entry["time"].get<std::string>();
       }
     }
@@ -47,11 +57,11 @@ LoggedChanges read_logged_changes(const std::filesystem::path& path) {
       if (action == kLoggedActionNames.end() || !id.is_ok()) {
         continue;
       }
-      auto& clients = changes.clients[size_t(action - kLoggedActionNames.begin())];
+      auto& entries = changes.entries[size_t(action - kLoggedActionNames.begin())];
       if (entry["outcome"] == "ok") {
-        clients[*id] = entry["client"].get<std::string>();
+        entries[*id] = {entry["client"].get<std::string>(), entry["time"].get<std::string>()};
       } else if (entry["outcome"] == "incomplete") {
-        clients.erase(*id);
+        entries.erase(*id);
       }
     }
   }
@@ -77,13 +87,20 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
   if (!has_rows) {
     return {};
   }
-  const LoggedChanges changes = read_logged_changes(access_log_file);
+  LoggedChanges changes = read_logged_changes(access_log_file);
   SearchResult erased;
   for (const LoggedAction action : {kDrop, kCancel, kErase}) {
-    for (const auto& [id, client_name] : changes.clients[action]) {
+    std::map<RequestId, LoggedEntry>& entries = changes.entries[action];
+    std::vector<RequestId> ids;
+    std::ranges::transform(entries, std::back_inserter(ids), [](const auto& entry) { return entry.first; });
+    TWINFER_ASSIGN_OR_RETURN(const std::vector<RequestId> missing_ids, list_missing_requests(database, ids));
+    for (const RequestId& id : missing_ids) {  // Nearly all, and found in batches.
+      entries.erase(id);
+    }
+    for (const auto& [id, entry] : entries) {
       TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
                                find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
-      if (matches.requests.empty() ||
+      if (matches.requests.empty() || is_after_entry(matches.requests[0].stored.confirmation_time_us(), entry.time) ||
           (action != kErase && !matches.requests[0].report && !matches.requests[0].is_pending())) {
         continue;
       }
@@ -93,7 +110,7 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
         erased.requests.push_back(matches.requests[0]);
       } else if (action == kCancel) {
         TWINFER_RETURN_IF_ERROR(cancel_requests(
-            database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", client_name)));
+            database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", entry.client_name)));
       } else if (matches.requests[0].report) {
         Status status = ReportQueue(database).drop_report(id);
         if (!status.is_ok() && status.get_error().code != ErrorCode::kNotFound) {
@@ -106,7 +123,7 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
     TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
                              find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
     for (const auto& [row_id, exclusion] : matches.exclusions) {  // A later image has the same id.
-      if (format_time(WallTime(WallTime::duration(exclusion.time_us()))) <= erasure_time) {
+      if (!is_after_entry(exclusion.time_us(), erasure_time)) {
         erased.exclusions[row_id] = exclusion;
       }
     }

@@ -5,8 +5,8 @@
 
 namespace twinfer::gateway {
 
-// Repeats those of `access_log_file` for the rows that may come from a restored copy. Does nothing if there is no
-// such row or file. Blocks on the spool.
+// Repeats those of `access_log_file` for the rows that may come from a restored copy. Skips a request that a resend has
+// confirmed since. Does nothing if there is no such row or file. Blocks on the spool.
 Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::path& access_log_file);
 
 }  // namespace twinfer::gateway

@@ -25,7 +25,9 @@ wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t proces
   wire::SpoolWitness witness;
   witness.set_commit_count(state.commit_count());
   witness.set_database_time_us(state.database_time_us());
-  witness.set_restore_clock_us(state.restore_clock_us());
+  witness.set_timeline_id(state.timeline_id());
+  witness.set_recovered_timeline_id(state.has_recovered_timeline_id() ? state.recovered_timeline_id()
+                                                                      : state.timeline_id());
   witness.set_process_id(process_id);
   return witness;
 }
@@ -39,38 +41,39 @@ std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_vi
     return std::nullopt;
   }
   const wire::SpoolState& initial = database.get_initial_state();
-  // Gateways of one database may share a certificate.
+  const uint64_t timeline_id = database.get_committed_state().timeline_id();
   const bool follows_opening = witness.process_id() == process_id ||
                                (spool.is_shared() && witness.database_time_us() >= initial.database_time_us());
   const bool is_lost = witness.commit_count() >= initial.commit_count() && !follows_opening &&
-                       witness.restore_clock_us() >= database.get_committed_state().restore_clock_us();
+                       (witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id);
   return is_lost ? std::optional(witness) : std::nullopt;
 }
 
 void RestoreWitness::start_exchange() {
   client_.set_witness_listener(lifetime_.bind_callback(
-      [this](client::PairChannel& channel, const std::string& sealed) { handle_witness(channel, sealed); }));
+      [this](client::PairChannel& channel, const wire::Witnesses& witnesses) { handle_witness(channel, witnesses); }));
   // Also without a report, which the servers must not learn. The previous process may have used any pair.
   client_.set_needs_all_pairs(true);
   collection_deadline_ = loop_.get_time() + kCollectionTimeout;
+  repeated_timeline_id_ = spool_->get_database().get_initial_state().timeline_id();
   update_pause();
   check_collection();
   send_witnesses_periodically();
 }
 
-void RestoreWitness::handle_witness(client::PairChannel& channel, const std::string& sealed) {
-  if (!has_found_restore_ && (lost_witness_ = open_lost_witness(*spool_, sealed, process_id_))) {
-    has_found_restore_ = true;
-    update_pause();
-    declare_restore();
+void RestoreWitness::handle_witness(client::PairChannel& channel, const wire::Witnesses& witnesses) {
+  for (const std::string& sealed : witnesses.values()) {
+    if (!lost_witness_ && (lost_witness_ = open_lost_witness(*spool_, sealed, process_id_))) {
+      update_pause();
+      declare_restore();
+    }
   }
   channel.send_witness(seal_present_witness());  // Once per connection.
 }
 
-// The servers keep the evidence until the spool has it.
 std::string RestoreWitness::seal_present_witness() const {
   const SpoolDatabase& database = spool_->get_database();
-  return seal_witness(database, lost_witness_.value_or(create_witness(database, process_id_)));
+  return seal_witness(database, create_witness(database, process_id_));
 }
 
 void RestoreWitness::send_witnesses_periodically() {
@@ -78,6 +81,7 @@ void RestoreWitness::send_witnesses_periodically() {
   for (client::PairChannel* channel : client_.get_pair_pool().get_channels()) {
     channel->send_witness(witness);
   }
+  repeat_changes_after_restore();
   loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
 }
 
@@ -111,6 +115,21 @@ void RestoreWitness::declare_restore() {
         } else {
           loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { declare_restore(); }));
         }
+      }));
+}
+
+// The watermark or another gateway can show a restore at any time.
+void RestoreWitness::repeat_changes_after_restore() {
+  const uint64_t timeline_id = spool_->get_database().get_committed_state().timeline_id();
+  if (timeline_id == repeated_timeline_id_ || std::exchange(is_repeating_, true)) {
+    return;
+  }
+  run_in_background(
+      disk_executor_, 0, loop_,
+      [spool = spool_, path = access_log_file_] { return repeat_logged_changes(spool->get_database(), path); },
+      lifetime_.bind_callback([this, timeline_id](const Status& status) {
+        is_repeating_ = false;
+        repeated_timeline_id_ = status.is_ok() ? timeline_id : repeated_timeline_id_;
       }));
 }
 

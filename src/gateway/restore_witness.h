@@ -1,7 +1,7 @@
 // Recognises a restored snapshot that includes the data directory, which nothing on the gateway's machine can.
 //
-// Each connected server keeps the gateway's last witness, which names a durable commit, and returns it to the next
-// connection. A witness of a commit that the spool lacked when it was opened shows a restore. A witness is encrypted,
+// A server keeps each connection's last witness, which names a durable commit, and returns those of a hospital to its
+// gateways. A witness of a commit that the spool lacked when it was opened shows a restore. A witness is encrypted,
 // has a fixed size, and is sent at a connection's start and on a timer, so that it tells a server nothing.
 #pragma once
 
@@ -12,7 +12,7 @@ namespace twinfer::gateway {
 
 std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness);
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id);
-// Absent unless `sealed` is this spool's witness of a lost commit, and no restore has been recorded after that commit.
+// Absent unless `sealed` is this spool's witness of a lost commit, and the spool has not recorded that loss.
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id);
 
 // Used on the event loop's thread. The references outlive it.
@@ -33,11 +33,12 @@ class RestoreWitness {
   void start_exchange();
 
  private:
-  void handle_witness(client::PairChannel& channel, const std::string& sealed);
+  void handle_witness(client::PairChannel& channel, const wire::Witnesses& witnesses);
   std::string seal_present_witness() const;
   void send_witnesses_periodically();
   void check_collection();
   void declare_restore();
+  void repeat_changes_after_restore();
   void update_pause();
 
   EventLoop& loop_;
@@ -48,7 +49,8 @@ class RestoreWitness {
   const uint64_t process_id_ = get_system_random().generate_uint64();
   std::optional<TimePoint> collection_deadline_;
   std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
-  bool has_found_restore_ = false;
+  uint64_t repeated_timeline_id_ = 0;               // For which the access log's changes are repeated.
+  bool is_repeating_ = false;
   Lifetime lifetime_;
 };
 

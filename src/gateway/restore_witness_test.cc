@@ -63,5 +63,30 @@ TEST_F(RestoreWitnessTest, LostCommitHoldsOnlyTheReportsFromBeforeTheOpeningAndO
   EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("new"));
 }
 
+TEST_F(RestoreWitnessTest, RebuiltStateShowsNoRestore) {
+  add_request();
+  const std::string witness = seal_present_witness();
+  spool_.reset();
+  {
+    const auto connection = *open_spool_connection(options_);
+    ASSERT_TRUE(
+        connection->run_transaction([&] { connection->execute_statement("UPDATE spool SET state = NULL"); }).is_ok());
+  }
+  reopen_spool();
+  EXPECT_FALSE(shows_restore(witness));
+}
+
+TEST_F(RestoreWitnessTest, CopyThatHasRecordedItsRestoreIgnoresTheLaterWitnessesOfItsOriginal) {
+  wire::SpoolWitness original = create_witness(spool_->get_database(), 1);
+  original.set_commit_count(1'000'000);
+  ASSERT_TRUE(shows_restore(seal_witness(spool_->get_database(), original)));
+  ASSERT_TRUE(spool_->get_database().declare_restored("it is a clone").is_ok());
+  reopen_spool();
+  EXPECT_FALSE(shows_restore(seal_witness(spool_->get_database(), original)));
+  const wire::SpoolWitness copy = create_witness(spool_->get_database(), 1);
+  EXPECT_NE(copy.timeline_id(), original.timeline_id());
+  EXPECT_NE(copy.recovered_timeline_id(), original.timeline_id());
+}
+
 }  // namespace
 }  // namespace twinfer::gateway

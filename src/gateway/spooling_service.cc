@@ -258,6 +258,7 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   wire::Exclusion exclusion;
   exclusion.set_model_name(submission.model_name);
   exclusion.set_cause(cause.message);
+  exclusion.set_is_temporary(cause.code != ErrorCode::kInvalidArgument && !imaging::find_ineligibility_cause(cause));
   exclusion.set_client_name(submission.caller.name);
   *exclusion.mutable_identifiers() = submission.identifiers;
   return database.run_write([&](Transaction& transaction) -> Status {

@@ -235,7 +235,7 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
     return handle_description(client, request.description());
   }
   if (request.has_witness()) {
-    return store_witness(client, request.witness());
+    return store_witness(client_id, request.witness());
   }
   if (request.has_usage_counter()) {
     return usage_.add_client_counter(client.connection->get_peer().organisation, request.usage_counter());
@@ -273,18 +273,17 @@ Status ClientService::handle_description(Client& client, const wire::ClientDescr
   return {};
 }
 
-Status ClientService::store_witness(const Client& client, const std::string& witness) {
+Status ClientService::store_witness(uint64_t client_id, const std::string& witness) {
   if (witness.size() > kMaxWitnessBytes) {
     return make_error(ErrorCode::kProtocolViolation, "the witness has {} bytes, above the limit of {}", witness.size(),
                       kMaxWitnessBytes);
   }
-  const auto& peer = client.connection->get_peer();
-  auto& witnesses = hospitals_.at(peer.organisation).witnesses;
-  std::erase_if(witnesses, [&](const auto& entry) { return entry.first == peer.name; });
+  auto& witnesses = hospitals_.at(clients_.at(client_id).connection->get_peer().organisation).witnesses;
+  std::erase_if(witnesses, [&](const auto& entry) { return entry.first == client_id; });
   if (witnesses.size() == kMaxWitnessCountPerHospital) {
     witnesses.erase(witnesses.begin());
   }
-  witnesses.emplace_back(peer.name, witness);
+  witnesses.emplace_back(client_id, witness);
   return {};
 }
 
@@ -292,13 +291,10 @@ void ClientService::send_witness(const Client& client) const {
   if (client.description->gateway_name().empty() || client.connection->get_protocol_version() < wire::kWitnessVersion) {
     return;
   }
-  const auto& peer = client.connection->get_peer();
   wire::ClientResponse response;
-  response.set_witness("");
-  for (const auto& [name, witness] : hospitals_.at(peer.organisation).witnesses) {
-    if (name == peer.name) {
-      response.set_witness(witness);
-    }
+  wire::Witnesses& witnesses = *response.mutable_witnesses();
+  for (const auto& [client_id, witness] : hospitals_.at(client.connection->get_peer().organisation).witnesses) {
+    witnesses.add_values(witness);
   }
   client.connection->send_message(response);
 }

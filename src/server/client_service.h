@@ -56,14 +56,14 @@ class ClientService {
   struct Hospital {
     size_t connection_count = 0;
     size_t queued_count = 0;
-    std::vector<std::pair<std::string, std::string>> witnesses;  // By certificate name, the most recent one last.
+    std::vector<std::pair<uint64_t, std::string>> witnesses;  // By client id, the most recent one last.
   };
 
   Status handle_message(uint64_t client_id, const transport::Message& message);
   Status handle_demands(uint64_t client_id, const wire::Demands& message);
   Status handle_attempt(uint64_t client_id, const wire::Attempt& message, const transport::Message& share);
   Status handle_description(Client& client, const wire::ClientDescription& description);
-  Status store_witness(const Client& client, const std::string& witness);
+  Status store_witness(uint64_t client_id, const std::string& witness);
   void send_witness(const Client& client) const;
   void send_pair_update(const Client& client) const;
   void send_servable_versions(const Client& client) const;

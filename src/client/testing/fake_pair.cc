@@ -58,7 +58,7 @@ void FakePair::accept_connection(size_t party_index, std::unique_ptr<transport::
 void FakePair::send_load_report(transport::Connection& connection) const {
   if (repeats_witness) {
     wire::ClientResponse witness;
-    witness.set_witness("");
+    witness.mutable_witnesses();
     connection.send_message(witness);
   }
   wire::ClientResponse response;

@@ -1,5 +1,7 @@
 #include "gateway/spool/move_conflicts.h"
 
+#include <deque>
+
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/resend_rule.h"
 #include "gateway/spool/same_acquisition.h"
@@ -34,7 +36,29 @@ bool are_equal_images(const wire::SpooledRequest& first, const wire::SpooledRequ
 
 bool are_in_same_study(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
   return first.patient_id() == second.patient_id() && first.issuer_of_patient_id() == second.issuer_of_patient_id() &&
-         first.study_instance_uid() == second.study_instance_uid();
+         first.study_instance_uid() == second.study_instance_uid() &&
+         (!first.has_patient_digest() || !second.has_patient_digest() ||
+          first.patient_digest() == second.patient_digest());
+}
+
+std::string compute_instance_digest(const std::string& model_name, const std::string& uid) {
+  return compute_resend_key(Interface::kDicom, model_name, {.key = uid, .instance = uid}).instance_digest;
+}
+
+std::set<std::string> list_excluded_uids(const wire::Exclusion& exclusion) {
+  std::set<std::string> uids(exclusion.earlier_sop_instance_uids().begin(),
+                             exclusion.earlier_sop_instance_uids().end());
+  uids.insert(exclusion.identifiers().sop_instance_uid());
+  uids.erase("");
+  return uids;
+}
+
+// For a request with one of the exclusion's UIDs. For an image of the same patient and study, neither a temporary
+// refusal nor another model's is a correction.
+bool may_correct_request(const wire::Exclusion& exclusion, const wire::SpooledRequest& stored,
+                         std::string_view model_name) {
+  return !are_in_same_study(exclusion.identifiers(), stored.origin().identifiers()) ||
+         (!exclusion.is_temporary() && (exclusion.model_name().empty() || exclusion.model_name() == model_name));
 }
 
 // The gateways of the target may send an image to other models than the source's gateway did.
@@ -43,8 +67,7 @@ bool has_correction_for_other_model(Transaction& transaction, const RequestConte
   const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
   const std::string& uid = image.sop_instance_uid();
   return std::ranges::any_of(model_names, [&](const std::string& name) {
-    const std::string digest =
-        compute_resend_key(Interface::kDicom, name, {.key = uid, .instance = uid}).instance_digest;
+    const std::string digest = compute_instance_digest(name, uid);
     return digest != request.stored.instance_digest() &&
            std::ranges::any_of(load_foreign_requests(transaction, digest, request.stored.move_id()),
                                [&](const auto& entry) {
@@ -55,6 +78,51 @@ bool has_correction_for_other_model(Transaction& transaction, const RequestConte
 }
 
 }  // namespace
+
+size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id) {
+  std::set<std::string> held_ids;
+  const std::set<std::string> model_names = transaction.list_model_names();
+  for (const wire::Exclusion& exclusion : exclusions) {
+    if (exclusion.cause() == kRejectionNoteCause) {
+      for (const std::string& id : list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid,
+                                                    exclusion.identifiers().study_instance_uid(), "", INT32_MAX)) {
+        if (const auto stored = load_request(transaction, id); stored.is_ok() && stored->move_id() != move_id) {
+          held_ids.insert(id);
+        }
+      }
+    }
+  }
+  // One round trip for all images, since a study of another modality has many.
+  struct Lookup {
+    const wire::Exclusion& exclusion;
+    const std::string& model_name;
+    SqlRows rows;
+  };
+  std::deque<Lookup> lookups;
+  for (const wire::Exclusion& exclusion : exclusions) {
+    for (const std::string& uid : list_excluded_uids(exclusion)) {
+      for (const std::string& name : model_names) {
+        transaction.send_query(
+            lookups.emplace_back(Lookup{exclusion, name}).rows,
+            "SELECT id, record FROM requests JOIN reports ON request_id = id WHERE instance_digest = ?1",
+            {transaction.get_key().compute_keyed_digest(compute_instance_digest(name, uid))});
+      }
+    }
+  }
+  transaction.receive_rows();
+  for (const auto& [exclusion, model_name, rows] : lookups) {
+    for (const SqlRow& row : rows) {
+      const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+      if (stored.is_ok() && stored->move_id() != move_id && may_correct_request(exclusion, *stored, model_name)) {
+        held_ids.insert(row[0].bytes);
+      }
+    }
+  }
+  for (const std::string& id : held_ids) {
+    ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+  }
+  return held_ids.size();
+}
 
 size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
                                                       std::span<const RequestContents* const> requests) {
@@ -119,14 +187,13 @@ bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
   return has_copy;
 }
 
-// Another model's refusal of an unchanged image is no correction.
 bool MoveConflictDetector::is_excluded(const RequestContents& request) const {
   const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
   const auto [begin, end] = refused_images_.equal_range(image.sop_instance_uid());
   return rejected_study_uids_.contains(image.study_instance_uid()) || std::any_of(begin, end, [&](const auto& entry) {
-           const auto& [model_name, refused_image] = entry.second;
-           return model_name.empty() || request.version == nullptr || model_name == request.version->manifest.name ||
-                  !are_in_same_study(refused_image, image);
+           return may_correct_request(
+               *entry.second, request.stored,
+               request.version == nullptr ? entry.second->model_name() : request.version->manifest.name);
          });
 }
 
@@ -141,11 +208,9 @@ void MoveConflictDetector::read_new_exclusions(Transaction& transaction) {
     if (exclusion->cause() == kRejectionNoteCause && !image.study_instance_uid().empty()) {
       rejected_study_uids_.insert(image.study_instance_uid());
     }
-    exclusion->add_earlier_sop_instance_uids(image.sop_instance_uid());
-    for (const std::string& uid : exclusion->earlier_sop_instance_uids()) {
-      if (!uid.empty()) {
-        refused_images_.emplace(uid, std::pair(exclusion->model_name(), image));
-      }
+    const auto shared = std::make_shared<const wire::Exclusion>(*exclusion);
+    for (const std::string& uid : list_excluded_uids(*exclusion)) {
+      refused_images_.emplace(uid, shared);
     }
   }
 }

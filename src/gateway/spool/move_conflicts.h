@@ -9,6 +9,10 @@
 
 namespace twinfer::gateway {
 
+// For exclusions that the move `move_id` brings. Holds the target's other reports that they concern, and returns their
+// number.
+size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id);
+
 // Serves one move. Every transaction is the target's.
 class MoveConflictDetector {
  public:
@@ -28,8 +32,7 @@ class MoveConflictDetector {
   bool is_excluded(const RequestContents& request) const;
 
   const uint64_t move_id_;
-  // By SOP instance UID: the model's name and the identifiers of each refusal.
-  std::multimap<std::string, std::pair<std::string, wire::ImageIdentifiers>> refused_images_;
+  std::multimap<std::string, std::shared_ptr<const wire::Exclusion>> refused_images_;  // By SOP instance UID.
   // The index has only the requests with an undelivered report.
   std::multimap<std::string, std::string> ids_by_acquisition_time_;
   uint64_t last_number_ = 0;

@@ -503,6 +503,7 @@ void SpoolDatabase::rebuild_state() {
   state.set_used_bytes(query_integer(fmt::format("sum(length(record) + {})", kRowOverheadBytes), "requests") +
                        query_integer("sum(byte_count)", "pending") + query_integer("sum(length(context))", "reports") +
                        query_integer("sum(length(preview))", "previews"));
+  state.set_commit_count(uint64_t(transaction_.connection_->read_unix_time().count()));  // Above every witness's.
   state.set_exclusion_count(query_integer("max(number)", "exclusions"));
   recount_reports(transaction_);
   transaction_.has_writes_ = true;
@@ -515,6 +516,7 @@ void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_numbe
   transaction_.state_.set_clock_us(get_retention_start_us(transaction_) +
                                    1);  // Orders the restore among the deliveries.
   transaction_.state_.set_restore_clock_us(transaction_.get_clock_us());
+  transaction_.state_.set_timeline_id(get_system_random().generate_uint64());
   hold_all_reports(last_number);
   transaction_.renewal_deadline_us_ = 0;
   transaction_.versions_.clear();

@@ -241,6 +241,8 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     skip_events(transaction, previous_state.event_count());
     wire::SpoolState& state = transaction.get_state();
     state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
+    state.set_commit_count(uint64_t(state.database_time_us()));  // Above every witness's.
+    state.set_recovered_timeline_id(previous_state.timeline_id());
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_unlisted_loss(summary.has_unlisted_loss);

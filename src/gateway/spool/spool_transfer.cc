@@ -9,6 +9,7 @@
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
+#include "gateway/logged_changes.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/move_conflicts.h"
@@ -169,7 +170,9 @@ std::vector<ExportedRequest> export_batch(Transaction& transaction, uint64_t& la
 struct MoveProgress {
   uint64_t last_number = 0;
   uint64_t last_exclusion_number = 0;
-  std::set<std::string> foreign_request_ids;  // From other moves.
+  // From other moves.
+  std::set<std::string> foreign_request_ids;
+  std::set<std::string> foreign_exclusion_marks;
 };
 
 // It is committed with its batch, so no later move revives what the target has erased since.
@@ -209,31 +212,35 @@ void import_batch(Transaction& transaction, const std::vector<ExportedRequest>& 
 }
 
 // Follows the requests, since the source has already applied its exclusions to them.
-Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t move_id, uint64_t last_number) {
-  for (;;) {
+Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t move_id, const MoveProgress& progress,
+                       TransferSummary& summary) {
+  for (uint64_t last_number = progress.last_exclusion_number;;) {
     std::vector<wire::Exclusion> batch;
-    const uint64_t previous_number = last_number;
+    wire::MoveCursor cursor;
     TWINFER_RETURN_IF_ERROR(source.run_read([&](Transaction& transaction) {
       for (const SqlRow& row : transaction.query_rows(
                "SELECT id, record, number FROM exclusions WHERE number > ?1 ORDER BY number LIMIT ?2",
                {last_number, kCopyBatchSize})) {
-        last_number = row[2].integer;
-        if (std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes)) {
+        cursor.set_last_exclusion_number(last_number = row[2].integer);
+        std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes);
+        const std::string mark = row[0].bytes + std::to_string(exclusion ? exclusion->time_us() : 0);
+        if (exclusion && !progress.foreign_exclusion_marks.contains(mark)) {
+          exclusion->set_is_temporary(!exclusion->has_is_temporary() || exclusion->is_temporary());
+          cursor.add_exclusion_marks(mark);
           batch.push_back(*std::move(exclusion));
         }
       }
       return Status();
     }));
-    if (last_number == previous_number) {
+    if (cursor.last_exclusion_number() == 0) {
       return {};
     }
+    cursor.set_move_id(move_id);
     TWINFER_RETURN_IF_ERROR(target.run_write([&](Transaction& transaction) {
       for (const wire::Exclusion& exclusion : batch) {
         store_exclusion(transaction, exclusion);
       }
-      wire::MoveCursor cursor;
-      cursor.set_move_id(move_id);
-      cursor.set_last_exclusion_number(last_number);
+      summary.conflict_count += hold_excluded_reports(transaction, batch, move_id);
       store_cursor(transaction, cursor);
       return Status();
     }));
@@ -266,6 +273,7 @@ Result<MoveProgress> read_progress(DocumentStore& target, const wire::SpoolState
                    "this spool's requests and reports on SQLite and then delete it"};
     } else {
       progress.foreign_request_ids.insert(cursor.request_ids().begin(), cursor.request_ids().end());
+      progress.foreign_exclusion_marks.insert(cursor.exclusion_marks().begin(), cursor.exclusion_marks().end());
     }
   }
   return progress;
@@ -386,8 +394,8 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
       return Status();
     }));
     if (batch.empty()) {
-      TWINFER_RETURN_IF_ERROR(copy_exclusions(source.get_database(), target.get_database(), state.move_id(),
-                                              progress.last_exclusion_number));
+      TWINFER_RETURN_IF_ERROR(
+          copy_exclusions(source.get_database(), target.get_database(), state.move_id(), progress, summary));
       return summary;
     }
     if (last_number > progress.last_number) {
@@ -399,7 +407,8 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   }
 }
 
-Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
+Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
+                                               const std::filesystem::path& access_log_file) {
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   std::error_code error;
   if (!has_spool_file(options) && std::filesystem::exists(path.string() + ".moved", error)) {
@@ -418,12 +427,13 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options) {
                       source.get_error().message, (options.data_directory / kDefaultKeyFileName).string());
   }
   TWINFER_RETURN_IF_ERROR(source);
+  TWINFER_RETURN_IF_ERROR(repeat_logged_changes((*source)->get_database(), access_log_file));
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));
   TWINFER_ASSIGN_OR_RETURN(const TransferSummary summary, copy_spool(**source, *target));
   TWINFER_RETURN_IF_ERROR((*source)->get_database().erase_deleted_rows());
-  save_watermark(options.data_directory, target->get_database().get_watermark());
+  save_watermark(options.data_directory, target->get_database().get_watermark(), /*is_synced=*/true);
   // The file is still locked, and its log is empty.
   std::filesystem::rename(path, path.string() + ".moved", error);
   if (error) {

@@ -57,8 +57,10 @@ SpoolOptions get_sqlite_options(SpoolOptions options);
 // Each request enters it once, and no gateway may use `source` from the first call on.
 Result<TransferSummary> copy_spool(Spool& source, Spool& target);
 
-// Copies the SQLite spool in the data directory to the database of `options`, and renames its file.
-Result<TransferSummary> move_spool_to_database(const SpoolOptions& options);
+// Copies the SQLite spool in the data directory to the database of `options`, and renames its file. A restored
+// one first repeats the changes of `access_log_file`.
+Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
+                                               const std::filesystem::path& access_log_file = {});
 // Fails if `options` name a database while their data directory still holds a spool.
 Status check_spool_is_moved(const SpoolOptions& options);
 // Fails if copy_spool() has begun to copy `spool`.

@@ -19,7 +19,7 @@ Watermark load_watermark(const std::filesystem::path& data_directory) {
   return watermark;
 }
 
-void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark) {
+void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark, bool is_synced) {
   if (data_directory.empty()) {
     return;
   }
@@ -27,6 +27,9 @@ void save_watermark(const std::filesystem::path& data_directory, const Watermark
   const int descriptor = open((data_directory / kWatermarkFileName).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600);
   if (descriptor >= 0) {
     std::ignore = write(descriptor, text.data(), text.size());
+    if (is_synced) {
+      fdatasync(descriptor);
+    }
     close(descriptor);
   }
 }

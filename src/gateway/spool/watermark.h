@@ -16,7 +16,7 @@ struct Watermark {
 
 // The file only adds evidence, so both functions ignore errors and an empty `data_directory`.
 Watermark load_watermark(const std::filesystem::path& data_directory);
-// Needs no sync, since an older or missing value is still a lower bound.
-void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark);
+// Needs a sync only for another spool, since an older or missing value is still a lower bound.
+void save_watermark(const std::filesystem::path& data_directory, const Watermark& watermark, bool is_synced = false);
 
 }  // namespace twinfer::gateway
