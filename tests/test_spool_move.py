@@ -106,7 +106,8 @@ def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_ui
     moving.store_scans(create_scan(seed, PatientID=name, **acquisition) for seed, name in enumerate(["WRONG", "OTHER"]))
     moving.cluster.kill_node("gateway0")
     moving.pacs.select_status = lambda _: SUCCESS
-    assert store_scan(shared, correction := create_scan(0, PatientID="RIGHT", **acquisition)) == 200
+    correction = create_scan(0, PatientID="RIGHT", **acquisition)
+    assert store_scan(shared, correction) == 200
     moving.pacs.wait_for_report(correction)
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
@@ -136,7 +137,8 @@ def test_temporary_refusal_of_an_unchanged_image_holds_no_moved_report(gateways)
     shared.cluster.kill_node("gateway1")
     shared.config_file.write_text(f"{shared.config_file.read_text()}\n[pinned_versions]\nchest = '{'0' * 32}'\n")
     shared.cluster.restart_node("gateway1")
-    assert store_scan(shared, scan := create_scan(PatientID="REPEATED")) != 200
+    scan = create_scan(PatientID="REPEATED")
+    assert store_scan(shared, scan) != 200
     moving.store_scans([scan])
     moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
@@ -153,7 +155,8 @@ def test_gateway_recognises_a_snapshot_by_the_witness_of_another_one(gateways):
     # Another certificate of gateway0's hospital.
     shared.config_file.write_text(shared.config_file.read_text().replace("gateway1", "hospital0"))
     other.cluster.restart_node("gateway1")
-    assert store_scan(shared, scan := create_scan(PatientID="WRONG")) == 200
+    scan = create_scan(PatientID="WRONG")
+    assert store_scan(shared, scan) == 200
     other.cluster.kill_node("gateway1")
     other.cluster.database_url = shared.database_url
     restore_snapshot = take_snapshot(shared)
