@@ -18,5 +18,8 @@ count as restored.
 **Cost.** One more update per equal resend of an image. The comparison relies on the clocks of the gateway and the database to
 within the duration of a restore.
 
+A gateway that starts only after the resend can still find the spool behind its own watermark. It then holds that report again, with the
+alert, as it did before. So the runbook starts all gateways before any resend.
+
 **Tests.** `test_entry_that_is_repeated_late_undoes_no_resend`, `test_running_gateway_repeats_the_erasures_of_its_access_log`,
 and the case `move` of `test_restored_spool_repeats_*`.

@@ -1,4 +1,4 @@
-"""Adds upgrades, moves and rejection notes to hospital_site. TWINFER_PREVIOUS_BINARY is c8690a8's."""
+"""Adds upgrades and rejection notes to hospital_site. TWINFER_PREVIOUS_BINARY is c8690a8's."""
 
 import json
 import os
@@ -7,18 +7,13 @@ from pathlib import Path
 
 import hospital_site
 from harness.cluster import Cluster
-from harness.postgres import start_postgres
 from harness.programs import Program
 from hospital_site import (
     PROGRAM,
-    Gateway,
-    compile_model,
     create_scan,
-    format_report_settings,
     modify_scan,
     poll_condition,
     require_condition,
-    run_gateway,
 )
 from pydicom import uid
 from pydicom.dataset import Dataset, FileMetaDataset
@@ -89,29 +84,3 @@ def deliver_reports(gateway, pacs):
     require_condition(pacs.wait_for_instances(last_scan, "OT", 40), "an unrelated scan gets its overlay")
     poll_condition(lambda: not gateway.list_reports(), 20)
     return sorted(item.PatientID for item in pacs.stored_instances if item.Modality == "SR")
-
-
-def move_spool(gateway, database_url, key_file):
-    keys = f'database_url = "{database_url}"\nspool_key_file = "{key_file}"\n'
-    gateway.config_file.write_text(keys + gateway.config_file.read_text())
-    print(PROGRAM.run_process("spool", "move", "--config", gateway.config_file).stdout.strip())
-    gateway.cluster.restart_node(gateway.name)
-    wait_until_ready(gateway)
-
-
-def check_notice_before_move(directory, pacs, is_control, send_notice):
-    """`send_notice(gateway, scan)` reaches the database before the scan's spool moves, or after it in the control."""
-    (key_file := directory / "shared.key").write_text("5a" * 32)
-    settings = format_report_settings(pacs.port)
-    with start_postgres() as database, run_gateway(directory, compile_model(directory), settings, 2) as first:
-        second, database_url = Gateway(first.cluster, "gateway1"), database.create_database()
-        store_and_wait(second, scan := create_scan(PatientID="WRONG"))
-        first.cluster.stop_nodes([first.name, second.name], signal.SIGTERM)
-        move_spool(first, database_url, key_file)
-        if not is_control:
-            send_notice(first, scan)
-        move_spool(second, database_url, key_file)
-        if is_control:
-            send_notice(first, scan)
-        patient_ids = deliver_reports(first, pacs)
-        return "WRONG" not in patient_ids, f"reports: {patient_ids}; held: {len(first.list_reports('/held'))}"

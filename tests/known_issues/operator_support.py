@@ -1,14 +1,10 @@
 """Shared code of the scripts about backups and the runbook."""
 
 import contextlib
-import os
 import shutil
-import subprocess
 import time
 
-from harness.polling import wait_until
 from operations_support import (
-    PROGRAM,
     Gateway,
     reserve_pacs,
     run_twinfer,
@@ -53,27 +49,6 @@ def wait_for_reports(gateway, timeout_s=40):
     time.sleep(1)
     gateway.wait_for_outcomes()
     gateway.wait_for_deliveries(timeout_s)
-
-
-@contextlib.contextmanager
-def run_gateway_process(gateway, environment=None):
-    """Runs a stopped gateway without waiting for its readiness, unlike `cluster restart`."""
-    command = PROGRAM.build_command("gateway", "--config", gateway.config_file)
-    variables = os.environ | (environment or {})
-    log_path = gateway.config_file.parent / "log"
-    with log_path.open("a") as log, subprocess.Popen(command, stderr=log, env=variables) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
-
-
-def wait_for_listener(gateway):
-    def is_listening():
-        with contextlib.suppress(OSError):
-            return gateway.send_request("/v2/health/live")[0] == 200
-
-    wait_until(is_listening, 30, "the gateway listens")
 
 
 def upgrade_with_administrator(gateway):
