@@ -78,7 +78,7 @@ class Clients:
 
     @contextlib.contextmanager
     def load_gateway(self):
-        """Yields a function that waits for the open requests, and for 10 further results. Every result must be right."""
+        """Yields a function that waits for the open requests and 10 further results. Every result must be right."""
         latencies_s, thread_ids = [], []
 
         def check_result():
