@@ -73,18 +73,20 @@ def test_a_second_server_cannot_open_a_data_directory(start_cluster, run_twinfer
         assert "another process uses the data directory" in result.stderr
 
 
-@pytest.mark.xfail(strict=False, reason="the follower cannot tell which process is at the leader's address")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the follower cannot tell which process is at the leader's address"
+)
 def test_a_leader_gets_its_session_back_from_a_copy(start_cluster, twinfer_binary):
     name = "pair0-party0"
     with start_cluster(dealers=1, round_trip_ms=0) as cluster, write_copy_config(cluster, name) as (config, _):
         cluster.kill_node(name)
-        with subprocess.Popen([twinfer_binary, "server", "--config", config]) as copy:
-            try:
-                wait_until(lambda: cluster.get_metric("pair0-party1", "twinfer_sessions_total") >= 2)
-                cluster.restart_node(name)
-                wait_until(lambda: cluster.get_metric(name, "twinfer_sessions_total") >= 1, 3)
-            finally:
-                copy.kill()
+        with contextlib.ExitStack() as exit_stack:
+            for session_count, path in [(2, config), (3, cluster.get_node_directory(name) / "node.toml")]:
+                process = exit_stack.enter_context(subprocess.Popen([twinfer_binary, "server", "--config", path]))
+                exit_stack.callback(process.kill)
+                wait_until(
+                    lambda count=session_count: cluster.get_metric("pair0-party1", "twinfer_sessions_total") >= count, 5
+                )
 
 
 @pytest.mark.parametrize(("name", "dealer_count"), [("pair0-party0", 2), ("pair0-party1", 2), ("pair0-party0", 0)])
