@@ -88,6 +88,42 @@ TEST_F(SupplyContentionTest, BackfillOfAnotherModelGetsOnlyTheSpareSupply) {
   finish_simulation();
 }
 
+TEST_F(SupplyContentionTest, BackfillOfAReplacedVersionDoesNotBlockTheRollbackToIt) {
+  scenario_.dealer_count = 1;
+  scenario_.dealer_supply_bundles_per_s = 8;
+  for (uint64_t seed = 0; seed < 2; ++seed) {
+    scenario_.seed = seed;
+    start_two_models(ModelKind::kTiny);
+    const ModelVersionId version_id = simulation_->get_vendor().get_latest_version().get_description().id;
+    for (size_t index = 0; index < 400; ++index) {
+      simulation_->get_hospital(0).submit_scan(600s, Priority::kBackfill);
+    }
+    simulation_->run_for(1s);
+    simulation_->get_vendor().release_version(/*retires_first_version=*/false);
+    ASSERT_TRUE(simulation_->run_until([&] { return simulation_->get_vendor().is_idle(); }, 40s));
+    const auto offer_live_scans = [&](size_t scan_count) {
+      for (size_t index = 0; index < scan_count; ++index) {
+        simulation_->get_hospital(0).submit_scan(30s, Priority::kLive);
+        simulation_->run_for(80ms);
+      }
+    };
+    offer_live_scans(200);
+
+    const identity::Identity vendor{identity::Role::kVendor, "vendor", "rollback"};
+    const identity::testing::FakeSigner signer(vendor);
+    Process process(simulation_->get_environment(), vendor);
+    client::Publisher publisher(process.loop, process.network, simulation_->get_cluster().get_config().pairs, "vendor",
+                                signer, simulation_->get_cluster().get_verifier());
+    bool is_confirmed = false;
+    publisher.list_models([&](const Result<client::ModelListing>& listing) {
+      publisher.change_version(*listing, {.version_id = version_id},
+                               [&](const Result<client::ServerReport>& report) { is_confirmed = report.is_ok(); });
+    });
+    offer_live_scans(400);
+    EXPECT_TRUE(is_confirmed) << "seed " << seed;
+  }
+}
+
 TEST_F(SupplyContentionTest, GenerationForALargeModelsBackfillLeavesLiveScansTimely) {
   scenario_.dealer_count = 0;
   scenario_.server.pool_bundle_count = 8;

@@ -158,7 +158,9 @@ void BundleInventory::update_demand() {
     version.demand_scans_per_s *= decay;
     version.supply_time_s *= decay;
     version.has_live_demand = now < version.live_demand_end_time;
-    version.has_only_backfill = now < version.backfill_end_time && !version.has_live_demand;
+    // An activation waits for a bundle, and is about to bring live scans.
+    version.has_only_backfill =
+        now < version.backfill_end_time && !version.has_live_demand && version.state != VersionState::kActivating;
     version.has_unmet_demand = served != nullptr && now < version.unmet_demand_end_time;
     const bool is_requested = version.demand_time && now - *version.demand_time < kIdleTimeout;
     if (served == nullptr || catalog.is_active(*served)) {
