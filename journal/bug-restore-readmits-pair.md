@@ -11,6 +11,10 @@ next canary.
 stored baseline. The first submission starts those canaries, and the spool records each pass. A reviewer (a model) found that the first
 version accepted a result that was compared with nothing, and missed a restore that is declared while the gateway runs.
 
+A tester (a model) found three more gaps. A restart turned an uncompared result into the pair's own baseline, so such a result is no longer stored.
+A snapshot that only its age reveals got no check, so a long downtime now requires one, without waiting for a second pair. A healthy pair
+waited silently for a drained or dead one: drained pairs no longer count, the log names the wait, and a person can waive it.
+
 **Left.** An intermittent fault can pass one canary, and a fleet's only pair has nothing to be compared with unless the backup has a
 baseline. A restore that is recognised only after the start takes effect within 0.5 s.
 

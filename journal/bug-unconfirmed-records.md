@@ -9,8 +9,9 @@ its upgrade from 0.2.0, or after all leaders' addresses had changed in a file wi
 present cluster. It treated "unknown" like "another cluster", and then overwrote the record with the stale one.
 
 **Fix.** Such a record is unconfirmed. It selects no version and goes to no server, and the scans whose version it would change
-are refused with that reason. It applies once any server sends it. It is deleted once a majority of the pool's servers have answered
-without it, since a confirmed change is on a majority. Different cluster ids still drop a record at once.
+are refused with that reason. It applies once any server sends it. It is deleted once a majority of all servers have answered
+without it, since a confirmed change is on a majority; the client connects to every pair for that. A tester (a model) showed that the
+first version, which counted only the pool's servers, let 5 stale pairs of 11 delete a rollback. Different cluster ids still drop a record at once.
 
 **Rejected.** Applying the record until it is refuted would give a moved gateway the trial's version. One stale pair and one pair
 of another cluster send the same answers, so nothing less than a majority can decide.

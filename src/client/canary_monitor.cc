@@ -61,11 +61,12 @@ bool CanaryMonitor::add_verdict(PairId pair_id, const PairVerdict& verdict) {
   return true;
 }
 
-void CanaryMonitor::require_first_checks(std::set<PairId> checked_pair_ids) {
+void CanaryMonitor::require_first_checks(bool needs_comparison) {
   if (fraction_ == 0) {
     return;
   }
-  client_.set_checked_pairs(checked_pair_ids_.emplace(std::move(checked_pair_ids)));
+  needs_comparison_ = needs_comparison;
+  client_.set_checked_pairs(checked_pair_ids_.emplace());
   client_.set_submission_listener([this](const auto& version) { use_version(version); });
   // A request may have been submitted before.
   for (const auto& version : client_.list_requested_versions()) {
@@ -73,19 +74,27 @@ void CanaryMonitor::require_first_checks(std::set<PairId> checked_pair_ids) {
   }
 }
 
-void CanaryMonitor::update_checked_pairs(const VersionState& state) {
+void CanaryMonitor::update_checked_pairs(VersionState& state) {
   if (!checked_pair_ids_) {
     return;
   }
   const std::optional<CanaryBaseline> agreement = state.judge.find_baseline();
   const bool is_judged =
       std::ranges::none_of(state.pairs, [](const auto& pair) { return pair.second.has_open_canary; });
-  if ((agreement && agreement->pair_ids.size() > 1) ||
-      (is_judged && (state.has_restored_baseline || client_.get_pair_pool().get_fleet_size() == 1))) {
-    for (const auto& [pair_id, pair] : state.pairs) {
-      if (pair.has_result && !verdicts_.contains(pair_id)) {
-        mark_checked(pair_id);
-      }
+  const bool is_comparable = needs_comparison_ && client_.get_pair_pool().count_undrained_pairs() > 1;
+  const bool has_passed =
+      (agreement && agreement->pair_ids.size() > 1) || (is_judged && (state.has_restored_baseline || !is_comparable));
+  for (const auto& [pair_id, pair] : state.pairs) {
+    if (!pair.has_result || verdicts_.contains(pair_id) || checked_pair_ids_->contains(pair_id)) {
+      continue;
+    }
+    if (has_passed) {
+      mark_checked(pair_id);
+    } else if (is_judged && !std::exchange(state.has_logged_wait, true)) {
+      spdlog::error(
+          "the spool is restored, so pair {0} gets no scan until a second pair confirms its canary; if it had no "
+          "verdict, POST /v1/canaries/{0}/readmit",
+          pair_id);
     }
   }
 }
@@ -121,7 +130,11 @@ void CanaryMonitor::readmit_pair(PairId pair_id) {
 CanaryBaselines CanaryMonitor::list_baselines() const {
   CanaryBaselines baselines = restored_baselines_;
   for (const auto& [version_id, state] : versions_) {
-    if (const auto baseline = state.judge.find_baseline(); baseline && !state.baseline_key.empty()) {
+    // After a restart, an unchecked pair would otherwise pass by a comparison with itself.
+    const auto is_checked = [this](PairId id) { return !checked_pair_ids_ || checked_pair_ids_->contains(id); };
+    if (const auto baseline = state.judge.find_baseline();
+        baseline && !state.baseline_key.empty() &&
+        (baseline->pair_ids.empty() || std::ranges::any_of(baseline->pair_ids, is_checked))) {
       baselines[state.baseline_key] = *baseline;
     }
   }

@@ -47,9 +47,11 @@ class CanaryMonitor {
 
   // Returns false, and has no effect, if the pair already has this verdict or is dropped.
   bool add_verdict(PairId pair_id, const PairVerdict& verdict);
-  // For a gateway that may have lost verdicts: a pair outside `checked_pair_ids` gets no patient's scan until one of
-  // its canaries has agreed with another pair or a baseline. The only pair of a fleet needs only a result.
-  void require_first_checks(std::set<PairId> checked_pair_ids = {});
+  // For a gateway that may have lost verdicts: a pair gets no patient's scan until one of its canaries has been judged,
+  // or until mark_checked(). With `needs_comparison`, that canary must agree with another pair or a baseline, unless
+  // all other pairs are drained.
+  void require_first_checks(bool needs_comparison = true);
+  void mark_checked(PairId pair_id);
   const std::optional<std::set<PairId>>& get_checked_pairs() const { return checked_pair_ids_; }
   // The only way in which a verdict ends. It must follow from a person's decision.
   void readmit_pair(PairId pair_id);
@@ -73,6 +75,7 @@ class CanaryMonitor {
     std::map<PairId, PairState> pairs;
     CanaryJudge judge;
     bool has_restored_baseline = false;
+    bool has_logged_wait = false;
     std::string baseline_key;  // Empty before the first canary.
   };
 
@@ -83,8 +86,7 @@ class CanaryMonitor {
   void send_extra_canaries(VersionState& state);
   void send_canary(VersionState& state, PairId pair_id);
   void handle_response(PairId pair_id, const Response& response);
-  void update_checked_pairs(const VersionState& state);
-  void mark_checked(PairId pair_id);
+  void update_checked_pairs(VersionState& state);
   void update_exclusions();
 
   EventLoop& loop_;
@@ -95,6 +97,7 @@ class CanaryMonitor {
   CanaryBaselines restored_baselines_;  // Of the versions that have had no canary yet.
   std::map<PairId, PairVerdict> verdicts_;
   std::optional<std::set<PairId>> checked_pair_ids_;  // After require_first_checks().
+  bool needs_comparison_ = false;
   double due_canary_count_ = 0;
   size_t extra_canary_budget_ = 0;
   TimePoint last_canary_time_;

@@ -101,6 +101,15 @@ bool ModelResolver::changes_result(const model::LifecycleRecord& record, const Q
   return is_selected && records_.find_retirement(name, record.version_id) == nullptr;
 }
 
+const model::LifecycleRecord* ModelResolver::find_blocking_record(const Query& query) const {
+  for (const auto& [key, unconfirmed] : unconfirmed_records_) {
+    if (changes_result(unconfirmed.record, query)) {
+      return &unconfirmed.record;
+    }
+  }
+  return nullptr;
+}
+
 void ModelResolver::refute_records(const Server& server, const Query& query, const wire::ModelAnswer& answer) {
   if (answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable) {
     return;  // The server may still be loading or copying its records.
@@ -112,8 +121,8 @@ void ModelResolver::refute_records(const Server& server, const Query& query, con
       continue;
     }
     unconfirmed.refuting_servers.emplace(server.first->get_pair().id, server.second);
-    // The pool has two servers per channel.
-    if (unconfirmed.refuting_servers.size() > pool_.get_channels().size()) {
+    // The fleet has two servers per pair.
+    if (unconfirmed.refuting_servers.size() > pool_.get_fleet_size()) {
       spdlog::warn("dropping {}, which a majority of the servers lack", model::describe_record(unconfirmed.record));
       refuted_keys_.insert(key);
       unconfirmed_records_.erase(position);
@@ -160,6 +169,9 @@ void ModelResolver::advance_queries() {
 bool ModelResolver::needs_more_pairs() const {
   return std::ranges::any_of(entries_, [&](const auto& item) {
     const auto& [query, entry] = item;
+    if (entry.resolution && entry.resolution->first_answer_time && find_blocking_record(query) != nullptr) {
+      return true;
+    }
     return entry.resolution && (entry.resolution->unavailability || entry.resolution->is_share_missing) &&
            select_version(query).is_ok() && !is_current(query, entry) &&
            loop_.get_time() >= entry.resolution->deadline - kResolveTimeout + kSearchDelay;
@@ -292,13 +304,11 @@ void ModelResolver::exchange_records(const Server& server, const model::ModelVer
 
 Result<ModelVersionId> ModelResolver::select_version(const Query& query) const {
   const auto& [name, queried_id] = query;
-  for (const auto& [key, unconfirmed] : unconfirmed_records_) {
-    if (changes_result(unconfirmed.record, query)) {
-      return make_error(ErrorCode::kUnavailable,
-                        "too few servers are reachable to show whether {}, which this gateway has stored, applies to "
-                        "this cluster",
-                        model::describe_record(unconfirmed.record));
-    }
+  if (const model::LifecycleRecord* record = find_blocking_record(query)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "too few servers are reachable to show whether {}, which this gateway has stored, applies to "
+                      "this cluster",
+                      model::describe_record(*record));
   }
   const model::VerifiedRecord* activation = records_.find_activation(name);
   if (!queried_id && activation == nullptr) {
@@ -355,6 +365,9 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
   // A version id authenticates its description, and a retirement is final, so neither needs more answers.
   if (is_current(query, entry) && (has_enough_answers || query.second)) {
     return entry.version;
+  }
+  if (now < resolution.deadline && find_blocking_record(query) != nullptr) {
+    return std::nullopt;
   }
   const bool is_denied = has_enough_answers && !resolution.unavailability;
   if (const Result<ModelVersionId> version_id = select_version(query);

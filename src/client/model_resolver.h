@@ -13,7 +13,7 @@
 //
 // An unconfirmed record is a stored one that may belong to another cluster. It selects no version and goes to no
 // server. A query whose result it would change is unavailable until a server sends that record or a later one, or until
-// a majority of the pool's servers have answered without it.
+// a majority of the fleet's servers have answered without it.
 #pragma once
 
 #include <map>
@@ -56,7 +56,8 @@ class ModelResolver {
 
   // Sends the queries that are due, and applies the timeouts. Called periodically.
   void advance_queries();
-  // Whether a resolution has waited for kSearchDelay because the connected servers lack the version's share.
+  // Whether a resolution has waited for kSearchDelay because the connected servers lack the version's share, or
+  // they are too few to refute an unconfirmed record.
   bool needs_more_pairs() const;
   void handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description);
   // Exchanges the records of `version` with a server that does not hold it.
@@ -134,6 +135,7 @@ class ModelResolver {
   Entry& use_entry(const Query& query);
   // Whether `record` would change the result of `query`, in which case a server that has it lists it in its answer.
   bool changes_result(const model::LifecycleRecord& record, const Query& query) const;
+  const model::LifecycleRecord* find_blocking_record(const Query& query) const;
   void refute_records(const Server& server, const Query& query, const wire::ModelAnswer& answer);
   // Returns the error of the last record that is rejected.
   Status add_records(const wire::ModelAnswer& answer);

@@ -281,6 +281,21 @@ TEST_F(ModelResolverTest, AMajorityOfServersRefutesTheUnconfirmedRecordsOfAnothe
   EXPECT_TRUE(pairs_[0].received_records.empty() && pairs_[2].received_records.empty());
 }
 
+TEST_F(ModelResolverTest, OnlyAMajorityOfALargeFleetRefutesAnUnconfirmedRecord) {
+  start_fleet(11);
+  set_isolated({0, 1, 2, 3, 4, 5}, true);
+  start_client();
+  client_->add_unconfirmed_record(testing::sign_record(*models_[0].version, RecordKind::kActivation, 3));
+  for (size_t index = 0; index < 20; ++index) {
+    expect_error(resolve_model(), ErrorCode::kUnavailable);
+    loop_.run_for(3s);
+  }
+  set_isolated({0, 1, 2, 3, 4, 5}, false);
+  start_client();
+  client_->add_unconfirmed_record(testing::sign_record(*models_[0].version, RecordKind::kActivation, 3));
+  expect_active_version(resolve_model(1s));
+}
+
 TEST_F(ModelResolverTest, ForwardsARecordWhoseTwoSignaturesTogetherExceed8KiB) {
   start_fleet(1);
   start_client();

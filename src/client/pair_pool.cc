@@ -123,6 +123,10 @@ std::vector<std::pair<PairChannel*, Party>> PairPool::list_reachable_servers() c
   return servers;
 }
 
+size_t PairPool::count_undrained_pairs() const {
+  return std::ranges::count_if(pairs_, [](const auto& entry) { return !entry.second.is_draining; });
+}
+
 bool PairPool::has_ready_pair() const {
   return std::ranges::any_of(channels_, [](const auto& entry) { return entry.second->is_ready(); });
 }

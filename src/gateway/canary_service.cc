@@ -71,10 +71,16 @@ Result<Verdicts> list_verdicts(Spool& spool) {
 
 Status readmit_pair(Spool& spool, PairId pair_id) {
   TWINFER_ASSIGN_OR_RETURN(const Verdicts verdicts, list_verdicts(spool));
-  if (!verdicts.contains(pair_id)) {
+  if (verdicts.contains(pair_id)) {
+    return spool.get_documents().put_document(kCanaryDocumentKind, std::to_string(pair_id), kReadmission);
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, read_restore_mark(spool));
+  TWINFER_ASSIGN_OR_RETURN(auto documents, spool.get_documents().list_documents(kCanaryDocumentKind));
+  const std::string check_key = fmt::format("{}{}", kCheckKeyPrefix, pair_id);
+  if (restore_mark.empty() || documents[check_key] == restore_mark) {
     return make_error(ErrorCode::kNotFound, "pair {} has no canary verdict", pair_id);
   }
-  return spool.get_documents().put_document(kCanaryDocumentKind, std::to_string(pair_id), kReadmission);
+  return spool.get_documents().put_document(kCanaryDocumentKind, check_key, restore_mark);
 }
 
 CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::Client& client,
@@ -102,6 +108,9 @@ Status CanaryService::start_synchronization() {
   adopt_documents(documents);
   TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, read_restore_mark(*spool_));
   adopt_restore_mark(restore_mark, documents);
+  if (spool_->get_database().may_be_snapshot() && (restore_mark.empty() || !saved_checked_pair_ids_.empty())) {
+    monitor_.require_first_checks(/*needs_comparison=*/false);  // An outage is far more likely.
+  }
   synchronize_verdicts();
   TWINFER_ASSIGN_OR_RETURN(saved_baselines_, spool_->get_documents().list_documents(kBaselineDocumentKind));
   monitor_.restore_baselines(parse_baselines(saved_baselines_));
@@ -113,15 +122,21 @@ void CanaryService::adopt_restore_mark(const std::string& restore_mark, const Do
   if (restore_mark.empty()) {
     return;
   }
-  saved_checked_pair_ids_.clear();
+  const std::set<PairId> previous_ids = std::exchange(saved_checked_pair_ids_, {});
   for (const auto& [key, value] : documents) {
     if (PairId pair_id = 0; key.starts_with(kCheckKeyPrefix) && value == restore_mark &&
                             absl::SimpleAtoi(key.substr(kCheckKeyPrefix.size()), &pair_id)) {
       saved_checked_pair_ids_.insert(pair_id);
     }
   }
-  if (std::exchange(restore_mark_, restore_mark) != restore_mark) {
-    monitor_.require_first_checks(saved_checked_pair_ids_);
+  const bool is_new_restore = std::exchange(restore_mark_, restore_mark) != restore_mark;
+  if (is_new_restore) {
+    monitor_.require_first_checks();
+  }
+  for (const PairId pair_id : saved_checked_pair_ids_) {
+    if (is_new_restore || !previous_ids.contains(pair_id)) {
+      monitor_.mark_checked(pair_id);
+    }
   }
 }
 
@@ -175,7 +190,7 @@ void CanaryService::synchronize_verdicts() {
     changes[std::to_string(pair_id)] = fmt::format("{} {}", get_name(verdict.verdict), verdict.version_id.to_hex());
   }
   for (const PairId pair_id : monitor_.get_checked_pairs().value_or(std::set<PairId>())) {
-    if (!saved_checked_pair_ids_.contains(pair_id)) {
+    if (!restore_mark_.empty() && !saved_checked_pair_ids_.contains(pair_id)) {
       changes[fmt::format("{}{}", kCheckKeyPrefix, pair_id)] = restore_mark_;
     }
   }

@@ -16,7 +16,7 @@ const char* get_name(client::CanaryVerdict verdict);
 
 // These two block on the spool. Every gateway of the spool applies a readmission within a few seconds.
 Result<std::map<client::PairId, client::PairVerdict>> list_verdicts(Spool& spool);
-// kNotFound if the pair has no verdict.
+// Ends the pair's verdict, or else waives the check that a restore requires. kNotFound if it has neither.
 Status readmit_pair(Spool& spool, client::PairId pair_id);
 
 // Used on the event loop's thread. The references outlive it.

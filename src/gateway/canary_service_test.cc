@@ -55,5 +55,33 @@ TEST_F(CanaryServiceTest, ARestoreThatIsDeclaredAfterTheStartRequiresOneCheckOfE
   EXPECT_TRUE(run_scan());
 }
 
+TEST_F(CanaryServiceTest, OnlyAPersonAdmitsAPairWithoutAComparisonAlsoAfterARestart) {
+  second_.is_ready = false;
+  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  for (size_t start_count = 0; start_count < 2; ++start_count) {
+    restart_gateway();
+    EXPECT_FALSE(run_scan());
+  }
+  ASSERT_TRUE(readmit_pair(*spool_, 0).is_ok());
+  EXPECT_TRUE(run_scan());
+  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+}
+
+TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
+  second_.is_ready = false;
+  for (const bool is_faulty : {false, false, true}) {
+    if (is_faulty) {
+      first_.edit_logits = [](const auto& /*input*/, std::vector<int64_t>& logits) { ++logits[0]; };
+    }
+    restart_gateway();
+    EXPECT_EQ(run_scan(), !is_faulty);
+    service_.reset();
+    loop_.run_for(1s);
+    database_time_ = database_time_.load() + 1h;
+    reopen_spool();
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::gateway

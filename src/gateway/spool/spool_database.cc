@@ -163,6 +163,7 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
                  idle_time_us_ / 1'000'000, to_seconds(max_downtime));
+    may_be_snapshot_ = true;
     hold_all_reports();
   }
   if (!connection.is_shared()) {  // Every lease belongs to a process that has ended.
