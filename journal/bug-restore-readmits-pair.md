@@ -13,7 +13,8 @@ version accepted a result that was compared with nothing, and missed a restore t
 
 A tester (a model) found three more gaps. A restart turned an uncompared result into the pair's own baseline, so such a result is no longer stored.
 A snapshot that only its age reveals got no check, so a long downtime now requires one, without waiting for a second pair. A healthy pair
-waited silently for a drained or dead one: drained pairs no longer count, the log names the wait, and a person can waive it.
+waited silently for a drained or dead one: drained pairs no longer count, the log names the wait, and a person can waive it. A fourth: `spool move` now carries
+the restore's mark to its target.
 
 **Left.** An intermittent fault can pass one canary, and a fleet's only pair has nothing to be compared with unless the backup has a
 baseline. A restore that is recognised only after the start takes effect within 0.5 s.

@@ -122,7 +122,7 @@ void ModelResolver::refute_records(const Server& server, const Query& query, con
     }
     unconfirmed.refuting_servers.emplace(server.first->get_pair().id, server.second);
     // The fleet has two servers per pair.
-    if (unconfirmed.refuting_servers.size() > pool_.get_fleet_size()) {
+    if (unconfirmed.refuting_servers.size() > pool_.count_listed_pairs()) {
       spdlog::warn("dropping {}, which a majority of the servers lack", model::describe_record(unconfirmed.record));
       refuted_keys_.insert(key);
       unconfirmed_records_.erase(position);

@@ -283,14 +283,18 @@ TEST_F(ModelResolverTest, AMajorityOfServersRefutesTheUnconfirmedRecordsOfAnothe
 
 TEST_F(ModelResolverTest, OnlyAMajorityOfALargeFleetRefutesAnUnconfirmedRecord) {
   start_fleet(11);
-  set_isolated({0, 1, 2, 3, 4, 5}, true);
+  for (size_t index = 0; index < 6; ++index) {
+    pairs_.pop_back();
+  }
   start_client();
   client_->add_unconfirmed_record(testing::sign_record(*models_[0].version, RecordKind::kActivation, 3));
   for (size_t index = 0; index < 20; ++index) {
     expect_error(resolve_model(), ErrorCode::kUnavailable);
     loop_.run_for(3s);
   }
-  set_isolated({0, 1, 2, 3, 4, 5}, false);
+  for (uint32_t id = 5; id < 11; ++id) {
+    pairs_.emplace_back(loop_, internet_, id, models_).activation_sequence = 2;
+  }
   start_client();
   client_->add_unconfirmed_record(testing::sign_record(*models_[0].version, RecordKind::kActivation, 3));
   expect_active_version(resolve_model(1s));

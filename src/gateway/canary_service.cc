@@ -23,16 +23,6 @@ constexpr std::string_view kBaselineDocumentKind = "canary baseline";
 // A document of kCanaryDocumentKind with this prefix and a pair id holds the restore mark under which the pair passed.
 constexpr std::string_view kCheckKeyPrefix = "checked ";
 
-// Differs for each restore of the spool, and is empty before the first.
-Result<std::string> read_restore_mark(Spool& spool) {
-  return spool.get_database().run_read([](Transaction& transaction) -> Result<std::string> {
-    const wire::SpoolState& state = transaction.get_state();
-    return state.restore_clock_us() == 0 && state.restored_event_count() == 0
-               ? ""
-               : fmt::format("{}/{}", state.restore_clock_us(), state.restored_event_count());
-  });
-}
-
 client::CanaryBaselines parse_baselines(const std::map<std::string, std::string>& documents) {
   client::CanaryBaselines baselines;
   for (const auto& [key, value] : documents) {
@@ -74,7 +64,7 @@ Status readmit_pair(Spool& spool, PairId pair_id) {
   if (verdicts.contains(pair_id)) {
     return spool.get_documents().put_document(kCanaryDocumentKind, std::to_string(pair_id), kReadmission);
   }
-  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, read_restore_mark(spool));
+  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, spool.get_documents().read_restore_mark());
   TWINFER_ASSIGN_OR_RETURN(auto documents, spool.get_documents().list_documents(kCanaryDocumentKind));
   const std::string check_key = fmt::format("{}{}", kCheckKeyPrefix, pair_id);
   if (restore_mark.empty() || documents[check_key] == restore_mark) {
@@ -106,7 +96,7 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
 Status CanaryService::start_synchronization() {
   TWINFER_ASSIGN_OR_RETURN(const Documents documents, spool_->get_documents().list_documents(kCanaryDocumentKind));
   adopt_documents(documents);
-  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, read_restore_mark(*spool_));
+  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, spool_->get_documents().read_restore_mark());
   adopt_restore_mark(restore_mark, documents);
   if (spool_->get_database().may_be_snapshot() && (restore_mark.empty() || !saved_checked_pair_ids_.empty())) {
     monitor_.require_first_checks(/*needs_comparison=*/false);  // An outage is far more likely.
@@ -200,7 +190,7 @@ void CanaryService::synchronize_verdicts() {
       [spool = spool_, changes]() -> Result<Contents> {
         TWINFER_ASSIGN_OR_RETURN(Documents documents,
                                  spool->get_documents().update_documents(kCanaryDocumentKind, changes));
-        TWINFER_ASSIGN_OR_RETURN(std::string restore_mark, read_restore_mark(*spool));
+        TWINFER_ASSIGN_OR_RETURN(std::string restore_mark, spool->get_documents().read_restore_mark());
         return Contents(std::move(documents), std::move(restore_mark));
       },
       lifetime_.bind_callback([this, pair_ids](const Result<Contents>& contents) {

@@ -68,6 +68,21 @@ TEST_F(CanaryServiceTest, OnlyAPersonAdmitsAPairWithoutAComparisonAlsoAfterARest
   EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
 }
 
+TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
+  second_.is_ready = false;
+  std::filesystem::create_directories(directory_ / "source");
+  const std::shared_ptr<Spool> source = *Spool::open_spool({.data_directory = directory_ / "source"});
+  ASSERT_TRUE(source->get_database().declare_restored("the test says so").is_ok());
+  const auto is_newer = [](std::string_view /*key*/, const std::string& /*value*/, const std::string& /*own*/) {
+    return false;
+  };
+  ASSERT_TRUE(spool_->get_documents().copy_documents(source->get_documents(), is_newer).is_ok());
+  restart_gateway();
+  EXPECT_FALSE(run_scan());
+  second_.is_ready = true;
+  EXPECT_TRUE(run_scan());
+}
+
 TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
   second_.is_ready = false;
   for (const bool is_faulty : {false, false, true}) {

@@ -4,6 +4,8 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr const char* kDocumentTable = "documents";
+// Its one document is the restore mark of the last restored spool whose documents were copied.
+constexpr std::string_view kCopiedRestoreKind = "copied restore";
 
 // The prefix lets `key` be empty, which a parameter cannot.
 std::string encode_key(std::string_view key) { return fmt::format("/{}", key); }
@@ -64,8 +66,20 @@ Status DocumentStore::remove_document(std::string_view kind, std::string_view ke
   });
 }
 
+Result<std::string> DocumentStore::read_restore_mark() {
+  return database_.run_read([](Transaction& transaction) -> Result<std::string> {
+    const wire::SpoolState& state = transaction.get_state();
+    std::string mark = load_document(transaction, kCopiedRestoreKind, "").value_or("");
+    if (state.restore_clock_us() != 0 || state.restored_event_count() != 0) {
+      mark += fmt::format("{}/{};", state.restore_clock_us(), state.restored_event_count());
+    }
+    return mark;
+  });
+}
+
 Status DocumentStore::copy_documents(DocumentStore& source,
                                      bool (*is_newer)(std::string_view, const std::string&, const std::string&)) {
+  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, source.read_restore_mark());
   SqlRows documents;
   TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
     for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents")) {
@@ -82,6 +96,9 @@ Status DocumentStore::copy_documents(DocumentStore& source,
       if (!own_value || is_newer(key, row[2].bytes, *own_value)) {
         store_document(transaction, row[0].bytes, key, row[2].bytes);
       }
+    }
+    if (!restore_mark.empty()) {
+      store_document(transaction, kCopiedRestoreKind, "", restore_mark);
     }
     return Status();
   });

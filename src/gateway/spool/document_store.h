@@ -23,6 +23,8 @@ class DocumentStore {
   // Adds the documents of `source` whose keys are absent here, or for which `is_newer(key, value, own_value)` holds.
   Status copy_documents(DocumentStore& source,
                         bool (*is_newer)(std::string_view, const std::string&, const std::string&));
+  // Differs for each restore of this spool, or of one whose documents it has copied. Empty before the first.
+  Result<std::string> read_restore_mark();
 
   // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
   static std::optional<std::string> load_document(Transaction& transaction, std::string_view kind,
