@@ -19,3 +19,9 @@ expires. A gateway's backlog gets a part of every fourth offer.
 
 **Test.** `OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood` and `BacklogThatIsFarFromItsDeadlineHoldsNoNewScan`.
 `OnlyAClientWithABacklogYields...` keeps its assertions, and its old request now has a deadline of 100 s instead of 24 hours.
+
+## A gateway's backlog
+
+The same tester found that all 80 new scans of a gateway were late after an outage of 200 s, without any flood. A gateway submits a
+request for 30 s at a time, and the router took that for the request's end. The first fix therefore left 167 of the 300 scans above late.
+A request now also carries its final deadline, and only that makes it expiring (`BacklogThatIsFarFromItsTimeoutHoldsNoNewScan`).

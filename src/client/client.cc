@@ -98,7 +98,8 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   } else {
     pool_.set_routed_version(pending.request.version->id);
     router_.add_request(index, pending.request.version->id, pending.request.priority,
-                        pending.submission_time - pending.request.age, pending.deadline);
+                        pending.submission_time - pending.request.age,
+                        std::max(pending.deadline, pending.submission_time + pending.request.final_deadline));
     request_routing();
     if (submission_listener_ && !pending.request.pair_id) {
       loop_.post(lifetime_.bind_callback([this, version = pending.request.version] {

@@ -42,6 +42,9 @@ struct Request {
   std::optional<RequestId> id;
   // Of a canary: the only pair that may evaluate it.
   std::optional<PairId> pair_id;
+  // From the submission, if the caller submits the request again after `deadline`: when it finally fails. Only that
+  // makes it expiring.
+  Duration final_deadline{};
 };
 
 enum class RequestStatus {

@@ -195,7 +195,8 @@ void Dispatcher::submit_request(const LeasedRequest& request) {
        .deadline = std::clamp<Duration>(request.remaining_time, 100ms, kMaxSubmissionDeadline),
        .priority = kClientPriorities[size_t(request.record.priority)],
        .age = request.record.timeout - request.remaining_time,
-       .id = request.record.id},
+       .id = request.record.id,
+       .final_deadline = request.remaining_time},
       lifetime_.bind_callback([this, lease = request.lease, queue = request.queue, age = request.age,
                                acceptance_time = loop_.get_time() - request.age](const client::Response& response) {
         handle_response(lease, queue, response, create_history(response, acceptance_time, age));

@@ -235,6 +235,22 @@ TEST_F(DispatcherTest, LateScansWithoutSpareCapacityLeaveSlotsForAStudy) {
       3);
 }
 
+TEST_F(DispatcherTest, BacklogThatIsFarFromItsTimeoutHoldsNoNewScan) {
+  request_timeout_ = 1h;
+  pair_.is_ready = false;
+  loop_.run_for(1s);
+  submit_requests(20);
+  loop_.run_for(300s);
+  pair_.background_scan_count = 2000;  // No spare capacity.
+  pair_.is_ready = true;
+  loop_.run_for(5s);
+  submit_requests(3);
+  loop_.run_for(100ms);
+  EXPECT_EQ(
+      std::ranges::count(pair_.attempts, false, [](const auto& attempt) { return attempt.second.header.is_bulk(); }),
+      3);
+}
+
 TEST_F(DispatcherTest, RestartsAtRandomTimesLoseNoRequest) {
   for (int round = 0; round < 30; ++round) {
     submit_requests(3, round % 2 == 0 ? Priority::kLive : Priority::kBackfill);

@@ -33,9 +33,10 @@ TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlast
   scenario_.dealer_count = 0;
   scenario_.hospital_count = 2;
   scenario_.server.pool_bundle_count = 2;
-  scenario_.max_task_duration = 150ms;
+  scenario_.max_task_duration = 50ms;
   start_simulation();
   ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
+  simulation_->run_for(30s);
   for (size_t index = 0; index < 10; ++index) {
     simulation_->get_hospital(1).submit_model_scan("other", 60s, admission::Priority::kBackfill);
   }
@@ -44,7 +45,22 @@ TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlast
     simulation_->run_for(1s);
   }
   simulation_->run_for(5s);
-  EXPECT_EQ(count_successes(), get_history().size());
+  const auto is_late = [](const RequestRecord& record) {
+    return record.status != client::RequestStatus::kSucceeded || record.response_time > record.submission_time + 3s;
+  };
+  EXPECT_EQ(std::ranges::count_if(get_history(), is_late), 0);
+}
+
+TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeconds) {
+  scenario_.dealer_count = 1;
+  scenario_.dealer_supply_bundles_per_s = 1.0 / 30;
+  scenario_.server.pool_bundle_count = 1;
+  start_simulation();
+  offer_load(1, 2s, 60s);
+  simulation_->run_for(22s);
+  wire::NodeStatus status;
+  get_node(0).process->server->describe_evaluation(status);
+  EXPECT_EQ(status.unservable_model_names_size(), 0);
 }
 
 TEST_F(KnownIssueTest, DISABLED_WatermarksOfPastSessionsAreBounded) {
