@@ -100,6 +100,12 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
+  model_service_.set_idle_check([this] {
+    const wire::LoadReport report = report_load();
+    const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
+    return !check_readiness().is_ok() ||
+           (report.running_scan_count() == 0 && std::ranges::none_of(report.versions(), has_bundles));
+  });
   const auto update_model_owners = [this] { usage_recorder_.set_model_owners(catalog_.get_records().get_owners()); };
   update_model_owners();
   catalog_.add_change_listener(update_model_owners);
