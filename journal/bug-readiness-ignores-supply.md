@@ -15,11 +15,14 @@ a new test.
 that waits for memory counts like one that is not loaded. Dealers report their memory limit in dealer protocol 2, and such a version
 counts only if it fits one of them.
 
+**Regressions of the first form,** found by two independent testers (models). With all dealers dead, a model with waiting scans stayed
+servable beside another model's idle pool. A load error that was never retried kept a fifth model unservable. A version without a bundle now
+needs an available dealer, and a load error counts only while the load is retried.
+
 **Rejected.** Loading every active version once costs a weight mask per version and session. Progress reports from a dealer that waits for
 its supply limit would keep orders there for a minute, which now move to another dealer after 5 s.
 
 **Cost.** A stalled dealer shows up to one `bundle_timeout_s` later. A dealer of release 0.2.0 reports no limit, so case 2 needs upgraded dealers.
 
-**Test.** `ReadinessTest`. It replaces the script of case 2, which holds, and the expected failure of case 1. That used a dealer with a supply
-limit of one bundle per 30 s, which sends nothing and lets every order time out. A leader cannot tell it from a stalled dealer, so
-the new tests slow the dealer's link and the pair's workers, and require that the silent dealer's model is unservable.
+**Test.** `ReadinessTest`, which replaces the script of case 2. Case 1 stays open for a dealer with a supply limit of one bundle per 30 s,
+which sends nothing and lets orders time out like a stalled one (`ModelStaysServableWhileEachBundleTakesThirtySeconds`).

@@ -218,6 +218,27 @@ TEST_F(ReadinessTest, ModelBecomesUnservableIfItsDealerDeliversNothing) {
   EXPECT_TRUE(wait_for_unservable_model(30s));
 }
 
+TEST_F(ReadinessTest, ModelWithWaitingScansIsUnservableWithoutDealersBesideAnIdlePool) {
+  start_simulation();
+  ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kTiny, true));
+  simulation_->run_for(3s);
+  simulation_->start_fault({.kind = FaultKind::kSupplyOutage, .duration = 60s});
+  offer_load(4, 30s);
+  EXPECT_THAT(list_unservable_models(), ::testing::ElementsAre("tiny"));
+}
+
+TEST_F(ReadinessTest, UnloadedModelsAreServableOnceTheFollowerHasCopiedTheirShares) {
+  scenario_.pair_count = 2;
+  start_simulation();
+  for (const char* name : {"second", "third", "fourth", "fifth", "sixth"}) {
+    ASSERT_TRUE(simulation_->publish_model(name, ModelKind::kTiny, true));
+  }
+  simulation_->start_fault({.kind = FaultKind::kServerIsolation, .duration = 8s, .server_index = 3});
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1, .disk_loss = DiskLoss::kEmptyDisk});
+  simulation_->run_for(20s);
+  EXPECT_THAT(list_unservable_models(), ::testing::IsEmpty());
+}
+
 TEST_F(ReadinessTest, UnloadedModelIsUnservableIfItExceedsTheDealersMemory) {
   simulation_.emplace(scenario_);
   Cluster& cluster = simulation_->get_cluster();

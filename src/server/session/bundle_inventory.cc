@@ -583,19 +583,26 @@ Status BundleInventory::check_version(ModelVersionId version_id) const {
 }
 
 SupplyState BundleInventory::get_supply_state(ModelVersionId version_id) const {
-  const auto served = session_.server.catalog.find_version(version_id);
+  const ServerContext& server = session_.server;
+  const auto served = server.catalog.find_version(version_id);
   const auto entry = versions_.find(version_id);
   const VersionPool* pool = find_pool(version_id);
-  if (!check_version(version_id).is_ok() || (pool != nullptr && pool->has_last_order_failed()) ||
-      (entry != versions_.end() && entry->second.load_error) ||
-      (served != nullptr && session_.server.dealer_client.exceeds_memory_limits(*served->plan))) {
+  // A load is retried only while the version is needed, so an older error may be outdated.
+  const bool is_load_failing =
+      entry != versions_.end() && entry->second.load_error &&
+      (entry->second.is_loading || server.loop.get_time() < entry->second.next_load_time + kLoadRetryDelay);
+  const bool lacks_dealer =
+      server.has_dealers() && std::ranges::none_of(session_.source.get_dealers(), &supply::DealerInfo::is_available);
+  if (!check_version(version_id).is_ok() || (pool != nullptr && pool->has_last_order_failed()) || is_load_failing ||
+      lacks_dealer || (served != nullptr && server.dealer_client.exceeds_memory_limits(*served->plan))) {
     return {};
   }
-  const auto is_busy = [](const auto& other) { return other.second.pool != nullptr && other.second.pool->is_busy(); };
+  const bool is_progressing = std::ranges::any_of(
+      versions_, [](const auto& other) { return other.second.pool != nullptr && other.second.pool->is_busy(); });
   return {
-      .is_on_demand = pool == nullptr || entry->second.has_unmet_demand ||
+      .is_on_demand = pool == nullptr || (entry->second.has_unmet_demand && is_progressing) ||
                       (pool->get_slot_count() == 0 && get_available_bytes(version_id) < pool->get_next_scan_bytes()),
-      .is_progressing = std::ranges::any_of(versions_, is_busy)};
+      .is_progressing = is_progressing};
 }
 
 Error BundleInventory::explain_shortage(ModelVersionId version_id) const {
