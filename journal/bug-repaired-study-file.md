@@ -13,5 +13,9 @@ The first version removed a row for its path alone. An independent tester (a mod
 deleted another patient's row. So the SOP Instance UID must be equal if the row has one, and each replacement is named on stderr
 (`test_another_instance_keeps_the_exclusion_at_its_path`).
 
+**A later attempt.** Resolving the old rows' paths took another patient's file for a changed one once a symlink had been pointed
+elsewhere, as a further tester showed (`test_a_repointed_symlink_confuses_no_two_files`). Paths are now compared lexically, and a
+resolved path counts only with an equal SOP Instance UID.
+
 **Test.** `test_repaired_file_gets_a_row_instead_of_its_exclusion`, `test_changed_scan_is_found_under_another_path` and
 `StudyFileTest.ReplacedFileStaysLockedAndTakesFurtherRows`.

@@ -18,4 +18,7 @@ A comma alone separates no views, since some devices write `CHEST,AP,DECUBITUS` 
 The first version also had the conjunctions `e`, `i` and `y`, and applied to protocols. An independent tester (a model) showed that it scored
 the Swedish `Lungor i profil`, which 0.2.0 refused.
 
+**A later attempt.** A further tester showed that `CHEST,AP,LAT,DECUB`, one lateral decubitus image, was then scored. With commas, that
+text has two readings, so it is refused again, and `CHEST PA, LATERAL, DECUBITUS` of the first tester's script with it.
+
 **Test.** `test_further_words_keep_the_eligibility`.

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from conftest import parse_json_lines
+from harness.cluster import get_server_names
 from small_models import compile_deep_model, write_scans
 
 
@@ -30,3 +31,21 @@ def test_scans_of_a_suspended_process_are_submitted_again(run_twinfer, twinfer_b
             process.send_signal(signal.SIGCONT)
             output += process.stdout.read()
     assert [result["status"] for result in parse_json_lines(output)] == ["succeeded"] * 40
+
+
+def test_a_suspension_during_the_resolution_of_the_model_fails_no_scan(
+    run_twinfer, twinfer_binary, start_cluster, tmp_path
+):
+    with start_cluster(dealers=1, round_trip_ms=0) as cluster:
+        cluster.publish_model(compile_deep_model(run_twinfer, tmp_path, "chest", 2))
+        scans, server_names = write_scans(tmp_path / "scans", 1), get_server_names(0)
+        cluster.send_signal(server_names, signal.SIGSTOP)
+        with subprocess.Popen(
+            [twinfer_binary, "infer", scans, "--cluster", cluster.file, "--model", "chest"]
+        ) as process:
+            time.sleep(1.5)
+            process.send_signal(signal.SIGSTOP)
+            cluster.send_signal(server_names, signal.SIGCONT)
+            time.sleep(6.5)  # A resolution ends after 6 s.
+            process.send_signal(signal.SIGCONT)
+    assert process.returncode == 0

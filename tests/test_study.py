@@ -234,6 +234,21 @@ def test_changed_scan_is_found_under_another_path(is_moved, run_twinfer, gateway
     assert "scan.dcm: the file has changed" in result.stderr
 
 
+def test_a_repointed_symlink_confuses_no_two_files(run_twinfer, gateway, tmp_path):
+    output, link = tmp_path / "study.csv", tmp_path / "latest"
+    for month in ("jan", "feb"):
+        (tmp_path / month).mkdir()
+        for index in (1, 2):
+            write_dataset(create_scan(PatientID=f"{month}{index}"), tmp_path / month / f"IM{index}")
+    (tmp_path / "jan/IM2").write_bytes(b"")
+    link.symlink_to("jan")
+    run_twinfer(*list_arguments(gateway, link, output))
+    link.unlink()
+    link.symlink_to("feb")
+    run_twinfer(*list_arguments(gateway, tmp_path / "feb", output))
+    assert sorted(row["patient_id"] for row in read_rows(output)) == ["", "feb1", "feb2", "jan1"]
+
+
 def test_repaired_file_gets_a_row_instead_of_its_exclusion(run_twinfer, gateway, tmp_path):
     scans, output = [tmp_path / f"scans/{name}.dcm" for name in ("broken", "repaired", "valid")], tmp_path / "link.csv"
     output.symlink_to(tmp_path / "study.csv")

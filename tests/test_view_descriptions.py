@@ -23,6 +23,8 @@ OTHER_VIEWS = [
         for text in (
             "CHEST,AP,DECUBITUS",
             "CHEST,AP,LATERAL DECUBITUS",
+            "CHEST,AP,LAT,DECUB",
+            "Chest AP, left lateral, decubitus",
             "Chest and lateral ribs",
             "Chest lateral + grid",
         )
@@ -50,7 +52,8 @@ FRONTAL_IMAGES = [
         "ОГК фронтальная и боковая",
         "흉부 정측면",
         "CHEST PA/LAT/OBL",
-        "CHEST PA, LATERAL, DECUBITUS",
+        "CHEST PA, LATERAL, OBLIQUE",
+        "CHEST PA/LAT/DECUB",
         "CHEST PA WITH DECUBITUS",
     )
 ]

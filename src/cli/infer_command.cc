@@ -81,15 +81,7 @@ class InferRun {
   Status classify_scans(std::optional<ModelVersionId> version_id) {
     Status status;
     check_for_pauses();
-    client_.resolve_model(options_.model_name, version_id, [&](client::VersionResult version) {
-      if (version.is_ok()) {
-        version_ = *version;
-        start_scans();
-      } else {
-        status = version.get_error();
-        loop_.request_stop();
-      }
-    });
+    resolve_model(version_id, status);
     loop_.run_until_stopped();
     if (error_count_ > 0) {
       return make_error(ErrorCode::kUnavailable, "{} of {} scans have no result{}; the first error: {}", error_count_,
@@ -116,6 +108,24 @@ class InferRun {
   void check_for_pauses() {
     count_pauses();
     loop_.post_after(kPauseCheckPeriod, lifetime_.bind_callback([this] { check_for_pauses(); }));
+  }
+
+  void resolve_model(std::optional<ModelVersionId> version_id, Status& status) {
+    client_.resolve_model(
+        options_.model_name, version_id,
+        [this, version_id, &status, earlier_pause_count = count_pauses()](client::VersionResult version) {
+          if (version.is_ok()) {
+            version_ = *version;
+            start_scans();
+          } else if (count_pauses() > earlier_pause_count) {
+            loop_.post_after(kPauseCheckPeriod, lifetime_.bind_callback([this, version_id, &status] {
+              resolve_model(version_id, status);
+            }));
+          } else {
+            status = version.get_error();
+            loop_.request_stop();
+          }
+        });
   }
 
   void start_scans() {

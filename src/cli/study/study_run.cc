@@ -84,7 +84,13 @@ Result<std::string> format_file_digest(const Result<std::string>& contents) {
   return std::string();
 }
 
-// The same for every spelling of one path. `name` is a value of the column "scan".
+// `name` is a value of the column "scan".
+std::filesystem::path normalize_scan_name(const std::string& name) {
+  return std::filesystem::path(name).lexically_normal();
+}
+
+// The same for every spelling of one path. Symlinks and the working directory may have changed since a row was written,
+// so an equal result means the same file only together with an equal SOP Instance UID.
 std::filesystem::path resolve_scan_name(const std::string& name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
@@ -94,6 +100,11 @@ std::filesystem::path resolve_scan_name(const std::string& name) {
 // Identifies a DICOM file after a move of its directory.
 std::string format_instance_name(StudyRow row) {
   return fmt::format("{} {}", row["sop_instance_uid"], std::filesystem::path(row["scan"]).filename().string());
+}
+
+// Identifies a DICOM file under every spelling of its path.
+std::string format_instance_path(StudyRow row) {
+  return fmt::format("{} {}", row["sop_instance_uid"], resolve_scan_name(row["scan"]).string());
 }
 
 // The row of an excluded file has no result, so a file that was repaired since gets a new row instead. A file
@@ -107,7 +118,9 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
   std::vector<StudyRow> rows = file.get_rows();
   const size_t removed_count = std::erase_if(rows, [&](const StudyRow& row) {
     const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
-    if (row.at("status") != "excluded" || scan == scans_by_name.end()) {
+    if (row.at("status") != "excluded" || scan == scans_by_name.end() ||
+        (row.at("sop_instance_uid").empty() &&
+         normalize_scan_name(row.at("scan")) != normalize_scan_name(format_text_cell(scan->second.string())))) {
       return false;
     }
     const Result<std::string> contents = read_file(scan->second, imaging::kMaxFileByteCount);
@@ -161,7 +174,10 @@ class StudyRun {
     for (const StudyRow& row : file.get_rows()) {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
       const std::filesystem::path path = resolve_scan_name(row.at("scan"));
-      digests_by_name_.emplace(path, row.at("file_sha256"));
+      digests_by_name_.emplace(normalize_scan_name(row.at("scan")), row.at("file_sha256"));
+      if (!row.at("sop_instance_uid").empty()) {
+        digests_by_name_.emplace(format_instance_path(row), row.at("file_sha256"));
+      }
       if (std::error_code ignored; row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty() &&
                                    !names.contains(row.at("scan")) && !std::filesystem::exists(path, ignored)) {
         digests_by_name_.emplace(format_instance_name(row), row.at("file_sha256"));
@@ -215,7 +231,7 @@ class StudyRun {
                     {"model_version", version_}};
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
     TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
-    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], normalize_scan_name(row["scan"])));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
@@ -224,6 +240,7 @@ class StudyRun {
     if (!attribute_status.is_ok() && attribute_status.get_error().code != ErrorCode::kInvalidArgument) {
       return attribute_status.get_error();
     }
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_path(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_name(row)));
     Result<Json> request =
         contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();

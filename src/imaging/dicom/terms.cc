@@ -217,8 +217,12 @@ bool has_view_before_lateral(const std::string& words) {
 }
 
 // The frontal and lateral views in "PA/LAT/OBL". Empty without both: "CHEST,AP,DECUBITUS" is one view.
-std::vector<TermSet> list_enumerated_views(std::string_view text) {
-  const std::vector<std::string> items = absl::StrSplit(std::string(text), absl::ByAnyChar(",;/"));
+// So may be "CHEST,AP,LAT,DECUB", since commas also separate the words of one view.
+std::vector<TermSet> list_enumerated_views(std::string_view text, std::string_view words) {
+  const bool may_be_one_view =
+      contains_phrase(words, {"LAT DECUB", "LAT DECUBITUS", "LATERAL DECUB", "LATERAL DECUBITUS"});
+  const std::vector<std::string> items =
+      absl::StrSplit(std::string(text), absl::ByAnyChar(may_be_one_view ? ";/" : ",;/"));
   std::vector<TermSet> views;
   for (const std::string& item : std::span(items).first(items.size() - 1)) {
     if (contains_qualified_view(item)) {
@@ -235,7 +239,7 @@ std::vector<TermSet> list_enumerated_views(std::string_view text) {
 // The frontal views in "PA and decubitus" or "AP and oblique", which are further images of the examination.
 std::vector<TermSet> append_frontal_views(std::string_view text, std::string_view words, TermSet qualified_view) {
   std::vector<TermSet> views = {std::move(qualified_view)};
-  std::ranges::move(list_enumerated_views(text), std::back_inserter(views));
+  std::ranges::move(list_enumerated_views(text, words), std::back_inserter(views));
   for (const std::string view : {"AP", "PA"}) {
     // In "decubitus AP and grid", the qualifier belongs to the frontal view.
     const size_t offset = words.find(' ' + view + " AND ");
