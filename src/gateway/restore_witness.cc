@@ -62,13 +62,15 @@ void RestoreWitness::start_exchange() {
 }
 
 void RestoreWitness::handle_witness(client::PairChannel& channel, const wire::Witnesses& witnesses) {
-  for (const std::string& sealed : witnesses.values()) {
+  // Once per connection, and first, so that its time does not depend on the values.
+  channel.send_witness(seal_present_witness());
+  for (int index = 0; index < std::min(witnesses.values_size(), wire::kMaxWitnessCount); ++index) {
+    const std::string& sealed = witnesses.values(index);
     if (!lost_witness_ && (lost_witness_ = open_lost_witness(*spool_, sealed, process_id_))) {
       update_pause();
       declare_restore();
     }
   }
-  channel.send_witness(seal_present_witness());  // Once per connection.
 }
 
 std::string RestoreWitness::seal_present_witness() const {

@@ -16,7 +16,6 @@ static_assert(std::endian::native == std::endian::little, "shares are copied to 
 // Bounds the number of queued attempts with small inputs.
 constexpr size_t kMinChargedBytes = size_t{64} << 10;
 constexpr size_t kMaxWitnessBytes = 256;
-constexpr size_t kMaxWitnessCountPerHospital = 256;
 constexpr size_t kMaxDescriptionBytes = 1024;
 constexpr Duration kReportPollInterval = 25ms;
 constexpr Duration kFollowerReportInterval = 400ms;
@@ -280,7 +279,7 @@ Status ClientService::store_witness(uint64_t client_id, const std::string& witne
   }
   auto& witnesses = hospitals_.at(clients_.at(client_id).connection->get_peer().organisation).witnesses;
   std::erase_if(witnesses, [&](const auto& entry) { return entry.first == client_id; });
-  if (witnesses.size() == kMaxWitnessCountPerHospital) {
+  if (std::ssize(witnesses) == wire::kMaxWitnessCount) {
     witnesses.erase(witnesses.begin());
   }
   witnesses.emplace_back(client_id, witness);

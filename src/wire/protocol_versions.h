@@ -33,6 +33,8 @@ struct ProtocolVersions {
 inline constexpr int kFleetMessagesVersion = 7;
 // The first version of the client protocol with a gateway's witness.
 inline constexpr int kWitnessVersion = 9;
+// Per hospital and server.
+inline constexpr int kMaxWitnessCount = 256;
 // Before this client version, a server takes no header above 8 KiB.
 inline constexpr int kLargeRecordVersion = 9;
 
