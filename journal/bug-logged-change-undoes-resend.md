@@ -15,7 +15,7 @@ A running gateway repeats them whenever the spool's timeline changes.
 **Rejected.** An event number in place of the time: the log has none, and a later outage raises the number up to which requests
 count as restored.
 
-**Cost.** One more update per equal resend of an image. The comparison relies on the clocks of the gateway and the database to
+**Cost.** One more update per equal resend of a request from before the start. The comparison relies on the clocks of the gateway and the database to
 within the duration of a restore.
 
 A gateway that starts only after the resend can still find the spool behind its own watermark. It then holds that report again, with the

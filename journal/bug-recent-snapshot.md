@@ -37,6 +37,9 @@ earlier witness applies, and a witness also names the timeline that a recovery h
 of every timeline made an original count as restored once its copy had run further. A rebuilt or recovered state counts its commits from the
 time in microseconds, which exceeds every earlier count.
 
+Also open: a snapshot that a move or a recognised restore directly follows. The later witnesses then have another key, or equal those of a
+clone. Left to try: count a descendant timeline if its witness comes under the same certificate.
+
 **Cost.** Client protocol 9. One message of 73 bytes per second and server, and up to 256 of them per new connection. Each start
 connects to every pair, and delays reports by a handshake, or by 5 s if a server hangs or none answers. Of two clones of a disk, the
 one with fewer commits counts as restored once. So can a database whose clock steps back just

@@ -100,13 +100,21 @@ def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_versio
     assert list_hold_causes(moving) == ["possible_correction"]
 
 
-def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(gateways):
+ONE_ORIENTATION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored sketch has one orientation")
+
+
+@pytest.mark.parametrize("is_mirrored", [False, pytest.param(True, marks=ONE_ORIENTATION)])
+def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(
+    gateways, is_mirrored
+):
     moving, shared = gateways
     acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
     moving.store_scans(create_scan(seed, PatientID=name, **acquisition) for seed, name in enumerate(["WRONG", "OTHER"]))
     moving.cluster.kill_node("gateway0")
     moving.pacs.select_status = lambda _: SUCCESS
     correction = create_scan(0, PatientID="RIGHT", **acquisition)
+    if is_mirrored:
+        correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
     assert store_scan(shared, correction) == 200
     moving.pacs.wait_for_report(correction)
     set_database_url(moving, shared.database_url)

@@ -189,6 +189,25 @@ def test_witness_recognises_a_snapshot_from_before_a_command(gateway, request, c
     assert "WRONG" not in deliver_reports(gateway)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later witnesses equal those of a clone")
+@pytest.mark.parametrize("command", ["mark-restored", "move"])
+def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway, request, command):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.database_url, sqlite_text = None, gateway.config_file.read_text()
+    restore_snapshot = take_snapshot(gateway)
+    if command == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+    run_spool_command(gateway, command)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    gateway.config_file.write_text(sqlite_text)
+    gateway.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(gateway)
+
+
 def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(gateway):
     set_access_log_file(gateway, gateway.data_directory / "access.log")
     request_id = submit_scan(gateway)

@@ -82,11 +82,13 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
 }
 
 // So that no change from the access log of a restored spool undoes it.
-void record_confirmation(Transaction& transaction, const ResendKey& key, RequestId request_id) {
-  if (key.instance_digest.empty() && transaction.get_state().uncertain_event_count() == 0) {
+void record_confirmation(Transaction& transaction, const wire::SpoolState& initial_state, const RequestRecord& record) {
+  // A witness can still show that any request from before the opening is a restored one.
+  if (record.acceptance_time.time_since_epoch().count() > initial_state.database_time_us() &&
+      transaction.get_state().uncertain_event_count() == 0) {
     return;
   }
-  const std::string id = request_id.to_bytes();
+  const std::string id = record.id.to_bytes();
   if (Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_confirmation_time_us(transaction.get_state().database_time_us());
@@ -146,7 +148,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       } else if (!match.similar_requests.empty()) {  // A success would confirm a revert that has had no effect.
         return order.get_error();
       }
-      record_confirmation(transaction, request.resend_key, match.equal_request->id);
+      record_confirmation(transaction, database_.get_initial_state(), *match.equal_request);
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
@@ -265,7 +267,7 @@ Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& 
   return database_.run_write([&](Transaction& transaction) -> Result<std::optional<RequestRecord>> {
     TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority, timeout));
     if (match.equal_request) {
-      record_confirmation(transaction, key, match.equal_request->id);
+      record_confirmation(transaction, database_.get_initial_state(), *match.equal_request);
     }
     return std::move(match.equal_request);
   });
