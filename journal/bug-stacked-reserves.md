@@ -8,6 +8,7 @@
 load report.
 
 **Fix.** The reserve is less by the scans that the pair finishes per report. With ResNet-18 on the reference link that is none.
+A scan counts as at least 1 s long, since a few fast scans may be a burst from the pool.
 
 | Option | p99 with seed 0, s |
 |---|---|

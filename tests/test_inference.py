@@ -119,6 +119,7 @@ def test_load_sends_the_first_hospital_through_a_gateway(run_twinfer, start_clus
             assert status == (200 if line["hospital"] == 0 else 404)
 
 
+@pytest.mark.needs_free_cores
 def test_load_survives_an_activation_and_a_server_crash(run_twinfer, start_cluster, scans, tmp_path):
     models = [compile_linear_model(run_twinfer, tmp_path, "linear", seed=seed) for seed in (1, 2)]
     arguments = ["--verify", *models, "--model", "linear", "--rate", 10, "--duration-s", 12]

@@ -25,10 +25,11 @@ Decision decide_spare_admission(const PairLoad& load) {
 void PairLoad::set_resources(const ResourceLevels& levels) {
   std::array<std::pair<size_t, size_t>, std::tuple_size_v<ResourceLevels>> counts;  // Spare, then free.
   // The pair replaces this many scans before its next report, so a live scan gets their resources almost at once.
+  // A few scans of a fast model may be a burst from the pool, which says nothing about the supply's rate.
   const auto turnover_count =
       !is_profile_current
           ? 0
-          : static_cast<size_t>(running_count * kReportInterval / std::max(idle_latency + backlog, kReportInterval));
+          : static_cast<size_t>(running_count * kReportInterval / std::max(idle_latency + backlog, kBufferedTime));
   const size_t max_reserve_count = kStudyScanCount - std::min<size_t>(kStudyScanCount, turnover_count);
   std::ranges::transform(levels, counts.begin(), [&](const ResourceLevel& level) {
     const auto fraction_count = static_cast<size_t>(kMaxReserveFraction * static_cast<double>(level.capacity));

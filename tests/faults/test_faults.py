@@ -41,7 +41,7 @@ def get_results(evidence):
     [(3, 4, 15, 4096, 0), (3, 4, 15, 1, 1), (3, 0, 5, 4096, 1), (3, 0, 5, 3, 0), (4, 0, 5, 3, 0)],
 )
 def test_every_kind_of_fault_keeps_the_promises(
-    twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party, request
+    twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party
 ):
     """Two pairs have faults at the same time, and each must serve again after each. The others have none."""
     flags = ["--dealers", dealer_count, "--scans-per-weight-mask", scans_per_weight_mask]
@@ -74,9 +74,6 @@ def test_every_kind_of_fault_keeps_the_promises(
     for miss in misses:  # The fleet was busy, and not stalled.
         assert miss["latency_s"] >= load.deadline_s - RETRY_DELAY_S
         assert any(0 <= miss["completion_unix_time_s"] - time_s <= load.deadline_s / 2 for time_s in result_times_s)
-    if (pair_count, scans_per_weight_mask) == (3, 3):
-        reason = "on a slow host, the pair without faults generates too few bundles for any order of the requests"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert misses == []
 
 
