@@ -20,7 +20,8 @@ and the fleet model's `NoRequestExpiresAfterACutOfTwoThirdsOfItsDeadline` requir
 | Tokens from 92%, and new scans wait 2 s longer | 0, 0, 0 | 3.98 |
 
 The chosen option lost one request in 4 of the 12 cases with seeds 3 to 8. With a backoff of at most 0.3 s for expiring requests,
-it loses one in 1 of them (seed 8, one mask per scan). So expiry is rare, and not excluded.
+it loses one in 1 of them (seed 8, one mask per scan). So expiry is rare, and not excluded. These figures precede
+[the later change](bug-overload-backlog-expires.md), which also made the three-pair fault test strict. [The fast link](bug-stacked-reserves.md) passes now too.
 
 The cost falls on new scans: in that case about 2 of 4.5 results per second are timely, and the median latency is 6 to 22 s. A
 flood with a deadline above 15 s makes its own hospital's new scans late.
