@@ -55,5 +55,48 @@ TEST_F(CanaryServiceTest, ARestoreThatIsDeclaredAfterTheStartRequiresOneCheckOfE
   EXPECT_TRUE(run_scan());
 }
 
+TEST_F(CanaryServiceTest, OnlyAPersonAdmitsAPairWithoutAComparisonAlsoAfterARestart) {
+  second_.is_ready = false;
+  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  for (size_t start_count = 0; start_count < 2; ++start_count) {
+    restart_gateway();
+    EXPECT_FALSE(run_scan());
+  }
+  ASSERT_TRUE(readmit_pair(*spool_, 0).is_ok());
+  EXPECT_TRUE(run_scan());
+  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+}
+
+TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
+  second_.is_ready = false;
+  std::filesystem::create_directories(directory_ / "source");
+  const std::shared_ptr<Spool> source = *Spool::open_spool({.data_directory = directory_ / "source"});
+  ASSERT_TRUE(source->get_database().declare_restored("the test says so").is_ok());
+  const auto is_newer = [](std::string_view /*key*/, const std::string& /*value*/, const std::string& /*own*/) {
+    return false;
+  };
+  ASSERT_TRUE(spool_->get_documents().copy_documents(source->get_documents(), is_newer).is_ok());
+  restart_gateway();
+  EXPECT_FALSE(run_scan());
+  second_.is_ready = true;
+  EXPECT_TRUE(run_scan());
+}
+
+TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
+  second_.is_ready = false;
+  for (const bool is_faulty : {false, false, true}) {
+    if (is_faulty) {
+      first_.edit_logits = [](const auto& /*input*/, std::vector<int64_t>& logits) { ++logits[0]; };
+    }
+    restart_gateway();
+    EXPECT_EQ(run_scan(), !is_faulty);
+    service_.reset();
+    loop_.run_for(1s);
+    database_time_ = database_time_.load() + 1h;
+    reopen_spool();
+  }
+}
+
 }  // namespace
 }  // namespace twinfer::gateway
