@@ -19,7 +19,7 @@ expires. A gateway's backlog gets a part of every fourth offer.
 
 **Still open.** While the backlog lasts, 17 of 450 simulated new scans are late, and 2 of 300 on real processes. They never get a bundle
 in time. The probable cause is that tokens follow the pair's rate in bytes, and not a dealer's supply limit. An earlier build had none
-with the same seed, so the test allows 10%, and the limit of none is the expected failure `FloodOfALimitedSupplyMakesNoOtherScanLate`.
+with the same seed, so the test allows each hospital 10%, and the limit of none is the expected failure `FloodOfALimitedSupplyMakesNoOtherScanLate`.
 
 **Test.** `OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood` and `BacklogThatIsFarFromItsDeadlineHoldsNoNewScan`.
 `OnlyAClientWithABacklogYields...` keeps its assertions, and its old request now has a deadline of 100 s instead of 24 hours.

@@ -143,14 +143,15 @@ TEST_F(SupplyContentionTest, FloodOfALargeModelLeavesASmallOneTheRemainingMemory
 
 class OutageDuringFloodTest : public SimulationTest {
  protected:
-  // Of three other hospitals' scans after `recovery_time`. The outage ends at 40 s, and the load at 120 s.
+  // The highest among three other hospitals, of their scans after `recovery_time`. The outage ends at 40 s, and the
+  // load at 120 s.
   double measure_late_fraction(Duration deadline, Duration recovery_time) {
     scenario_.dealer_count = 1;
     scenario_.dealer_supply_bundles_per_s = 10;
     scenario_.hospital_count = 4;
     start_simulation();
     const TimePoint check_time = get_time() + recovery_time;
-    std::vector<const RequestRecord*> records;
+    std::map<const Hospital*, std::vector<const RequestRecord*>> records;
     for (size_t index = 0; index < size_t{120} * 24; ++index) {
       if (index == size_t{20} * 24) {
         simulation_->start_fault({.kind = FaultKind::kServerCrash, .duration = 20s, .server_index = 1});
@@ -160,7 +161,7 @@ class OutageDuringFloodTest : public SimulationTest {
         Hospital& hospital = simulation_->get_hospital(1 + index / 4 % 3);
         hospital.submit_scan(deadline, Priority::kLive);
         if (get_time() > check_time) {
-          records.push_back(&hospital.get_history().back());
+          records[&hospital].push_back(&hospital.get_history().back());
         }
       }
       simulation_->run_for(1000ms / 24);
@@ -170,7 +171,12 @@ class OutageDuringFloodTest : public SimulationTest {
       return record->status != client::RequestStatus::kSucceeded ||
              record->response_time > record->submission_time + 3s;
     };
-    return static_cast<double>(std::ranges::count_if(records, is_late)) / static_cast<double>(records.size());
+    double max_fraction = 0;
+    for (const auto& [hospital, scans] : records) {
+      max_fraction = std::max(
+          max_fraction, static_cast<double>(std::ranges::count_if(scans, is_late)) / static_cast<double>(scans.size()));
+    }
+    return max_fraction;
   }
 };
 
