@@ -25,4 +25,5 @@ its supply limit would keep orders there for a minute, which now move to another
 **Cost.** A stalled dealer shows up to one `bundle_timeout_s` later. A dealer of release 0.2.0 reports no limit, so case 2 needs upgraded dealers.
 
 **Test.** `ReadinessTest`, which replaces the script of case 2. Case 1 stays open for a dealer with a supply limit of one bundle per 30 s,
-which sends nothing and lets orders time out like a stalled one (`ModelStaysServableWhileEachBundleTakesThirtySeconds`).
+which sends nothing and lets orders time out like a stalled one (`ModelStaysServableWhileEachBundleTakesThirtySeconds`). That test
+checked one instant, which the fix moved out of the gap. It now checks a whole minute.

@@ -57,10 +57,12 @@ TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeco
   scenario_.server.pool_bundle_count = 1;
   start_simulation();
   offer_load(1, 2s, 60s);
-  simulation_->run_for(22s);
-  wire::NodeStatus status;
-  get_node(0).process->server->describe_evaluation(status);
-  EXPECT_EQ(status.unservable_model_names_size(), 0);
+  const auto is_unservable = [this] {
+    wire::NodeStatus status;
+    get_node(0).process->server->describe_evaluation(status);
+    return status.unservable_model_names_size() > 0;
+  };
+  EXPECT_FALSE(simulation_->run_until(is_unservable, 60s));
 }
 
 TEST_F(KnownIssueTest, DISABLED_WatermarksOfPastSessionsAreBounded) {
