@@ -18,4 +18,5 @@ room fails and names that command. A request for a share that 0.2.0 has deleted 
 
 **Test.** `ARetiredShareOutlastsAnyOutage…` and `ANewServerStoresOneFileForEachPastRetirement` in `tests/model_lifecycle_test.cc`;
 `OnlyAForcedRetirementMakesAMissingVersionFinal` in `src/client/client_test.cc`. Three tests asserted the deletion after 24 hours, and
-one that refusals are final. They now assert both after a forced retirement.
+one that refusals are final. They now assert both after a forced retirement. The simulator's lifecycle test passes 200 seeds, and
+fails if an unforced retirement deletes the share.
