@@ -98,7 +98,8 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   } else {
     pool_.set_routed_version(pending.request.version->id);
     router_.add_request(index, pending.request.version->id, pending.request.priority,
-                        pending.submission_time - pending.request.age, pending.deadline);
+                        pending.submission_time - pending.request.age,
+                        std::max(pending.deadline, pending.submission_time + pending.request.final_deadline));
     request_routing();
     if (submission_listener_ && !pending.request.pair_id) {
       loop_.post(lifetime_.bind_callback([this, version = pending.request.version] {
@@ -135,8 +136,8 @@ void Client::handle_response(PairChannel& channel, Party party, const wire::Clie
   if (response.has_pair_update()) {
     reporter_.handle_pair_update(response.pair_update());
   }
-  if (response.has_witness() && witness_listener_) {
-    witness_listener_(channel, response.witness());
+  if (response.has_witnesses() && witness_listener_) {
+    witness_listener_(channel, response.witnesses());
   }
   // A removed pair may belong to another cluster.
   if (response.has_model_answer() && pool_.is_listed(channel.get_pair())) {
@@ -189,7 +190,9 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     status = attempt.add_output_share(party, update.output(), payload);
     if (status.is_ok() && attempt.has_output()) {
       pending.last_pair_id = pair.id;
-      reporter_.count_request(attempt.get_channel(), pending.request.version->manifest.name, attempt.get_id());
+      const std::string& model_name = pending.request.version->manifest.name;
+      reporter_.count_request(attempt.get_channel(), model_name, resolver_.find_owner(model_name).value_or(""),
+                              attempt.get_id());
       finish_request(pending, attempt.take_output());
     }
   }
