@@ -16,7 +16,10 @@ A snapshot that only its age reveals got no check, so a long downtime now requir
 waited silently for a drained or dead one: drained pairs no longer count, the log names the wait, and a person can waive it. A fourth: `spool move` now carries
 the restore's mark to its target.
 
-**Left.** An intermittent fault can pass one canary, and a fleet's only pair has nothing to be compared with unless the backup has a
+The check after a downtime then delayed scans by 30 s if a canary failed or another pair was slow, and hid a restriction's denial (found by
+another tester, a model). A first canary is now repeated after 1 s, a result that contradicts nothing waits for no other, and a denial ends that check.
+
+**Left.** That check is not stored, so a restart before the first scan skips it. After a recognised restore, an excluded hospital's requests fail only at their timeout. An intermittent fault can pass one canary, and a fleet's only pair has nothing to be compared with unless the backup has a
 baseline. A restore that is recognised only after the start takes effect within 0.5 s.
 
 **Rejected.** Checking first at every gateway would add a scan's time to each failover to a new pair. The verdict itself cannot be

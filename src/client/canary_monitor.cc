@@ -9,6 +9,7 @@ namespace twinfer::client {
 namespace {
 
 constexpr Duration kCanaryCheckInterval = std::chrono::milliseconds(100);
+constexpr Duration kFirstCheckRetryDelay = std::chrono::seconds(1);
 // Bounds the memory of a gateway that runs through many updates.
 constexpr Duration kRetiredVersionIdleTimeout = std::chrono::hours(24);
 // Canaries that could not be sent are made up only to this number.
@@ -82,8 +83,8 @@ void CanaryMonitor::update_checked_pairs(VersionState& state) {
   const bool is_judged =
       std::ranges::none_of(state.pairs, [](const auto& pair) { return pair.second.has_open_canary; });
   const bool is_comparable = needs_comparison_ && client_.get_pair_pool().count_undrained_pairs() > 1;
-  const bool has_passed =
-      (agreement && agreement->pair_ids.size() > 1) || (is_judged && (state.has_restored_baseline || !is_comparable));
+  const bool has_passed = (agreement && agreement->pair_ids.size() > 1) ||
+                          ((agreement || is_judged) && (state.has_restored_baseline || !is_comparable));
   for (const auto& [pair_id, pair] : state.pairs) {
     if (!pair.has_result || verdicts_.contains(pair_id) || checked_pair_ids_->contains(pair_id)) {
       continue;
@@ -254,7 +255,11 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
   pair.has_result = response.result.is_ok();
   if (!response.result.is_ok()) {
     pair.needs_check = true;
-    pair.next_check_time = loop_.get_time() + kDeadline;
+    const bool holds_scans = checked_pair_ids_ && !checked_pair_ids_->contains(pair_id);
+    pair.next_check_time = loop_.get_time() + (holds_scans ? kFirstCheckRetryDelay : kDeadline);
+    if (!needs_comparison_ && response.result.get_error().code == ErrorCode::kPermissionDenied) {
+      mark_checked(pair_id);  // The patients' requests must get this denial too.
+    }
   } else if (state.judge.add_result(pair_id, response.result->logits_fixed_point)) {
     extra_canary_budget_ = kMaxExtraCanaryCount;
     send_extra_canaries(state);

@@ -200,6 +200,29 @@ TEST(CanaryMonitorTest, AfterARestoreAPairWhoseCanaryWasComparedWithNothingGetsN
   EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(0, CanaryVerdict::kDropped)));
 }
 
+TEST(CanaryMonitorTest, AfterADowntimeNeitherASlowPairNorAFailedCanaryHoldsTheScans) {
+  for (const uint32_t pair_count : {1, 2}) {
+    CanaryFleet fleet(pair_count);
+    fleet.monitor->require_first_checks(/*needs_comparison=*/false);
+    if (pair_count == 2) {
+      fleet.pairs[1].service_time = 60s;
+    } else {
+      *fleet.pairs[0].refusal.emplace().mutable_error() = encode_error({ErrorCode::kNotFound, "injected refusal"});
+      fleet.loop.post_after(500ms, [&] { fleet.pairs[0].refusal.reset(); });
+    }
+    fleet.run_scans(1, 12s);
+    EXPECT_EQ(fleet.failed_count, 0) << pair_count;
+  }
+}
+
+TEST(CanaryMonitorTest, AfterADowntimeAnExcludedHospitalStillGetsItsDenial) {
+  CanaryFleet fleet(1);
+  fleet.monitor->require_first_checks(/*needs_comparison=*/false);
+  *fleet.pairs[0].refusal.emplace().mutable_error() = encode_error({ErrorCode::kPermissionDenied, "injected denial"});
+  fleet.run_scans(1);
+  EXPECT_EQ(fleet.failed_count, 1);
+}
+
 // The verdict that the backup lacks cannot be recovered.
 TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
   CanaryFleet fleet(3);

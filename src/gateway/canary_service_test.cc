@@ -98,5 +98,20 @@ TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
   }
 }
 
+// Only the first process after the downtime knows of it.
+TEST_F(CanaryServiceTest, DISABLED_TheCheckAfterALongDowntimeOutlastsARestart) {
+  second_.is_ready = false;
+  restart_gateway();
+  ASSERT_TRUE(run_scan());
+  first_.edit_logits = [](const auto& /*input*/, std::vector<int64_t>& logits) { ++logits[0]; };
+  service_.reset();
+  loop_.run_for(1s);
+  database_time_ = database_time_.load() + 1h;
+  reopen_spool();
+  reopen_spool();
+  restart_gateway();
+  EXPECT_FALSE(run_scan());
+}
+
 }  // namespace
 }  // namespace twinfer::gateway
