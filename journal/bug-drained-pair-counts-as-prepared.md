@@ -8,7 +8,7 @@ was refused.
 **Cause.** [The check](bug-activation-without-bundles.md) took any leader that did not report a lack of bundles as one that has them.
 
 **Fix.** A leader that is unready or has no bundle of any version says so, and counts for neither side. If no pair serves anything, the
-activation proceeds as before.
+activation proceeds as before. An overloaded pair gives that answer at many instants, as another tester (a model) found, so its last other answer counts.
 
 **Cost.** None measured.
 

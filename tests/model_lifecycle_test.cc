@@ -701,6 +701,18 @@ TEST_F(ModelLifecycleTest, APairThatServesNothingDoesNotCountAsPrepared) {
   EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
 }
 
+TEST_F(ModelLifecycleTest, AnOverloadedPairsMomentWithoutBundlesConfirmsNoActivation) {
+  publish_versions();
+  std::ranges::fill(preparation_times_, TimePoint::max());
+  has_bundles_ = false;
+  for (const size_t index : {0, 2, 4}) {
+    processes_[index]->service->set_idle_check(
+        [this, time = loop_.get_time() + 20s] { return loop_.get_time() > time; });
+  }
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+              IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
+}
+
 TEST_F(ModelLifecycleTest, AServerReplacesTheCorruptOwnerFileOfANameWithoutIntactRecords) {
   publish_versions();
   for (const char* name : {"tiny.claim", "tiny.activation"}) {

@@ -347,7 +347,12 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
-    server.lacks_bundles = response.serves_no_version() ? std::nullopt : std::optional(response.lacks_bundles());
+    // An overloaded pair often has neither a bundle nor a running scan, so its previous answer stays.
+    if (!response.serves_no_version()) {
+      server.lacks_bundles = response.lacks_bundles();
+    } else if (response.is_prepared()) {
+      server.lacks_bundles.reset();
+    }
     if (response.is_prepared()) {
       finish_server(server, {});
     } else {
