@@ -9,7 +9,7 @@
 **Fix.** A PACS keeps an image's acquisition time and its picture. An image with those of another patient's undelivered report holds
 that report, under any model. It does not withdraw it, since the gateway cannot know which patient is right. The time is Acquisition
 DateTime, or else the first of Acquisition Time, Content Time and Study Time, with its date. A copy with Patient Identity Removed holds
-nothing. A time that over 64 stored requests share is a placeholder: comparing with all of them would make a backlog quadratic.
+nothing. A time that over 64 undelivered reports share is a placeholder: comparing with all of them would make a backlog quadratic.
 
 **Failed attempt.** Holding for the picture alone, whatever the times. A build that did so passed the finding's script, but failed 11 of
 the first 37 tests of `test_gateway_resends.py`, `test_patient_requests.py` and `test_pacs_overlays.py`. They send one picture without
@@ -21,6 +21,9 @@ image could decide, and the gateway has no C-FIND.
 **Corrected after a test.** A tester of this fix (a model) found that a copy without the issuer held its own patient's report, and that a
 slow original was accepted once the correction's report had left, since the time was indexed only until the delivery. An equal resend of
 the original still swaps the hold: it is the documented way to confirm a patient, and cannot be told from a revert.
+
+A second tester (a model) found that delivered reports then counted towards the 64, so they now have their own index key. It also found that
+a move compared only one orientation of a stored sketch: see `ResendRuleTest.StoredSketchRecognisesAMirroredPicture`.
 
 **Open.** An image without any of these times or with a placeholder, one that a release before 0.2.1 accepted, and two images in separate
 spools. The guide has the step `twinfer requests cancel` for them.

@@ -7,6 +7,7 @@
 **Cause.** A fix of `spool move` stores the note as an exclusion. No correction supersedes an exclusion, so it keeps the former patient, as
 does that of a skipped image.
 
-**Fix.** An exclusion in the study of a matching request counts as no further patient.
+**Fix.** An exclusion in the study of a matching request counts as no further patient. Nor does a note without an issuer, which a second
+tester (a model) sent for another study.
 
 **Test.** `RequestSearchTest.ExclusionInTheStudyOfARequestIsNoSecondPatient`.

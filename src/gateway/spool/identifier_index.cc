@@ -53,6 +53,15 @@ void index_acquisition(Transaction& transaction, const std::string& id, const wi
   }
 }
 
+void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
+  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
+    transaction.execute_statement(
+        "UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
+        {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
+         compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime, time)});
+  }
+}
+
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count) {
   std::vector<std::string> ids;

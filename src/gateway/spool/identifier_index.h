@@ -11,7 +11,8 @@ enum class IdentifierKind : uint8_t {
   kStudyInstanceUid = 1,
   kAccessionNumber = 2,
   kRequestId = 3,
-  kAcquisitionTime = 4
+  kAcquisitionTime = 4,  // While the report is undelivered.
+  kFormerAcquisitionTime = 5
 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
@@ -23,6 +24,8 @@ inline constexpr std::string_view kRejectionNoteCause =
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // For a request that enters the spool with a report.
 void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
+// For a request whose report leaves the spool.
+void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // The first ids above `after_id`.
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count);

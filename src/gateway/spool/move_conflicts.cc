@@ -179,7 +179,7 @@ bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
   for (size_t count = 0; end != position && count < kMaxComparedCopyCount; ++count) {
     const std::string& id = (--end)->second;
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
-    if (stored.is_ok() && stored->superseding_id().empty() && is_other_patients_copy(moved, *stored)) {
+    if (stored.is_ok() && stored->superseding_id().empty() && is_other_patients_copy(transaction, moved, *stored)) {
       has_copy = true;
       ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
     }

@@ -72,21 +72,36 @@ PictureSketch::PictureSketch(const ring::Shape& shape, std::span<const uint32_t>
       if (difference == 0 || std::ranges::any_of(square, &SketchCell::is_saturated)) {
         continue;
       }
-      for (size_t orientation = 0; orientation < kOrientationCount; ++orientation) {
-        const size_t y = (orientation & 1) != 0 ? last_index - row : row;
-        const size_t x = (orientation & 2) != 0 ? last_index - column : column;
-        const size_t bit_index = (orientation & 4) != 0 ? x * kMaxSideLength + y : y * kMaxSideLength + x;
-        orientations_[orientation].is_known[bit_index] = true;
-        orientations_[orientation].is_positive[bit_index] = difference > 0;
-        orientations_[orientation].is_strong[bit_index] = std::abs(difference) > min_strong_difference;
+      add_sign(row, column, last_index, difference > 0, std::abs(difference) > min_strong_difference);
+    }
+  }
+}
+
+PictureSketch::PictureSketch(const ring::Shape& shape, std::string_view serialized_signs) {
+  Signs signs;
+  if (serialized_signs.size() != sizeof(signs)) {
+    return;
+  }
+  serialized_signs.copy(reinterpret_cast<char*>(&signs), sizeof(signs));
+  orientations_.resize(kOrientationCount);
+  const auto side_length = std::min<size_t>({shape.height, shape.width, kMaxSideLength});
+  for (size_t row = 0; row + 1 < side_length; ++row) {
+    for (size_t column = 0; column + 1 < side_length; ++column) {
+      if (const size_t index = row * kMaxSideLength + column; signs.is_known[index]) {
+        add_sign(row, column, side_length - 2, signs.is_positive[index], signs.is_strong[index]);
       }
     }
   }
 }
 
-PictureSketch::PictureSketch(std::string_view serialized_signs) {
-  if (serialized_signs.size() == sizeof(Signs)) {
-    serialized_signs.copy(reinterpret_cast<char*>(&orientations_.emplace_back()), sizeof(Signs));
+void PictureSketch::add_sign(size_t row, size_t column, size_t last_index, bool is_positive, bool is_strong) {
+  for (size_t orientation = 0; orientation < kOrientationCount; ++orientation) {
+    const size_t y = (orientation & 1) != 0 ? last_index - row : row;
+    const size_t x = (orientation & 2) != 0 ? last_index - column : column;
+    const size_t bit_index = (orientation & 4) != 0 ? x * kMaxSideLength + y : y * kMaxSideLength + x;
+    orientations_[orientation].is_known[bit_index] = true;
+    orientations_[orientation].is_positive[bit_index] = is_positive;
+    orientations_[orientation].is_strong[bit_index] = is_strong;
   }
 }
 

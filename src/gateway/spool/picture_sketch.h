@@ -21,8 +21,8 @@ class PictureSketch {
   // `input` is channels-last. The sketch is empty if a side of `shape` is below 16.
   PictureSketch(const ring::Shape& shape, std::span<const uint32_t> input);
 
-  // From serialize_signs(), and so without the other orientations.
-  explicit PictureSketch(std::string_view serialized_signs);
+  // From serialize_signs() of an input with `shape`.
+  PictureSketch(const ring::Shape& shape, std::string_view serialized_signs);
 
   bool is_empty() const { return orientations_.empty(); }
   // 384 bytes, or none for an empty sketch.
@@ -40,6 +40,8 @@ class PictureSketch {
     Mask is_positive;
     Mask is_strong;  // The difference exceeds 1% of the picture's range.
   };
+
+  void add_sign(size_t row, size_t column, size_t last_index, bool is_positive, bool is_strong);
 
   std::vector<Signs> orientations_;  // The 8 rotations and reflections, from the identity on.
 };

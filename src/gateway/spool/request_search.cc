@@ -222,7 +222,9 @@ Status SearchResult::check_single_patient() const {
   study_uids.erase("");
   // No correction supersedes an exclusion, so that of a rejection note or a skipped image keeps the former patient.
   for (const auto& [id, exclusion] : exclusions) {
-    if (!study_uids.contains(exclusion.identifiers().study_instance_uid())) {
+    const bool may_lack_issuer =
+        exclusion.cause() == kRejectionNoteCause && exclusion.identifiers().issuer_of_patient_id().empty();
+    if (!may_lack_issuer && !study_uids.contains(exclusion.identifiers().study_instance_uid())) {
       images.push_back(&exclusion.identifiers());
     }
   }

@@ -129,6 +129,10 @@ TEST_F(RequestSearchTest, ExclusionInTheStudyOfARequestIsNoSecondPatient) {
   EXPECT_TRUE(matches.check_single_patient().is_ok());
   note.set_study_instance_uid("2");
   EXPECT_FALSE(matches.check_single_patient().is_ok());
+  matches.exclusions["note"].set_cause(std::string(kRejectionNoteCause));
+  EXPECT_TRUE(matches.check_single_patient().is_ok());
+  note.set_issuer_of_patient_id("other");
+  EXPECT_FALSE(matches.check_single_patient().is_ok());
 }
 
 // Release 0.1.0 ignored the header Patient-ID.

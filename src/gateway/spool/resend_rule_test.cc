@@ -396,6 +396,23 @@ TEST_F(ResendRuleTest, PlaceholderAcquisitionTimeOfABacklogCostsNoComparison) {
   image.set_sop_instance_uid(instance_);
   const auto refuse_decoding = [](const model::Manifest&) { return Error{ErrorCode::kUnavailable, "no decoder"}; };
   EXPECT_TRUE(hold_reports_of_same_acquisition(spool_->get_database(), {image, {}, refuse_decoding}).is_ok());
+  end_pending_requests(Error{ErrorCode::kUnavailable, "no pair"});
+  ASSERT_EQ(deliver_reports().size(), 65);
+  NewRequest undelivered = create_request({.delivery_context = "context"});
+  undelivered.origin.mutable_identifiers()->set_acquisition_time(image.acquisition_time());
+  ASSERT_TRUE(spool_->add_request(undelivered).is_ok());
+  EXPECT_FALSE(hold_reports_of_same_acquisition(spool_->get_database(), {image, {}, refuse_decoding}).is_ok());
+}
+
+TEST_F(ResendRuleTest, StoredSketchRecognisesAMirroredPicture) {
+  const model::Manifest& manifest = models_[0].version->manifest;
+  const ring::Shape& shape = model::get_input_shape(manifest);
+  const auto serialize_sketch = [&](const ImageVersion& image) {
+    return PictureSketch(shape, image.generate_input(manifest)).serialize_signs();
+  };
+  const PictureSketch stored(shape, serialize_sketch({"A"}));
+  EXPECT_EQ(stored.compare_signs(serialize_sketch({"B", 1, 0, true})), PictureRelation::kNearlyEqual);
+  EXPECT_EQ(stored.compare_signs(serialize_sketch({"B", 2})), PictureRelation::kDistinct);
 }
 
 TEST_F(ResendRuleTest, DelayedCommandIsRefusedAfterALaterScan) {

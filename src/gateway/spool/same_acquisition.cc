@@ -11,7 +11,8 @@
 namespace twinfer::gateway {
 namespace {
 
-// A time that more requests share is a placeholder, as in an anonymised archive, and identifies nothing.
+// A time that more undelivered, or more delivered, reports share is a placeholder, as in an anonymised archive, and
+// identifies nothing.
 constexpr size_t kMaxCandidateCount = 64;
 
 struct AcquisitionCandidate {
@@ -51,18 +52,21 @@ Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatab
                                                                       const AcquiredImage& image) {
   return database.run_read([&](Transaction& transaction) -> Result<std::vector<AcquisitionCandidate>> {
     std::vector<AcquisitionCandidate> candidates;
-    const std::vector<std::string> ids =
-        list_indexed_ids(transaction, IdentifierKind::kAcquisitionTime, image.identifiers.acquisition_time(), "",
-                         kMaxCandidateCount + 1);
-    if (ids.size() > kMaxCandidateCount) {
-      return candidates;
+    std::vector<std::string> ids;
+    const auto add_ids = [&](IdentifierKind kind) {
+      const auto found =
+          list_indexed_ids(transaction, kind, image.identifiers.acquisition_time(), "", kMaxCandidateCount + 1);
+      ids.insert(ids.end(), found.begin(), found.size() > kMaxCandidateCount ? found.begin() : found.end());
+    };
+    add_ids(IdentifierKind::kAcquisitionTime);
+    if (may_be_outdated(transaction, image.receipt)) {
+      add_ids(IdentifierKind::kFormerAcquisitionTime);
     }
     for (const std::string& id : ids) {
       const Result<wire::SpooledRequest> stored = load_request(transaction, id);
       const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
       // A damaged request's report is never sent.
-      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image.identifiers) &&
-          (has_undelivered_report(*stored) || may_be_outdated(transaction, image.receipt))) {
+      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image.identifiers)) {
         candidates.push_back({id, *stored, version});
       }
     }
@@ -88,9 +92,14 @@ Status check_acquisition_order(Transaction& transaction, const AcquiredImage& im
 
 }  // namespace
 
-bool is_other_patients_copy(const wire::SpooledRequest& first, const wire::SpooledRequest& second) {
+bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
+                            const wire::SpooledRequest& second) {
+  const auto version = transaction.read_version(first.version_id());
+  const PictureSketch sketch = version != nullptr
+                                   ? PictureSketch(model::get_input_shape(version->manifest), first.picture_sketch())
+                                   : PictureSketch();
   return has_other_instance_and_patient(first.origin().identifiers(), second.origin().identifiers()) &&
-         ComparedPicture{first.input_checksum(), PictureSketch(first.picture_sketch())}.is_nearly_equal(second);
+         ComparedPicture{first.input_checksum(), sketch}.is_nearly_equal(second);
 }
 
 Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image) {

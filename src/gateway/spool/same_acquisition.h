@@ -18,6 +18,7 @@ struct AcquiredImage {
 // also a delivered one.
 Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image);
 // The same rule for two stored requests with one acquisition time.
-bool is_other_patients_copy(const wire::SpooledRequest& first, const wire::SpooledRequest& second);
+bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
+                            const wire::SpooledRequest& second);
 
 }  // namespace twinfer::gateway
