@@ -100,10 +100,7 @@ def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_versio
     assert list_hold_causes(moving) == ["possible_correction"]
 
 
-ONE_ORIENTATION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored sketch has one orientation")
-
-
-@pytest.mark.parametrize("is_mirrored", [False, pytest.param(True, marks=ONE_ORIENTATION)])
+@pytest.mark.parametrize("is_mirrored", [False, True])
 def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_uids_and_another_patient(
     gateways, is_mirrored
 ):
