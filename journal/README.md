@@ -153,44 +153,65 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An abandoned copy undid an erasure](bug-abandoned-copy-undoes-erasure.md)
 - [An upgrade could not be abandoned as documented](bug-abandoned-upgrade.md)
 - [An activation and a retirement of one version both succeeded](bug-activation-of-retired-version.md)
+- [An activation waits 30 s for a share that the follower has lost](bug-activation-waits-for-lost-share.md)
 - [An activation ignored the outcome and the deadline of its preparation](bug-activation-without-bundles.md)
 - [Any client could drop or release reports](bug-any-client-drops-reports.md)
 - [The audit took a copy of one operator's export for the other's](bug-audit-accepts-copied-export.md)
+- [The audit passed although an export lacked records](bug-audit-accepts-incomplete-export.md)
+- [A replaced version's backfill blocked the rollback to it](bug-backfill-blocks-rollback.md)
 - [Backfill on a large model takes another model's supply](bug-backfill-starves-other-model.md)
 - [A backup was mixed with the write-ahead log of a later crash](bug-backup-beside-later-log.md)
 - [Values above Bits Stored and signed values were misread](bug-bits-stored.md)
+- [An overloaded model's claim delays the other models](bug-claim-delays-small-models.md)
 - [A gateway served cleartext DICOM that `config check` refused](bug-cleartext-dicom.md)
 - [A client never found the pairs that held a version](bug-client-misses-pairs-with-share.md)
 - [Concurrent publications lost a sharing or evicted each other](bug-concurrent-publications.md)
 - [A low connection limit left an upgraded pair without a session](bug-connection-limit-excludes-partner.md)
+- [Further files whose attributes contradict their pixels were scored](bug-contradicted-pixel-attributes.md)
 - [The conversion kept a report that a later request of 0.1.0 corrected](bug-conversion-keeps-corrected-report.md)
 - [Converted requests were compared wrongly with later images](bug-converted-reports.md)
 - [A corrected margin kept the old overlay](bug-corrected-margin.md)
 - [A correction that the former version refused counted as another scan](bug-correction-after-new-version.md)
 - [A correction with new UIDs recreated the wrong patient](bug-correction-with-new-uids.md)
 - [A correction that also changed the pixels counted as another scan](bug-correction-with-other-pixels.md)
+- [A corrupt owner file rejected the vendor for good](bug-corrupt-owner-file.md)
+- [Revoking a certificate also revoked its CA, if both had the same serial number](bug-counter-serial-revokes-listed-ca.md)
 - [A padded convolution read cropped pixels](bug-cropped-convolution.md)
+- [A simultaneous activation and retirement took a model out of service](bug-crossing-commands.md)
 - [The daily audit read the first day's exports](bug-daily-audit-reads-first-export.md)
 - [A flipped bit in its schedule blocked a report](bug-damaged-report-schedule.md)
+- [A flipped bit in a ledger's watermark kept its pair out of service](bug-damaged-watermark-stops-pair.md)
 - [A damaged write-ahead log undid confirmed commits](bug-damaged-write-ahead-log.md)
 - [A model that the dealers refuse stops all supply](bug-dealer-refusal-starves-other-models.md)
+- [Declared 15-bit data was read half as bright](bug-declared-15-bits.md)
 - [A suspended process blamed a valid file](bug-decoder-timeout.md)
+- [A deleted vendor's model blocked every upgrade](bug-deleted-vendor-blocks-upgrade.md)
 - [Disabled overlays were still sent](bug-disabled-overlays.md)
 - [A drain failed an attempt whose other share was in transit](bug-drain-fails-accepted-attempt.md)
+- [One drained pair confirmed a version that no pair could serve](bug-drained-pair-counts-as-prepared.md)
 - [Requests that failed before a gateway's first scrape raised no alert](bug-early-failures-raise-no-alert.md)
 - [A study deleted an edited last line](bug-edited-study-line.md)
+- [Empty and nearly empty heat maps missed their tolerance](bug-empty-heat-maps.md)
 - [A success with empty UIDs counted as a refusal](bug-empty-response-uids.md)
 - [An empty spool replaced a lost one silently](bug-empty-spool.md)
+- [An erasure missed the image under its former patient](bug-erasure-misses-similar-request.md)
 - [An erasure deleted a second patient](bug-erasure-of-second-patient.md)
 - [An erasure did not list a report that had just left](bug-erasure-omits-sent-report.md)
+- [A rejection note blocked the erasure of its study](bug-exclusion-counts-as-patient.md)
 - [A title row hid the header of the expected scores](bug-expected-scores-header.md)
+- [An expired CA's certificates kept their open connections](bug-expired-authority-keeps-connections.md)
 - [An expired certificate kept its open connections](bug-expired-certificate-keeps-connection.md)
+- [A slow `ledger export` blocked its server's start](bug-export-blocks-server-start.md)
 - [A gateway kept requests that only another could finish](bug-failing-gateway-keeps-requests.md)
 - [A failure in a restored spool became a 404](bug-failure-after-restore.md)
 - [Scores per zone were refused as an image](bug-flattened-scores.md)
+- [A flipped bit in a weight mask or a pooled bundle gave wrong results](bug-flipped-bundle-bit.md)
+- [A flipped bit raised a usage count for good](bug-flipped-usage-count.md)
 - [One flipped bit in the weights made every later result of a pair wrong](bug-flipped-weight-bit.md)
+- [After an outage, a flood keeps other hospitals late for good](bug-flood-holds-other-hospitals.md)
 - [A flood of one model starves another](bug-flood-starves-other-model.md)
 - [Reachable dealers stay unused](bug-follower-lacks-dealers.md)
+- [A failed OT check is forgotten](bug-forgotten-failed-check.md)
 - [A former primary kept gateways from starting](bug-former-primary-blocks-start.md)
 - [A forwarded report got a failure status](bug-forwarded-report.md)
 - [A backlog filled its volume for good](bug-full-volume.md)
@@ -200,23 +221,29 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Sparse maps and many outputs missed their tolerance](bug-heat-map-precision.md)
 - [A crop or a second branch shifted the heat map](bug-heat-map-region.md)
 - [Results lost their heat maps before their retention ended](bug-heat-maps-expire-early.md)
+- [A backlog's heat maps overran the spool's limit and its volume](bug-heat-maps-overrun-limit.md)
 - [The corrected image did not replace a held report](bug-held-report-stays-held.md)
 - [Views and body parts in further attributes were ignored](bug-ignored-view-attributes.md)
 - [Crafted shares could overflow a model of 0.1.0](bug-input-bound-of-old-models.md)
+- [An interrupted recovery left a copy that no erasure reached](bug-interrupted-recovery-keeps-rows.md)
 - [The heat map of a falling score was inverted](bug-inverted-heat-map.md)
 - [A gateway without a pair kept its running scans](bug-isolated-gateway.md)
 - [The runbook made a dedicated CA's root trusted](bug-issuer-of-listed-ca-is-trusted.md)
 - [JPEG frames were read in the wrong colour space](bug-jpeg-colour-space.md)
 - [A logits output exchanged the labels of two heads](bug-label-order.md)
 - [A resend was refused for a former version's labels](bug-labels-of-former-version.md)
+- [A gateway forwarded no record of a vendor with an RSA-4096 chain](bug-large-record-not-forwarded.md)
 - [Late requests expire while newer ones succeed](bug-late-requests-expire.md)
 - [A right-justified Patient ID misfiled the report](bug-leading-space-in-patient-id.md)
+- [A load test fails on busy cores](bug-load-test-needs-cores.md)
 - [Packets that the host drops disable the data connections](bug-local-drops-disable-connections.md)
+- [A repeated log entry undid a confirmed resend, and two restores repeated none](bug-logged-change-undoes-resend.md)
 - [A long host name blocked every report](bug-long-host-name.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
 - [Merged spools refused equal resends](bug-merged-idempotency-keys.md)
 - [A flipped resend kept the old overlay](bug-mirrored-resend.md)
+- [With one or two pairs, a failed canary only raised an alert](bug-mismatched-pair-stays-in-use.md)
 - [A retired version had no canaries, and a restart erased their results](bug-missing-canaries.md)
 - [Some character sets were not converted](bug-missing-character-sets.md)
 - [A frame with a missing column was scored sheared](bug-missing-column.md)
@@ -225,8 +252,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool move` delivered a report that had been corrected](bug-move-delivers-corrected-report.md)
 - [`spool move` discarded the newer pair update](bug-move-discards-pair-update.md)
 - [`spool move` dropped the mark of a restore](bug-move-drops-restore-mark.md)
+- [`spool move` ignored rejection notes and some corrections, and dropped the exclusions](bug-move-ignores-notices.md)
+- [`spool move` refused the second of two cloned gateways](bug-move-of-cloned-spool.md)
 - [`spool move` named no remedy for a spool with its own key file](bug-move-with-own-key.md)
+- [Moved exclusions held too much and too little, and revived an erased patient](bug-moved-exclusions.md)
 - [The nearest filter differed from Pillow](bug-nearest-filter.md)
+- [A changed pair id doubled `attempts`](bug-new-pair-id-doubles-attempts.md)
+- [A new scan excluded held reports from their release](bug-new-scan-blocks-release.md)
+- [A model loses every race for a pair's last slot](bug-offer-lost-to-other-model.md)
 - [An old copy undid a correction](bug-old-copy-undoes-correction.md)
 - [An old disk revived a replaced restriction](bug-old-disk-revives-restriction.md)
 - [One pair's outdated restriction failed an allowed hospital's scans](bug-one-denial-ends-request.md)
@@ -236,41 +269,57 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An overlay started after its correction](bug-overlay-after-correction.md)
 - [An overlay file had another scan's name](bug-overlay-file-name.md)
 - [An overlay was drawn on another patient's file](bug-overlay-on-other-patient.md)
+- [Overlays and `lost+found` were listed as scans](bug-overlays-listed-as-scans.md)
+- [A backlog of an overload starts too late to meet its deadline](bug-overload-backlog-expires.md)
 - [A study never excluded an oversized file on a slow link](bug-oversized-study-file.md)
 - [The status page showed an accepted scan as failed](bug-page-fails-accepted-scan.md)
+- [A pause of `infer` failed its scans in flight](bug-paused-infer.md)
 - [Builds with different convolutions passed the comparison](bug-plan-digest-omits-convolutions.md)
+- [`plan` promised a rate that pairs without dealers did not hold](bug-plan-without-dealers.md)
 - [Two forms of a PNG file's orientation were ignored](bug-png-orientation.md)
 - [No report named the wrong one that was delivered](bug-predecessor-chain.md)
+- [The name of a processing profile was read as a lateral view](bug-profile-is-no-view.md)
 - [A publication stops a ready pair](bug-publication-stops-pair.md)
 - [`publish` confirmed a share whose file was lost](bug-publish-confirms-lost-share.md)
 - [A quantised map missed its tolerance](bug-quantized-map.md)
 - [A confirmed rollback or restriction was lost](bug-quorums-do-not-overlap.md)
 - [One failed read stopped a gateway for good](bug-read-error.md)
 - [An existing file of scores stayed readable by others](bug-readable-history.md)
-- [A recent snapshot passes for a restart, and a long outage for a snapshot](bug-recent-snapshot.md)
+- [A model's readiness does not follow its supply](bug-readiness-ignores-supply.md)
+- [A recent snapshot passed for a restart, and a long outage passes for a snapshot](bug-recent-snapshot.md)
 - [The limit on records blocked every retirement for good](bug-record-limit-is-final.md)
 - [A gateway carried a trial cluster's records to production](bug-records-of-another-cluster.md)
+- [A recovered pair gets no scan for over 30 s](bug-recovered-pair-stays-unused.md)
 - [`spool recover` lost requests and exited with 0](bug-recovery-loses-requests.md)
 - [Padded frames and windows that are not finite were refused](bug-refused-frames.md)
 - [Long names and wide Concat nodes were refused, and JSON labels garbled](bug-refused-graphs.md)
 - [A publication that one server refuses stops the pair](bug-refused-publication-stops-pair.md)
+- [A refused start deleted the write-ahead log](bug-refused-start-deletes-log.md)
 - [A refused upgrade left a spool that no release opened](bug-refused-upgrade.md)
 - [A rejection note left the wrong patient's report](bug-rejection-note.md)
+- [A release of all reports sent a failure over the scores](bug-release-sends-contradicting-failure.md)
 - [A reload kept the session with a former partner](bug-reload-keeps-former-partner.md)
 - [The removal of a vendor's CA freed its names](bug-removed-ca-frees-name.md)
 - [A correction missed the report of a model that had left the list](bug-removed-model.md)
+- [A study stopped on a repaired file, and missed a changed one under another path](bug-repaired-study-file.md)
 - [A repeated `spool move` revived erased, cancelled and corrected requests](bug-repeated-move.md)
 - [A rolled-back cluster file repeated a serial number](bug-repeated-pair-serial-number.md)
 - [A report repeated an earlier UID](bug-repeated-report-uid.md)
 - [A replay with another Patient-ID could not be erased](bug-replay-with-other-patient.md)
+- [A large report left long after its withdrawal](bug-report-built-after-withdrawal.md)
 - [A resend after a restore was judged by an outdated history](bug-resend-after-restore.md)
+- [A held report and a correction lost their priority](bug-resend-loses-priority.md)
 - [A confirmed resend got no report](bug-resend-without-report.md)
 - [A Resize moved before the activation](bug-resized-probabilities.md)
 - [A restored or converted spool took a delivered report for unsent](bug-restore-forgets-delivery.md)
+- [A restore lost the access log and the pair update](bug-restore-loses-local-files.md)
 - [The steps of a restore sent corrected, erased and cancelled reports](bug-restore-procedure.md)
+- [A restore ended a canary's verdict](bug-restore-readmits-pair.md)
+- [A release after a restore sent erased and cancelled reports](bug-restore-revives-erased-reports.md)
 - [A restored spool of release 0.1.0 was never recognised](bug-restored-format1-spool.md)
 - [An expired client certificate resumed its session](bug-resumed-tls-session.md)
 - [A flipped bit expired a result early](bug-retention-column.md)
+- [Accepted requests of a retired version failed after 24 hours, or after lost disks](bug-retention-ends-during-outage.md)
 - [The documented model update failed accepted requests](bug-retirement-fails-accepted-requests.md)
 - [A retry never reached the overlay](bug-retry-never-reaches-overlay.md)
 - [A reverted correction gave both patients a report](bug-reverted-correction.md)
@@ -279,27 +328,39 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A revoked retirement could not be repeated](bug-revoked-retirement.md)
 - [A runbook block continued after a failed check](bug-runbook-continues-after-failure.md)
 - [A saturating score became a constant](bug-saturating-score.md)
+- [An upgrade turned scores into "not scored"](bug-scores-become-failure.md)
+- [A second replica counted as the standby](bug-second-replica.md)
 - [A sharing could reach other operators](bug-sharing-reaches-other-operators.md)
 - [`infer` took its own load for an outage](bug-short-infer-deadline.md)
 - [A server that kept crashing raised no alert](bug-silent-crash-loop.md)
 - [A silent gateway outlasted the outage timeout of a study](bug-silent-gateway-in-study.md)
 - [A refused reload raised no alert](bug-silent-refused-reload.md)
+- [An operator's only server blocked every vendor's change](bug-single-server-blocks-confirmation.md)
 - [CI skipped the tests on real scans, and two checks had wide exemptions](bug-skipped-checks.md)
 - [Slow commits discarded every result](bug-slow-commits.md)
+- [A slow copy undid a rejection note, a cancellation or an erasure](bug-slow-copy-undoes-change.md)
+- [Slow releases of associations blocked all reports](bug-slow-release.md)
 - [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
+- [A fast pair leaves a sixth of its memory unused](bug-stacked-reserves.md)
 - [A failed scan kept an earlier overlay](bug-stale-overlay-file.md)
 - [A restarted pair served a replaced version or an excluded hospital](bug-stale-server-after-restart.md)
+- [A stalled access log or spool disk left requests without an answer](bug-stalled-access-log.md)
 - [A stalled DICOM peer outlasted the timeouts](bug-stalled-dicom-peer.md)
 - [A stalled disk blocks a node's exit](bug-stalled-disk-blocks-exit.md)
+- [One stalled disk delayed a rollback by minutes](bug-stalled-server-delays-rollback.md)
 - [A gateway with a stalled disk stayed ready](bug-stalled-spool-disk.md)
 - [systemd would kill a slow start each time](bug-start-timeout.md)
 - [A STAT order after a routine one was not urgent](bug-stat-in-second-order.md)
 - [`status` showed a pair without any share as lacking nothing](bug-status-misses-lacking-shares.md)
 - [A V2 resend missed its result, or got a malformed one](bug-tensor-replay.md)
 - [TIFF files with alpha or without a polarity were misread](bug-tiff-decoding.md)
+- [A transferred name revealed its former vendor's usage](bug-transfer-reveals-usage.md)
 - [The overlay cut labels and patient IDs](bug-truncated-overlay-text.md)
+- [A description of two views overruled View Position](bug-two-view-description.md)
 - [A UID that starts with "=" aborted every gateway](bug-uid-with-equals-sign.md)
 - [A correction that was refused early left the wrong report](bug-unavailable-correction.md)
+- [An upgrade or new addresses made a gateway follow a stale pair](bug-unconfirmed-records.md)
+- [Identifiers that 0.2.0 stored no longer matched](bug-unconverted-identifiers.md)
 - [Refused tensors were not counted](bug-uncounted-tensor-refusals.md)
 - [Unequal session timeouts end every session](bug-unequal-session-timeouts.md)
 - [Another message's response counted as a delivery](bug-unmatched-response.md)
@@ -312,10 +373,13 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A failed upload filled the disk and stopped the ledger](bug-upload-fills-disk.md)
 - [An urgent resend stayed backfill](bug-urgent-resend.md)
 - [`attempts` lost counts when each operator lost a disk](bug-usage-loses-attempts.md)
+- [A gateway reported a trial cluster's usage to production](bug-usage-moves-to-another-cluster.md)
 - [`usage` omitted added pairs silently](bug-usage-omits-added-pairs.md)
+- [`usage` omitted an added pair that was not signed](bug-usage-omits-unsigned-pair.md)
 - [Descriptions named the wrong view](bug-view-words.md)
 - [An upload kept waiting after its erasure](bug-wait-after-erasure.md)
 - [A WAL archiver counted as the standby](bug-wal-archiver.md)
+- [The watermark missed a rejection note, and a return to another spool](bug-watermark-gaps.md)
 - [A wide padded kernel exceeds the memory limit](bug-wide-kernel-exceeds-memory.md)
 - [The high half of a 32-bit sample was dropped](bug-wide-samples.md)
 - [Models of 0.1.0 were served with misread windows](bug-windows-of-old-models.md)

@@ -12,6 +12,10 @@ None of these was timed.
 - An image gets two reports if it goes to two separate spools, or is sent again after its result has expired.
 - For 5 s after a gateway's pause or an outage of its database, a second version of an image gets 503 or `A700`.
 - With client certificates, each connection needs a full TLS handshake.
+- An image with an acquisition, content or study time costs a further transaction. One file that is replayed under several patients with new
+  UIDs gets held reports.
+- A slow upload gets 503 or `A700` once if its patient had an erasure, a cancellation, a drop or a rejection note meanwhile, or if more
+  than 32 such changes have passed.
 
 ## The spool
 
@@ -24,21 +28,31 @@ None of these was timed.
 - A V2 request with an `Idempotency-Key` reads the spool once more.
 - After a restore, the resend of an already reported image gets a second report. `pg_upgrade` holds the undelivered reports.
 - On PostgreSQL, a gateway retries its own request without a result 1 s later.
+- PostgreSQL: a second pipelined statement per transaction. A gateway must reach the standby after each reconnection, and for each commit
+  while another replication client is connected. Not measured.
+- Each start of a gateway connects to every pair, and delays reports until they answer, for at most 5 s. One witness of 73 bytes per
+  second and server.
+- A move leaves 18 bytes per request in the database. With `access_log_file`, each entry passes through a second thread.
+- A move first reads every record of its target. An equal resend of an image has one more update.
 
 ## Scores and images
 
 - Models of 0.1.0 take more flights for their exact input bound. Other models' plans are unchanged.
-- Sparse heat maps take more bits.
+- Sparse heat maps take more bits. A Sigmoid map adds up to 30% to the bytes of a small graph, and can double the compile time.
 - A true 16-bit image below half of white needs `sBIT`.
 
 ## Models
 
-- After its upgrade, a gateway applies the records that 0.2.0 stored only once a server sends them too. If it first reaches only
-  a stale pair, it uses that pair's version.
-- A retired version takes memory, disk space and one of 32 slots for 24 hours. The promise of its deletion after 5 s is
-  withdrawn; `--force` deletes at once.
-- Weight checks, for ResNet-18 (measured on the functions alone): 9 ms of one core and of latency per batch, and 57 ms of one
-  core per weight mask, at each server.
+- After its upgrade or a change of all leaders' addresses, a gateway refuses a model whose stored record no reachable server has,
+  until a majority of its servers have answered.
+- A retired version takes memory, disk space and one of 32 slots until `retire --force`. The promise of its deletion after 5 s is
+  withdrawn. A request for a share that 0.2.0 has deleted fails only at its timeout.
+- The canary verdict `mismatch` stops its pairs at that gateway until a person readmits them, even if no other pair remains. After a
+  restore of its spool, a gateway's first scan on each pair waits for one canary, and without a stored result for a second pair or a person's readmission.
+  The first also applies after a downtime above `max_spool_downtime_s`.
+- Checks for flipped bits, in CPU time per scan of ResNet-18 on a running pair: 6 ms at each server for the weights, which also adds to the
+  latency; 4.5 of 127 ms at a dealer; 13 of 245 ms at the server that gets its corrections; 61 to 66 ms of 3 s at each server without dealers.
+  A weight mask costs each server 57 ms (the functions alone).
 - A vendor's change exits with 1 while more than half of the servers are down. A restricted model is out of service after a
   transfer until it is restricted again.
 - A server's start takes up to 1 s longer if another server of its operator is silent. An upload needs twice its size in free
@@ -50,8 +64,14 @@ None of these was timed.
   4.5 results per second are timely.
 - Models that do not fit together pay a drain and a new weight mask per switch. Backfill is slower beside live scans. Kernels
   wider than 7x7 may be slower. These three were not measured.
+- In an overload, new scans yield to a backlog from half of its deadline. With two of three simulated pairs down, 5.3 results per second
+  are timely instead of 6.1, and none of 590 requests expires instead of 7.
+- A pair that stays slow gets a scan every 20 s instead of every 30 s. A stalled dealer makes a model unready up to 5 s later.
 
 ## Operations
 
 - A pair starts a new session when the certificate of an open connection expires.
 - `status` fails while a publication is on its way. A server can have 1,024 more sockets than its limit.
+- Usage format 2 and export format 3. A vendor does not see its counts of the day on which it got a transferred name.
+- An audit fails by default if a session began between the two exports.
+- A planned fleet without dealers has about twice the pairs.
