@@ -6,7 +6,8 @@
 
 **Cause.** The highest copy of a counter wins, and nothing showed that a copy was damaged.
 
-**Fix.** Each row has a checksum. A server with a damaged row gives an error, so `usage` exits with 1 and the archive keeps only
+**Fix.** Each row has a checksum. Its first form left out the vendor's name, as a second tester (a model) noticed, so damage there
+hid a count from its vendor. A server with a damaged row gives an error, so `usage` exits with 1 and the archive keeps only
 intact copies. A query checks the rows of all days, since the day itself may be damaged.
 
 **Cost.** Usage format 2, which 0.2.0 cannot open. The conversion trusts the rows that it finds. A query for a few days takes

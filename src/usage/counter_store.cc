@@ -23,18 +23,30 @@ constexpr std::string_view kVersion2Additions = R"(
   CREATE TABLE model_owners (model TEXT PRIMARY KEY, vendor TEXT NOT NULL, first_day INTEGER NOT NULL);)";
 
 constexpr const char* kInsertOrUpdate = R"(
-  INSERT INTO counters VALUES (
-    NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7,
-    coalesce((SELECT vendor FROM model_owners WHERE model = ?4 AND first_day <= ?1 AND ?8 IN ('', vendor)), ''))
-  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = excluded.vendor WHERE count < ?6)";
+  INSERT INTO counters VALUES (NULL, ?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+  ON CONFLICT DO UPDATE SET count = ?6, checksum = ?7, vendor = ?8 WHERE count < ?6)";
 constexpr const char* kCountCopies =
     "SELECT count(*) FROM counters WHERE (day, hospital, source, model, id) = (?1, ?2, ?3, ?4, ?5)";
 
+// The vendor's term can be exchanged without making a damaged row's checksum valid.
 uint64_t compute_checksum(const wire::UsageCounter& counter) {
   const std::string text =
       fmt::format("{} {} {} {} {} {}", counter.day(), counter.hospital_name(), static_cast<int>(counter.source()),
                   counter.model_name(), counter.count(), counter.id());
-  return hash_text(text);
+  return hash_text(text) ^ hash_text(counter.vendor_name());
+}
+
+// Empty if `counter` may hold counts from the time of another owner.
+Result<std::string> find_vendor_name(storage::SqliteDatabase& database, const wire::UsageCounter& counter) {
+  std::string vendor_name;
+  const auto read_row = [&](const storage::SqliteDatabase::Row& row) {
+    vendor_name = row.get_bytes(0);
+    return Status();
+  };
+  TWINFER_RETURN_IF_ERROR(
+      database.run_statement("SELECT vendor FROM model_owners WHERE model = ? AND first_day <= ? AND ? IN ('', vendor)",
+                             {counter.model_name(), counter.day(), counter.vendor_name()}, read_row));
+  return vendor_name;
 }
 
 // `row` has all columns of the table `counters`.
@@ -96,8 +108,11 @@ Status CounterStore::record_owner(const std::string& model_name, const std::stri
   TWINFER_ASSIGN_OR_RETURN(const uint64_t is_known,
                            database_->query_integer("SELECT 1 FROM model_owners WHERE model = ?", {model_name}));
   if (is_known == 0) {
-    TWINFER_RETURN_IF_ERROR(database_->run_statement(
-        "UPDATE counters SET vendor = ?2 WHERE model = ?1 AND vendor IS NULL", {model_name, vendor_name}));
+    // SQLite has no XOR operator.
+    TWINFER_RETURN_IF_ERROR(
+        database_->run_statement("UPDATE counters SET vendor = ?2, checksum = (checksum | ?3) & ~(checksum & ?3) "
+                                 "WHERE model = ?1 AND vendor IS NULL",
+                                 {model_name, vendor_name, hash_text("") ^ hash_text(vendor_name)}));
   }
   return database_->run_statement(
       "INSERT INTO model_owners VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET vendor = ?2, first_day = ?3 + 1 "
@@ -112,7 +127,8 @@ Status CounterStore::merge_counters(const std::vector<wire::UsageCounter>& count
     for (const auto& [model_name, vendor_name] : owners) {
       TWINFER_RETURN_IF_ERROR(record_owner(model_name, vendor_name, current_day));
     }
-    for (const wire::UsageCounter& counter : counters) {
+    for (wire::UsageCounter counter : counters) {
+      TWINFER_ASSIGN_OR_RETURN(*counter.mutable_vendor_name(), find_vendor_name(*database_, counter));
       const auto source = static_cast<uint64_t>(counter.source());
       TWINFER_ASSIGN_OR_RETURN(const AttemptId id, AttemptId::parse_bytes(counter.id()));
       TWINFER_ASSIGN_OR_RETURN(

@@ -80,7 +80,7 @@ TEST_F(CounterStoreTest, AttemptsCountOnceIfOnlyOneServerNamesItsPair) {
 
 TEST_F(CounterStoreTest, ADamagedRowFailsEveryQuery) {
   for (const std::string assignment :
-       {"count = 16385", "day = 228", "source = 1", "model = 'chesu'", "hospital = 'norti'"}) {
+       {"count = 16385", "day = 228", "source = 1", "model = 'chesu'", "hospital = 'norti'", "vendor = 'other'"}) {
     std::filesystem::remove(directory_ / "usage.sqlite");
     LocalCounters client(UsageCounter::SOURCE_CLIENT);
     ASSERT_TRUE(open_store()->merge_counters({increment_counter(client, key_)}).is_ok());
