@@ -1,6 +1,20 @@
 # What the fixes of 0.2.1 cost
 
-Latency and CPU time per scan have not been compared with 0.2.0. Each bug's entry has the details.
+`bench/pair/run.py` ran ResNet-18 on one pair with 4 cores per server, over a link of 30 ms and 1 Gbit/s, on a 32-core AMD EPYC machine.
+The rows were `headline/two_party/shaper@0.4` and `headline/dealers/shaper@2`, for 40 s each. The two commits alternated three times. A cell
+has the median and the range. Other tenants of the host disturbed three runs, so the ranges overlap, and hide a cost of up to about 10%.
+In the one undisturbed round, the CPU time rose by 10% without dealers and by 5% with them.
+
+| | 0.2.0 (c8690a8) | 0.2.1 (4e54509) |
+|---|---|---|
+| One scan without dealers, s | 1.56 (1.49 to 1.57) | 1.51 (1.50 to 1.55) |
+| One scan with dealers, s | 1.50 (1.42 to 1.65) | 1.41 (1.40 to 1.43) |
+| The pair's CPU time per scan without dealers, s | 7.60 (6.18 to 7.64) | 6.80 (6.22 to 7.54) |
+| The pair's CPU time per scan with dealers, s | 0.480 (0.423 to 0.496) | 0.445 (0.433 to 0.483) |
+| Formats: spool, ledger export, usage | 3, 2, 1 | 4, 3, 2 |
+| Protocols: client, dealer, evaluation | 7, 1, 3 | 9, 2, 4 |
+
+The lists below give the cost in availability. Each bug's entry has the details.
 
 ## Patients and reports
 
