@@ -6,8 +6,9 @@
 
 **Cause.** `increase()` saw a series that began at 5.
 
-**Fix.** For 15 minutes after a start, the rule also reads the counter itself.
+**Fix.** For 15 minutes after a start, the rule also reads the counter itself. A second tester (a model) showed the same gap in
+`TwinferGatewayLacksModel`, the only other rule that alerts on a single event of a counter.
 
 **Cost.** None.
 
-**Test.** A case of `deploy/prometheus/rules_test.yml`, which fails with the rules of 0.2.0.
+**Test.** Two cases of `deploy/prometheus/rules_test.yml`, which fail without their rule's second term.

@@ -134,7 +134,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A live scan has waited at {{ $labels.instance }} for {{ $value | humanizeDuration }}"}
       - alert: TwinferGatewayLacksModel
-        expr: sum without (interface) (increase(twinfer_gateway_submissions_total{outcome="unknown_model"}[15m])) > 0
+        # increase() misses the events before a restarted gateway's first scrape.
+        expr: >
+          sum without (interface) (increase(twinfer_gateway_submissions_total{outcome="unknown_model"}[15m])) > 0
+          or sum without (interface) (twinfer_gateway_submissions_total{outcome="unknown_model"}) > 0
+          and ignoring (outcome) time() - process_start_time_seconds < 15 * 60
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses scans for a model or version that is not served"}
       - alert: TwinferCanaryFailed

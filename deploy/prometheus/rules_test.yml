@@ -226,6 +226,19 @@ tests:
             exp_annotations: {summary: "Scans that a had accepted have failed"}
       - {alertname: TwinferGatewayRequestsFail, eval_time: 16m}
 
+  - name: scans that are refused before a gateway's first scrape alert for 15 minutes
+    interval: 10s
+    input_series:
+      - {series: 'process_start_time_seconds{instance="a"}', values: '0x100'}
+      - {series: 'twinfer_gateway_submissions_total{instance="a", interface="http", outcome="unknown_model"}', values: '5x100'}
+    alert_rule_test:
+      - alertname: TwinferGatewayLacksModel
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, outcome: unknown_model, severity: critical}
+            exp_annotations: {summary: "a refuses scans for a model or version that is not served"}
+      - {alertname: TwinferGatewayLacksModel, eval_time: 16m}
+
   - name: sessions and CPU
     interval: 10s
     input_series:
