@@ -234,6 +234,23 @@ def test_changed_scan_is_found_under_another_path(is_moved, run_twinfer, gateway
     assert "scan.dcm: the file has changed" in result.stderr
 
 
+@pytest.mark.parametrize("directory_name", ["scans", "link"])
+def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
+    directory_name, run_twinfer, gateway, tmp_path, monkeypatch
+):
+    scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
+    (tmp_path / "link").symlink_to("scans")
+    contents = (scans / "001.png").read_bytes()
+    (scans / "001.png").write_bytes(b"")
+    monkeypatch.chdir(tmp_path)
+    run_twinfer(*list_arguments(gateway, "scans", output))
+    for scan in scans.iterdir():
+        scan.write_bytes(contents)
+    result = run_twinfer(*list_arguments(gateway, tmp_path / directory_name, output), check=False)
+    assert (result.returncode, [row["status"] for row in read_rows(output)]) == (1, ["succeeded"] * 2)
+    assert "000.png: the file has changed since it got its row" in result.stderr
+
+
 def test_a_repointed_symlink_confuses_no_two_files(run_twinfer, gateway, tmp_path):
     output, link = tmp_path / "study.csv", tmp_path / "latest"
     for month in ("jan", "feb"):
@@ -265,6 +282,29 @@ def test_repaired_file_gets_a_row_instead_of_its_exclusion(run_twinfer, gateway,
     *rows, last_row = read_rows(tmp_path / "study.csv")
     assert (rows, last_row["status"], last_row["patient_id"]) == (unchanged_rows, "succeeded", "REPAIRED")
     assert "3 already in" in run_twinfer(*arguments).stdout
+
+
+@pytest.mark.parametrize("kept_byte_count", [0, -100], ids=["without_uid", "with_uid"])
+@pytest.mark.parametrize("is_same_archive", [True, False])
+def test_exclusion_is_replaced_after_a_move_of_its_own_archive(
+    kept_byte_count, is_same_archive, run_twinfer, gateway, tmp_path
+):
+    def write_archive(name, datasets):
+        for index, dataset in enumerate(datasets):
+            (tmp_path / name / str(index)).mkdir(parents=True)
+            write_dataset(dataset, tmp_path / name / str(index) / "IM1")
+        return tmp_path / name
+
+    datasets, output = [create_scan(seed) for seed in range(4)], tmp_path / "study.csv"
+    archive = write_archive("old", datasets[:2])
+    (archive / "0/IM1").write_bytes((archive / "0/IM1").read_bytes()[:kept_byte_count])
+    assert "1 succeeded, 1 excluded" in run_twinfer(*list_arguments(gateway, archive, output)).stdout
+    shutil.rmtree(archive)
+    arguments = list_arguments(gateway, write_archive("new", datasets[:2] if is_same_archive else datasets[2:]), output)
+    run_twinfer(*arguments)
+    assert "2 already in" in run_twinfer(*arguments).stdout
+    expected = ["succeeded"] * 2 if is_same_archive else ["excluded", *["succeeded"] * 3]
+    assert sorted(row["status"] for row in read_rows(output)) == expected
 
 
 def test_another_instance_keeps_the_exclusion_at_its_path(run_twinfer, gateway, tmp_path):

@@ -84,13 +84,15 @@ Result<std::string> format_file_digest(const Result<std::string>& contents) {
   return std::string();
 }
 
-// `name` is a value of the column "scan".
+// The absolute path of a value of the column "scan". Follows no symlink.
 std::filesystem::path normalize_scan_name(const std::string& name) {
-  return std::filesystem::path(name).lexically_normal();
+  std::error_code error;
+  const std::filesystem::path path = std::filesystem::absolute(name, error);
+  return (error ? std::filesystem::path(name) : path).lexically_normal();
 }
 
-// The same for every spelling of one path. Symlinks and the working directory may have changed since a row was written,
-// so an equal result means the same file only together with an equal SOP Instance UID.
+// The same for every spelling of one path. A symlink may have changed since a row was written,
+// so an equal result for a row's path with a symlink means the same file only together with an equal SOP Instance UID.
 std::filesystem::path resolve_scan_name(const std::string& name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
@@ -107,6 +109,77 @@ std::string format_instance_path(StudyRow row) {
   return fmt::format("{} {}", row["sop_instance_uid"], resolve_scan_name(row["scan"]).string());
 }
 
+// The trailing components of the path `name`, from all of them to the file name.
+std::vector<std::string> list_path_suffixes(const std::string& name) {
+  std::vector<std::string> suffixes = {name};
+  for (size_t index = name.find('/'); index != std::string::npos; index = name.find('/', index + 1)) {
+    suffixes.push_back(name.substr(index + 1));
+  }
+  return suffixes;
+}
+
+// Finds the file of a row whose path is gone, among the scans whose path has no row.
+class MovedScanIndex {
+ public:
+  MovedScanIndex(const std::set<std::filesystem::path>& scans, const std::vector<StudyRow>& rows) : rows_(rows) {
+    for (const std::filesystem::path& scan : scans) {
+      scans_by_name_.emplace(normalize_scan_name(format_text_cell(scan.string())), scan);
+    }
+    for (const StudyRow& row : rows) {
+      scans_by_name_.erase(normalize_scan_name(row.at("scan")));
+    }
+    for (const auto& [name, scan] : scans_by_name_) {
+      for (const std::string& suffix : list_path_suffixes(name)) {
+        prefixes_by_suffix_[suffix].push_back(name.substr(0, name.size() - suffix.size()));
+      }
+    }
+  }
+
+  // The only scan with the longest suffix of the row's path. The caller must compare the row's SOP Instance UID.
+  // Without one, a scored file must have made the same move.
+  std::optional<std::filesystem::path> find_scan(const StudyRow& row) {
+    const std::string name = normalize_scan_name(row.at("scan"));
+    if (std::error_code error; std::filesystem::exists(name, error) || error) {
+      return std::nullopt;
+    }
+    for (const std::string& suffix : list_path_suffixes(name)) {
+      if (const auto entry = prefixes_by_suffix_.find(suffix); entry != prefixes_by_suffix_.end()) {
+        const std::vector<std::string>& prefixes = entry->second;
+        const bool is_identified =
+            prefixes.size() == 1 && (!row.at("sop_instance_uid").empty() ||
+                                     has_moved_scored_file(name.substr(0, name.size() - suffix.size()), prefixes[0]));
+        return is_identified ? std::optional(scans_by_name_.at(prefixes[0] + suffix)) : std::nullopt;
+      }
+    }
+    return std::nullopt;
+  }
+
+ private:
+  bool has_moved_scored_file(const std::string& old_prefix, const std::string& new_prefix) {
+    const auto [entry, is_new] = checked_moves_.try_emplace({old_prefix, new_prefix});
+    if (is_new) {
+      entry->second = std::ranges::any_of(rows_, [&](const StudyRow& row) {
+        const std::string name = normalize_scan_name(row.at("scan"));
+        if (row.at("status") != "succeeded" || !name.starts_with(old_prefix)) {
+          return false;
+        }
+        const auto scan = scans_by_name_.find(new_prefix + name.substr(old_prefix.size()));
+        if (scan == scans_by_name_.end()) {
+          return false;
+        }
+        const auto digest = format_file_digest(read_file(scan->second, imaging::kMaxFileByteCount));
+        return digest.is_ok() && *digest == row.at("file_sha256");
+      });
+    }
+    return entry->second;
+  }
+
+  const std::vector<StudyRow>& rows_;
+  std::map<std::string, std::filesystem::path> scans_by_name_;
+  std::map<std::string, std::vector<std::string>> prefixes_by_suffix_;
+  std::map<std::pair<std::string, std::string>, bool> checked_moves_;
+};
+
 // The row of an excluded file has no result, so a file that was repaired since gets a new row instead. A file
 // with another SOP Instance UID may be another patient's, under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
@@ -115,15 +188,22 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
     scans_by_name.emplace(resolve_scan_name(format_text_cell(scan.string())), scan);
   }
   imaging::DecoderPool decoders({.process_count = 1});
+  MovedScanIndex moved_scans(scans, file.get_rows());
+  const auto find_scan = [&](const StudyRow& row) {
+    const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
+    const bool has_same_path =
+        scan != scans_by_name.end() &&
+        (!row.at("sop_instance_uid").empty() || normalize_scan_name(row.at("scan")) == scan->first ||
+         normalize_scan_name(row.at("scan")) == normalize_scan_name(format_text_cell(scan->second.string())));
+    return has_same_path ? scan->second : moved_scans.find_scan(row);
+  };
   std::vector<StudyRow> rows = file.get_rows();
   const size_t removed_count = std::erase_if(rows, [&](const StudyRow& row) {
-    const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
-    if (row.at("status") != "excluded" || scan == scans_by_name.end() ||
-        (row.at("sop_instance_uid").empty() &&
-         normalize_scan_name(row.at("scan")) != normalize_scan_name(format_text_cell(scan->second.string())))) {
+    const std::optional<std::filesystem::path> scan = row.at("status") == "excluded" ? find_scan(row) : std::nullopt;
+    if (!scan) {
       return false;
     }
-    const Result<std::string> contents = read_file(scan->second, imaging::kMaxFileByteCount);
+    const Result<std::string> contents = read_file(*scan, imaging::kMaxFileByteCount);
     if (const auto digest = format_file_digest(contents); !digest.is_ok() || *digest == row.at("file_sha256")) {
       return false;
     }
@@ -232,6 +312,7 @@ class StudyRun {
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
     TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], normalize_scan_name(row["scan"])));
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
