@@ -27,6 +27,7 @@ OTHER_VIEWS = [
             "Chest AP, left lateral, decubitus",
             "Chest and lateral ribs",
             "Chest lateral + grid",
+            "CHEST,AP,LAT,DECUB + GRID",
         )
     ],
     *[{"ViewPosition": "", "SeriesDescription": text} for text in ("CHEST LTLAT", "CXRLAT", "CHEST LLATERAL")],
@@ -55,6 +56,10 @@ FRONTAL_IMAGES = [
         "CHEST PA, LATERAL, OBLIQUE",
         "CHEST PA/LAT/DECUB",
         "CHEST PA WITH DECUBITUS",
+        "CHEST PA, LATERAL AND OBLIQUE",
+        "Chest PA/Lat with decubitus",
+        "CHEST PA/LAT + OBL",
+        "CHEST FRONTAL AND LATERAL WITH OBLIQUE",
     )
 ]
 AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES = [
@@ -64,6 +69,7 @@ AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES = [
     ],
     {"ViewPosition": "", "SeriesDescription": "Chest Profile 2", "PatientOrientation": "L\\F"},
     {"ViewPosition": "", "SeriesDescription": "Chest Default Profile"},
+    {"ViewPosition": "", "SeriesDescription": "Chest PA Profile 2"},
     {"ViewPosition": "", "SeriesDescription": "Chest PA processing profile"},
     {"ViewPosition": "", "AcquisitionDeviceProcessingDescription": "Adult profile"},
 ]
@@ -74,6 +80,11 @@ AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
     ],
     {"ViewPosition": "", "SeriesDescription": "Thorax profile", "ProtocolName": "Thorax PA"},
     {"ViewPosition": "PROFILE"},
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("Chest Profile 2", "Thorax PA profile", "Thorax PA/profile 2", "Thorax PA profile 2 views")
+    ],
+    {"ViewPosition": "", "SeriesDescription": "Chest PA Profile 2", "PatientOrientation": "A\\F"},
 ]
 
 
@@ -93,3 +104,11 @@ def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eli
         dataset = create_image_dataset(create_samples(12), 12, SpecificCharacterSet="ISO_IR 192", **attributes)
         result = model.classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
         assert (result["status"] == "succeeded") == is_eligible, attributes
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the words may describe one lateral decubitus image")
+def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_path):
+    description = "CHEST PA, LATERAL, DECUBITUS"
+    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription=description)
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] == "succeeded"

@@ -216,13 +216,23 @@ bool has_view_before_lateral(const std::string& words) {
   return false;
 }
 
+// `text` without the numbered setting at the end of "Chest PA Profile 2". Only a space may separate it from AP or PA:
+// "PA/profile 2" and "Chest Profile 2" may describe a lateral image.
+std::string remove_numbered_profile(std::string_view text) {
+  const std::string upper_case = absl::AsciiStrToUpper(absl::StripTrailingAsciiWhitespace(std::string(text)));
+  const std::string prefix = upper_case.substr(0, upper_case.find_last_not_of("0123456789 ") + 1);
+  const bool is_setting = prefix != upper_case && (prefix.ends_with(" AP PROFILE") || prefix.ends_with(" PA PROFILE"));
+  return std::string(is_setting ? text.substr(0, prefix.rfind(' ')) : text);
+}
+
 // The frontal and lateral views in "PA/LAT/OBL". Empty without both: "CHEST,AP,DECUBITUS" is one view.
 // So may be "CHEST,AP,LAT,DECUB", since commas also separate the words of one view.
 std::vector<TermSet> list_enumerated_views(std::string_view text, std::string_view words) {
   const bool may_be_one_view =
       contains_phrase(words, {"LAT DECUB", "LAT DECUBITUS", "LATERAL DECUB", "LATERAL DECUBITUS"});
-  const std::vector<std::string> items =
-      absl::StrSplit(std::string(text), absl::ByAnyChar(may_be_one_view ? ";/" : ",;/"));
+  const std::string list = absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(text)),
+                                               {{" AND ", "/"}, {" WITH ", "/"}, {" W ", "/"}, {"&", "/"}, {"+", "/"}});
+  const std::vector<std::string> items = absl::StrSplit(list, absl::ByAnyChar(may_be_one_view ? ";/" : ",;/"));
   std::vector<TermSet> views;
   for (const std::string& item : std::span(items).first(items.size() - 1)) {
     if (contains_qualified_view(item)) {
@@ -315,7 +325,8 @@ bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnown
 std::vector<TermSet> list_views(std::string_view text, bool is_overruling) {
   // The French "décubitus dorsal" means supine.
   std::string words = absl::StrReplaceAll(
-      expand_synonyms(absl::StrReplaceAll(std::string(text), {{"&", " AND "}, {"+", " AND "}}), kViewSynonyms),
+      expand_synonyms(absl::StrReplaceAll(remove_numbered_profile(text), {{"&", " AND "}, {"+", " AND "}}),
+                      kViewSynonyms),
       {{" DECUBITUS DORSAL ", " "},
        {" IN FRONT ", " "},
        {" P A ", " PA "},
