@@ -15,9 +15,7 @@ We stored 50 real radiographs in each wrong way, and counted those that got wron
 black. The bits must now carry too. None of 450 valid files is then refused. In a tenth kind, with a black label exactly under an overlay in the
 next bit, the roughness test already refused 48 of 50, and now 49 are refused. The checks read about 65,536 pixels or 64 rows.
 
-**Open.** If the sides differ by a few pixels, the wrong reading is a sheared picture, which noise makes as smooth as the right one. A
-lower threshold would refuse valid images.
+Later fixes cover [nearly equal sides](bug-swapped-dimensions.md) and [the black label](bug-label-under-overlay-bit.md).
 
 **Tests.** `test_16_bit_values_whose_stored_bits_are_noise_are_refused`, `test_a_marker_does_not_confirm_a_wrong_high_bit`,
 `test_wrong_pixel_representation_is_refused` and `test_swapped_rows_and_columns_are_refused`.
-`test_swapped_sides_of_a_nearly_square_noisy_image_are_refused` is an expected failure.

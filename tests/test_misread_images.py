@@ -112,12 +112,37 @@ def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
     assert "contradicts the pixels" in model.read_error(write_scan(samples, 8, Rows=shape[1], Columns=shape[0]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="noise hides a shear of one pixel per row")
 def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
     samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(
         200, size=(95, 96), dtype=np.uint16
     )
     assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
+
+
+WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both readings are equally smooth")
+
+
+@pytest.mark.parametrize("period_count", [3, pytest.param(0, marks=WITHOUT_EVIDENCE)])
+def test_swapped_dimensions_without_visible_row_ends_are_refused(model, write_scan, period_count):
+    rows, columns = np.linspace(0, np.pi, 95), np.linspace(0, period_count * np.pi, 96)
+    samples = 3000 * np.outer(np.sin(rows), np.cos(columns)) ** 2 + np.random.default_rng(0).uniform(0, 200, (95, 96))
+    assert model.classify_scan(write_scan(samples, 12))["status"] == "succeeded"
+    assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
+
+
+@pytest.mark.parametrize("shape", [(224, 200), (223, 224)])
+def test_diagonal_stripes_are_no_swapped_dimensions(model, write_scan, shape):
+    samples = np.rint(127 + 127 * np.sin(np.indices(shape).sum(axis=0) / 4)).astype(np.uint8)
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+
+
+def test_black_label_under_an_overlay_bit_is_no_saturation(model, write_scan):
+    samples, expected = scale_brightness(0, 4095, np.uint16), GRAY.copy()
+    samples[70:80:2, 60:80], expected[70:80:2, 60:80] = 1 << 12, 0
+    assert_picture(model, write_scan(samples, 12, **create_window(0, 4095)), expected)
+    saturated = np.minimum(scale_brightness(0, 5000, np.uint16), 1 << 12)
+    saturated[10:20:2, 10:30] = 1 << 12
+    assert "pixel values have more bits" in model.read_error(write_scan(saturated, 12))
 
 
 def test_signed_image_in_a_narrower_codestream_does_not_wrap(model, write_scan):

@@ -22,11 +22,16 @@ constexpr double kMaxEdgeFraction = 0.01;
 constexpr double kMaxCarryFraction = 0.0002;
 constexpr double kMaxSignCarryFraction = 0.002;
 
-// The mean difference between samples that are `distance` apart, in the bits of `mask`.
-double measure_roughness(std::span<const uint16_t> samples, size_t distance, uint16_t mask = UINT16_MAX) {
+// Two row lengths' fractions of rows that end in a discontinuity differ by less than this by chance.
+constexpr double kMinDiscontinuityExcess = 0.25;
+// The columns of a radiograph can be rougher than those of its sheared reading by up to this fraction.
+constexpr double kShearMargin = 0.05;
+
+// The mean difference between samples that are `distance` apart.
+double measure_roughness(std::span<const uint16_t> samples, size_t distance) {
   uint64_t sum = 0;
   for (size_t index = distance; index < samples.size(); ++index) {
-    sum += std::abs((samples[index] & mask) - (samples[index - distance] & mask));
+    sum += std::abs(samples[index] - samples[index - distance]);
   }
   return static_cast<double>(sum) / static_cast<double>(samples.size());
 }
@@ -68,15 +73,54 @@ bool is_excess_padding(std::span<const uint16_t> samples, size_t height, size_t 
          measure_roughness(frame, samples.size() / height) >= kMaxRoughnessRatio * measure_roughness(frame, row_size);
 }
 
-// Whether the rows continue each other far better at the length of a column. Only a few rows are compared.
+// The fraction of the rows of `row_size` that end in a discontinuity, as the right side of a picture and its left side
+// do. The ends that rows of `other_row_size` have too do not count.
+double measure_row_discontinuities(std::span<const uint16_t> frame, size_t row_size, size_t other_row_size) {
+  const auto get_step = [&](size_t index) { return std::abs(frame[index] - frame[index - 1]); };
+  size_t count = 0;
+  for (size_t index = row_size; index < frame.size(); index += row_size) {
+    const bool is_discontinuous = get_step(index) > 2 * std::max(get_step(index - 1), get_step(index + 1));
+    count += is_discontinuous && index % other_row_size != 0 ? 1 : 0;
+  }
+  return static_cast<double>(count * row_size) / static_cast<double>(frame.size());
+}
+
+// The sum of the differences between samples that are 1 to `max_row_distance` rows of `row_size` apart.
+double sum_column_differences(std::span<const uint16_t> frame, const FrameLayout& layout, size_t row_size,
+                              size_t max_row_distance) {
+  const size_t stride = select_pixel_stride(layout.height, layout.width);
+  double sum = 0;
+  size_t row_distance = 0;
+  for (size_t index = max_row_distance * std::max(layout.height, layout.width); index < frame.size(); index += stride) {
+    row_distance = row_distance % max_row_distance + 1;
+    sum += std::abs(frame[index] - frame[index - row_distance * row_size]);
+  }
+  return sum;
+}
+
+// Whether the rows continue each other better at the length of a column, unless they visibly end where declared.
 bool has_swapped_dimensions(std::span<const uint16_t> frame, const FrameLayout& layout) {
   constexpr size_t kRowCount = 64;
-  if (layout.channel_count > 1 || layout.height < kRowCount || layout.height >= 2 * layout.width ||
-      layout.width >= 2 * layout.height) {
+  const size_t height = layout.height;
+  const size_t width = layout.width;
+  if (layout.channel_count > 1 || height < kRowCount || height == width || height >= 2 * width || width >= 2 * height) {
     return false;
   }
-  const std::span rows = frame.subspan((layout.height - kRowCount) / 2 * layout.width, kRowCount * layout.width);
-  return 2 * measure_roughness(rows, layout.height) < measure_roughness(rows, layout.width);
+  const double declared_excess =
+      measure_row_discontinuities(frame, width, height) - measure_row_discontinuities(frame, height, width);
+  if (declared_excess > kMinDiscontinuityExcess) {
+    return false;
+  }
+  const std::span rows = frame.subspan((height - kRowCount) / 2 * width, kRowCount * width);
+  if (2 * measure_roughness(rows, height) < measure_roughness(rows, width)) {
+    return true;
+  }
+  // With nearly equal sides, the wrong reading is a shear. Noise hides it between adjacent rows, so the distance goes
+  // up to a shift of an eighth of the width.
+  const size_t max_row_distance = width / (8 * static_cast<size_t>(std::abs(layout.height - layout.width)));
+  const double max_ratio = -declared_excess > kMinDiscontinuityExcess ? 1 + 2 * kShearMargin : 1 - kShearMargin;
+  return max_row_distance > 2 && sum_column_differences(frame, layout, height, max_row_distance) <
+                                     max_ratio * sum_column_differences(frame, layout, width, max_row_distance);
 }
 
 std::vector<uint16_t> repeat_chrominances(const std::vector<uint16_t>& samples) {
@@ -156,6 +200,24 @@ bool has_other_sign(const RawImage& image, const SampleFormat& format) {
   const JumpFractions jumps =
       measure_jumps(image, format, list_unclamped_values(other_format, format.bit_count), (1 << format.bit_count) / 32);
   return jumps.carries > kMaxSignCarryFraction && jumps.declared > 2 * jumps.other;
+}
+
+// Whether vertical neighbours of unsigned samples are closer with the bits above `mask`. So is a black label under an
+// overlay bit on a bright region. Unlike a region that saturates at mask + 1 it has sharp edges, which count against.
+bool is_smoother_with_excess_bits(std::span<const uint16_t> samples, size_t row_size, uint16_t mask) {
+  const int min_edge_difference = mask / 16;
+  const int black = std::ranges::min(samples, {}, [=](uint16_t sample) { return sample & mask; }) & mask;
+  const auto is_label = [=](uint16_t sample) { return sample > mask && (sample & mask) == black; };
+  int64_t gain = 0;
+  for (size_t index = row_size; index < samples.size(); ++index) {
+    const uint16_t upper = samples[index - row_size];
+    const uint16_t lower = samples[index];
+    const int difference = std::abs(upper - lower);
+    const int pair_gain = std::abs((upper & mask) - (lower & mask)) - difference;
+    const bool is_label_edge = difference > min_edge_difference && (is_label(upper) || is_label(lower));
+    gain += is_label_edge ? -min_edge_difference : pair_gain;
+  }
+  return gain > 0;
 }
 
 // Whether the values are in the low bits, apart from black, and from markers or an overlay in the high bits.
@@ -241,8 +303,7 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
   // The unused bits may hold an overlay, which makes the image rougher. The high bits of the value make it smoother,
   // unless the low bits are mere noise. They then still carry into the high bits, which an overlay never does.
   const bool is_smoother_as_whole =
-      format.is_signed ? jumps.declared > 2 * jumps.other
-                       : measure_roughness(image.samples, row_size) < measure_roughness(image.samples, row_size, mask);
+      format.is_signed ? jumps.declared > 2 * jumps.other : is_smoother_with_excess_bits(image.samples, row_size, mask);
   // A white label on black looks like carries between signed values, but not between their bits.
   SampleFormat unsigned_format = format;
   unsigned_format.is_signed = false;
