@@ -13,10 +13,12 @@ A Sigmoid's errors shrink with its cells, so a finite precision of the logits se
 ## Where the rings are full
 
 The first version refused a graph that cannot have this precision. The fine-tuned ResNet-18 with a steep 28x28 Sigmoid map, which
-compiled before, then failed with a predicted miss rate of 0.08, although the compiler could add weight residuals to every layer. The second version
-fell back to the earlier rule, with a warning, and so still gave wrong cells. The compiler now refuses such a graph, and says to export the map's
-logits. It repeats its search with the earlier rule only to name the right cause. The cost is that graphs like that one no longer compile. The same
-ResNet-18 with a 7x7 Sigmoid map per class compiles, and its cells are within 0.025 standard deviations on the 310 test scans.
+compiled before, then failed with a predicted miss rate of 0.08, although the compiler could add weight residuals to every layer. So the compiler
+now repeats its search with the earlier rule, which doubles the compile time, and says so. This part is open: it needs rings above 32 bits.
+
+We also built a refusal instead of the repeated search, and removed it. It refused an ordinary graph of a tester, with a Resize before its
+Sigmoid. The fine-tuned ResNet-18 with a 7x7 Sigmoid map per class only just compiled, at a predicted miss rate of 2.7e-4 of the allowed 3e-4.
+The vendor's remedy, a map of logits, is stretched between its extremes in an overlay, so an empty map would tint the image.
 
 ## A ReLU map has no fix
 
@@ -34,6 +36,5 @@ Only the rate can change. On nine sparse ReLU maps and 600 scans:
 
 Refusing every map that ends in a ReLU would end the misses, and with them the usual form of a class activation map.
 
-**Tests.** `test_empty_relu_map_is_exactly_zero`, `test_nearly_empty_sigmoid_map_is_precise` and `test_sigmoid_map_that_needs_wider_rings_is_refused`.
-The last replaces the test of the warning and the expected failure for the same graph, which no longer compiles.
-`test_barely_active_map_is_precise` is an expected failure.
+**Tests.** `test_empty_relu_map_is_exactly_zero`, `test_nearly_empty_sigmoid_map_is_precise` and `test_compiler_reports_imprecise_empty_maps`.
+The steep case of the second, and `test_barely_active_map_is_precise`, are expected failures.

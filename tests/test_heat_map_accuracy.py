@@ -140,7 +140,11 @@ def save_brightness_map(path, bright_gain):
     return builder.save_model(path, add_scores(builder, builder.add_stem()), builder.add_node("Sigmoid", logits))
 
 
-@pytest.mark.parametrize("bright_gain", [0, 1000])
+STEEP_GAIN = 1e6
+NARROW_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such steep logits need wider rings")
+
+
+@pytest.mark.parametrize("bright_gain", [0, pytest.param(STEEP_GAIN, marks=NARROW_RINGS)])
 def test_nearly_empty_sigmoid_map_is_precise(bright_gain, compile_model, run_twinfer, tmp_path):
     """Every calibration image has bright pixels. The scans are black, with two dim pixels."""
     compile_model(save_brightness_map(tmp_path / "model.onnx", bright_gain), "--heat-maps", activation=None)
@@ -152,9 +156,10 @@ def test_nearly_empty_sigmoid_map_is_precise(bright_gain, compile_model, run_twi
     assert measure_relative_errors(results, expected).max() <= MAP_TOLERANCE
 
 
-def test_sigmoid_map_that_needs_wider_rings_is_refused(get_refusal, tmp_path):
-    path = save_brightness_map(tmp_path / "model.onnx", bright_gain=1e6)
-    assert "Export the map's logits" in get_refusal(path, "--heat-maps", activation=None)
+@pytest.mark.parametrize("bright_gain", [0, STEEP_GAIN])
+def test_compiler_reports_imprecise_empty_maps(bright_gain, compile_model, tmp_path):
+    path = save_brightness_map(tmp_path / "model.onnx", bright_gain)
+    assert ("nearly empty" in compile_model(path, "--heat-maps", activation=None).stdout) == (bright_gain > 0)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nearly empty map is below the program's precision")

@@ -318,14 +318,7 @@ Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manife
   }
   Tuner tuner(std::move(graph), std::move(manifest), std::move(calibration), tolerance);
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation, tuner.compile_graph(imported, std::move(held_out)));
-  // This search differs from the failed one only in the nearly empty maps, so they are the cause.
-  if (has_sigmoid_map) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "a heat map that ends in a Sigmoid needs more precision than 32-bit rings hold: in a scan where "
-                      "it is nearly empty, cells would be off by more than {} standard deviations. Export the map's "
-                      "logits, without the Sigmoid, or compile without that map",
-                      kHeatMapTolerance);
-  }
+  compilation.accuracy.has_imprecise_empty_maps = has_sigmoid_map;
   return compilation;
 }
 

@@ -8,7 +8,7 @@ namespace twinfer::compiler {
 // `graph` is `imported` after folding and rewriting, and `manifest` lacks only the program and the output scales. The
 // held-out images are compared with `imported`, so that a wrong rewrite shows. They have no influence on the result,
 // unless they miss the tolerance: the search then repeats with wider margins. A Sigmoid map is precise even when it
-// is nearly empty, or the graph is refused.
+// is nearly empty, if the rings allow that.
 Result<Compilation> tune_model(const Graph& imported, Graph graph, model::Manifest manifest,
                                std::vector<imaging::PixelTensor> calibration,
                                std::vector<imaging::PixelTensor> held_out, double tolerance);

@@ -113,18 +113,24 @@ MapMisses find_worst_map(std::span<const ScanError> errors) {
 }
 
 std::string format_accuracy_report(const AccuracyReport& report) {
+  const std::string map_note = report.has_imprecise_empty_maps
+                                   ? "The rings are too narrow for nearly empty Sigmoid maps: those far below their "
+                                     "usual magnitude can miss their tolerance.\n"
+                                   : "";
   if (report.distinct_image_count < kMinImageCountForAccuracy) {
-    return fmt::format(
-        "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
-        "least {} real scans before any real use.\n",
-        report.distinct_image_count, kMinImageCountForAccuracy);
+    return map_note + fmt::format(
+                          "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
+                          "least {} real scans "
+                          "before any real use.\n",
+                          report.distinct_image_count, kMinImageCountForAccuracy);
   }
-  return fmt::format(
-      "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "
-      "such scans whose rounding error exceeds the tolerance\n"
-      "These figures hold only for scans like the calibration images.\n",
-      report.tolerance, format_summary("held-out images", report.held_out),
-      format_summary("perturbed copies", report.perturbed), report.predicted_miss_rate);
+  return map_note + fmt::format(
+                        "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "
+                        "such scans whose "
+                        "rounding error exceeds the tolerance\n"
+                        "These figures hold only for scans like the calibration images.\n",
+                        report.tolerance, format_summary("held-out images", report.held_out),
+                        format_summary("perturbed copies", report.perturbed), report.predicted_miss_rate);
 }
 
 }  // namespace twinfer::compiler

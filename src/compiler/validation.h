@@ -56,7 +56,8 @@ struct AccuracyReport {
   // The fraction of scans whose rounding error exceeds the tolerance.
   double predicted_miss_rate = 0;
   ErrorSummary held_out;
-  ErrorSummary perturbed;  // Copies of the held-out images.
+  ErrorSummary perturbed;                 // Copies of the held-out images.
+  bool has_imprecise_empty_maps = false;  // A Sigmoid map lacks GraphOutput::is_precise_when_empty.
 };
 
 // Lines of text for the vendor.
