@@ -251,6 +251,18 @@ def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     assert "000.png: the file has changed since it got its row" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its symlinks' targets")
+def test_repaired_file_without_a_uid_is_found_without_its_symlink(run_twinfer, gateway, tmp_path):
+    scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
+    (tmp_path / "link").symlink_to("scans")
+    contents = (scans / "001.png").read_bytes()
+    (scans / "001.png").write_bytes(b"")
+    run_twinfer(*list_arguments(gateway, tmp_path / "link", output))
+    (scans / "001.png").write_bytes(contents)
+    run_twinfer(*list_arguments(gateway, scans, output))
+    assert [row["status"] for row in read_rows(output)] == ["succeeded"] * 2
+
+
 def test_a_repointed_symlink_confuses_no_two_files(run_twinfer, gateway, tmp_path):
     output, link = tmp_path / "study.csv", tmp_path / "latest"
     for month in ("jan", "feb"):
