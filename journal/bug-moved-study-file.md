@@ -11,3 +11,6 @@
 confuses two files once a link has been pointed elsewhere. A run may read the scored files once more for each move that it checks.
 
 **Test.** `test_exclusion_is_replaced_after_a_move_of_its_own_archive` and `test_changed_files_without_a_uid_are_found_under_an_absolute_path`.
+
+**Still open.** A row whose path has a symlink is not matched to the same file without it, unless it has a UID. That needs a further
+column. `test_repaired_file_without_a_uid_is_found_without_its_symlink` shows it.
