@@ -6,7 +6,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.json_lines import parse_json_lines
-from mock_pacs import create_scan, start_reporting_gateway
+from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 
 TOKENS = {name: f"secret-of-the-client-{name}" for name in ["ris", "privacy.officer", "token-3"]}
 
@@ -72,6 +72,7 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
         assert [run_command("privacy.officer", operation).returncode for operation in ["cancel", "erase"]] == [0, 0]
         assert sorted(take_entries()) == [
             ("PACS", "dicom", "deliver_report", "ok", ids[1]),
+            ("PACS", "dicom", "send_report", "ok", ids[1]),
             ("STORESCU", "dicom", "submit", "accepted", ids[1]),
             ("privacy.officer", "http", "cancel", "ok", ids[2]),
             ("privacy.officer", "http", "erase", "ok", *ids),
@@ -87,6 +88,16 @@ def test_log_names_who_submitted_read_cancelled_and_erased(run_twinfer, start_cl
         log_file.mkdir()
         send_request("ris", "/dicomweb/studies", b"unreadable")
         assert [entry["client"] for entry in gateway.read_access_entries()] == ["ris"]
+
+
+def test_report_whose_response_a_crash_loses_has_an_entry(run_twinfer, start_cluster, tmp_path):
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway:
+        gateway.pacs.select_status = lambda _: gateway.pacs.is_released.wait(120) and SUCCESS
+        gateway.store_scans([create_scan()])
+        wait_until(lambda: gateway.pacs.offered_reports, 120)
+        gateway.cluster.kill_node("gateway0")
+        request_ids = {entry["action"]: entry["request_ids"] for entry in gateway.read_access_entries()}
+        assert request_ids == dict.fromkeys(["submit", "send_report"], request_ids["submit"])
 
 
 def test_no_client_is_an_administrator_by_default(start_cluster):

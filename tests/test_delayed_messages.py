@@ -64,6 +64,22 @@ def test_copy_with_a_slow_body_does_not_undo_a_correction(gateways):
     assert run_command(gateways[0], "find", patient_id="SLOW") == []
 
 
+def test_change_without_a_match_refuses_a_slow_first_upload(gateways):
+    scans = [create_scan(PatientID=f"FIRST{index}", AccessionNumber=f"ORDER{index}") for index in range(3)]
+    with contextlib.ExitStack() as stack:
+        uploads = [(stack.enter_context(open_connection(gateways[0])), encode_dataset(scan)) for scan in scans]
+        for connection, contents in uploads:
+            headers = DICOM_TYPE | {"Content-Length": len(contents)}
+            connection.request("POST", "/dicomweb/studies", contents[:-1], headers)
+        time.sleep(MAX_RECEIPT_AGE_S + 1)
+        assert run_command(gateways[0], "cancel", study_instance_uid=scans[0].StudyInstanceUID) == []
+        assert run_command(gateways[0], "cancel", accession_number="ORDER1") == []
+        assert run_command(gateways[0], "erase", patient_id="FIRST2") == []
+        for connection, contents in uploads:
+            connection.send(contents[-1:])
+        assert [connection.getresponse().status for connection, _ in uploads] == [503] * 3
+
+
 def test_resumed_gateway_undoes_no_correction_erasure_or_later_scan(gateways):
     paused, other = gateways
     misfiled, erased = create_scan(PatientID="WRONG"), create_scan(PatientID="ERASED")

@@ -181,14 +181,48 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it cannot be told from one picture for two test patients"
+def drop_held_reports(gateway):
+    request_ids = [report["request_id"] for report in list_reports(gateway, "/held")]
+    assert all(gateway.send_request(f"/v1/reports/{item}/drop", b"").status == 200 for item in request_ids)
+    return request_ids
+
+
+def create_noise(seed):
+    """Returns the pixels of a picture that is distinct from that of each other seed."""
+    texture = np.random.default_rng(seed).integers(0, 80, (HEIGHT // 4, WIDTH // 4), np.uint8)
+    return (draw_spots(WIDTH, HEIGHT) // 2 + texture.repeat(4, 0).repeat(4, 1)).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("original_time", "corrected_time"),
+    [
+        ({"StudyTime": ""}, {"StudyTime": ""}),
+        ({"StudyTime": "0101"}, {"StudyTime": "0202"}),
+        ({"AcquisitionTime": "0101"}, {"StudyTime": ""}),
+        ({"StudyTime": ""}, {"ContentTime": "0202"}),
+    ],
 )
-def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway):
-    scans = [create_scan(PatientID="WRONG"), create_scan(PatientID="RIGHT")]
+def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway, original_time, corrected_time):
+    other = create_scan(PatientID="OTHER", PixelData=create_noise(1), **original_time)
+    wrong = create_scan(PatientID="WRONG", PixelData=create_noise(2), **original_time)
+    scans = [other, wrong, create_scan(PatientID="RIGHT", PixelData=compress_lossily(wrong, 75), **corrected_time)]
     with reject_associations(gateway.pacs):
         gateway.store_scans(scans)
-    assert [list_patients(gateway, scan) for scan in scans] == [[], ["RIGHT"] * 2]
+    assert [list_patients(gateway, scan) for scan in scans] == [["OTHER"] * 2, [], ["RIGHT"] * 2]
+    assert len(drop_held_reports(gateway)) == 1
+
+
+def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
+    scans = [create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]]
+    gateway.store_scans(scans[:1])
+    assert list_patients(gateway, scans[0]) == ["SENT"] * 2
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans[1:])
+    (dropped_id,) = drop_held_reports(gateway)
+    warnings = gateway.run_requests_command("erase", "--patient-id", "OWN").stderr
+    assert gateway.send_request(f"/v1/requests/{dropped_id}").status == 404
+    (kept_request,) = run_command(gateway, "find", patient_id="SENT")
+    assert f"--request-id {kept_request['request_id']}" in warnings
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):

@@ -1,9 +1,12 @@
-"""Isolation that a gateway does not have yet."""
+"""A gateway's isolation of files, associations and results from each other."""
 
+import contextlib
 import subprocess
 import timeit
+from pathlib import Path
 
 import pytest
+from conftest import wait_until
 from harness.dicom_files import encode_dataset
 from mock_pacs import start_reporting_gateway
 from spot_model import FINDING_FLAGS, compile_spot_model, draw_spots
@@ -22,11 +25,28 @@ def list_child_processes(gateway):
     return set(subprocess.check_output(command).split())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a decoder serves many files, and wipes none")
+def list_sandboxed_processes(gateway):
+    """Returns the children and grandchildren that have a further seccomp filter. Only they parse files."""
+
+    def count_filters(process_id):
+        with contextlib.suppress(OSError):
+            return int(Path(f"/proc/{int(process_id)}/status").read_text().split("Seccomp_filters:")[1].split()[0])
+        return 0
+
+    children = list_child_processes(gateway)
+    grandchildren = subprocess.run(["pgrep", "--parent", b",".join(children)], capture_output=True).stdout.split()
+    inherited_count = count_filters(gateway.cluster.get_node("gateway0")["pid"])
+    return {process_id for process_id in children.union(grandchildren) if count_filters(process_id) > inherited_count}
+
+
 def test_no_decoder_outlives_its_file(gateway):
-    decoders = list_child_processes(gateway)
+    def list_all_decoders():
+        process_ids = list_sandboxed_processes(gateway)
+        return len(process_ids) == len(list_child_processes(gateway)) and process_ids
+
+    decoders = wait_until(list_all_decoders)
     gateway.store_scans([create_scan()])
-    assert not decoders <= list_child_processes(gateway)
+    wait_until(lambda: not decoders <= wait_until(list_all_decoders))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the process with the keys parses association requests")

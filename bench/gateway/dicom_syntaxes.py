@@ -40,8 +40,8 @@ CONVERTERS = {
 
 
 def write_scan(directory: Path, syntax: str, size: int = LARGE_SIZE, patient_id: str = TIMED_PATIENT_ID) -> Path:
-    """A smooth 16-bit image with noise of 0.1% of its range."""
-    generator = np.random.default_rng(0)
+    """A smooth 16-bit image with noise of 0.1% of its range. Each patient has another one."""
+    generator = np.random.default_rng(0 if patient_id == TIMED_PATIENT_ID else list(patient_id.encode()))
     smooth = Image.fromarray(generator.uniform(8000, 56000, (24, 24)).astype(np.float32)).resize((size, size))
     path = directory / f"{syntax}-{patient_id}.dcm"
     path.write_bytes(encode_dicom(np.clip(generator.normal(np.asarray(smooth), 64), 0, 65535)))

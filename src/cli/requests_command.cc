@@ -138,6 +138,9 @@ Status run_operation(const RequestsOptions& options, const Operation& operation)
   if (matches.value("has_unindexed_requests", false) && !options.selector.contains("request_id")) {
     fmt::print(stderr, "warning: the spool has requests of an earlier release, which only --request-id may select\n");
   }
+  for (const std::string& id : matches.value("other_patient_request_ids", std::vector<std::string>())) {
+    fmt::print(stderr, "warning: another patient has a matching picture, which only --request-id {} selects\n", id);
+  }
   if (matches.at("requests").empty() && matches.at("exclusions").empty()) {
     return Error{ErrorCode::kNotFound,
                  operation.route == std::string_view("cancel")

@@ -29,6 +29,7 @@ struct Submission {
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
+  std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
 };
 
 // Thread-safe. Every method may block, so none may be called on the event loop's thread.
@@ -51,7 +52,7 @@ class RequestService {
   virtual Status apply_refused_image(const Submission& submission, std::string_view file_contents) = 0;
   // For any DICOM image, before its submission. See hold_reports_of_same_acquisition(). Counts and logs an error, after
   // which the sender must send the image again.
-  virtual Status hold_other_patients_copies(const Submission& submission, std::string_view file_contents) = 0;
+  virtual Status hold_other_patients_copies(Submission& submission, std::string_view file_contents) = 0;
   // The models, except for `excluded_names`, that have a DICOM request for the instance of `identity`.
   virtual Result<std::set<std::string>> list_models_of_instance(const ResendIdentity& identity,
                                                                 std::span<const std::string> excluded_names) = 0;

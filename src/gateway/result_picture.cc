@@ -43,6 +43,14 @@ std::optional<imaging::Colour> add_layer(const model::HeatMap& map, std::vector<
   return layers.emplace_back(std::move(layer)).colour;
 }
 
+// Depends only on the model. Without thresholds, one label's map is drawn.
+size_t count_possible_layers(const model::Manifest& manifest, const model::Prediction& prediction) {
+  const auto scored_count = size_t(std::ranges::count_if(prediction.heat_maps, [&](const model::HeatMap& map) {
+    return std::ranges::find(manifest.labels, map.label) != manifest.labels.end();
+  }));
+  return prediction.heat_maps.size() - (model::has_thresholds(manifest) || scored_count == 0 ? 0 : scored_count - 1);
+}
+
 void add_findings(const model::Manifest& manifest, const model::Prediction& prediction, OverlayContents& contents) {
   auto& [rows, layers] = contents;
   const bool has_thresholds = model::has_thresholds(manifest);
@@ -70,6 +78,11 @@ void add_findings(const model::Manifest& manifest, const model::Prediction& pred
     if (const auto colour = has_score ? std::nullopt : add_layer(map, layers)) {
       rows.push_back({map.label, "map", *colour});
     }
+  }
+  // The drawing time shifts later scans, which servers see. So invisible layers replace those of negative findings.
+  const size_t max_layer_count = count_possible_layers(manifest, prediction);
+  while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
+    std::ranges::fill(layers.back().levels, 0);
   }
   if (!layers.empty()) {
     rows.push_back(

@@ -130,16 +130,18 @@ Status SpoolingService::apply_refused_image(const Submission& submission, std::s
        }});
 }
 
-Status SpoolingService::hold_other_patients_copies(const Submission& submission, std::string_view file_contents) {
-  Status status = hold_reports_of_same_acquisition(
-      spool_->get_database(),
+Status SpoolingService::hold_other_patients_copies(Submission& submission, std::string_view file_contents) {
+  const Result<uint64_t> event_count = hold_reports_of_same_acquisition(
+      spool_->get_database(), spool_->get_picture_cache(),
       {submission.identifiers, submission.receipt, [&](const model::Manifest& manifest) {
          return decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender});
        }});
-  if (!status.is_ok()) {
-    record_refusal(submission, status.get_error());
+  if (!event_count.is_ok()) {
+    record_refusal(submission, event_count.get_error());
+    return event_count.get_error();
   }
-  return status;
+  submission.compared_event_count = *event_count;
+  return {};
 }
 
 Result<RingArray> SpoolingService::decode_for_comparison(std::string_view file_contents,
@@ -237,7 +239,8 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
                                     return create_compared_preview(submission, model::view_as_text(contents), manifest);
                                   },
                               .origin = std::move(origin),
-                              .submission_time = submission_time});
+                              .submission_time = submission_time,
+                              .compared_event_count = submission.compared_event_count});
 }
 
 Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& submission, Bytes contents) {

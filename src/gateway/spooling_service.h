@@ -33,7 +33,7 @@ class SpoolingService final : public RequestService {
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
                                                                    std::optional<ModelVersionId> version_id) override;
   Status apply_refused_image(const Submission& submission, std::string_view file_contents) override;
-  Status hold_other_patients_copies(const Submission& submission, std::string_view file_contents) override;
+  Status hold_other_patients_copies(Submission& submission, std::string_view file_contents) override;
   Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                      const Claimant& claimant) override;
   Result<RequestRecord> read_request(RequestId id) override { return spool_->read_request(id); }

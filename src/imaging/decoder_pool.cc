@@ -7,15 +7,13 @@
 #include <future>
 
 #include "imaging/decoder_process.h"
+#include "imaging/decoder_worker.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/overlay/preview.h"
-#include "imaging/system_call_filter.h"
 
 namespace twinfer::imaging {
 namespace {
 
-// Ends a child that is still decoding after its parent has died. Above any DecoderPoolOptions::timeout in use.
-constexpr unsigned kOrphanTimeoutS = 600;
 constexpr size_t kTypicalHeaderByteCount = size_t{128} << 10;
 // Page faults on fresh buffers would take most of the time for an uncompressed file.
 constexpr int kRetainedHeapByteCount = 128 << 20;
@@ -115,25 +113,17 @@ Status serve_decoder_requests() {
   mallopt(M_MMAP_THRESHOLD, kMaxHeapAllocationByteCount);
   mallopt(M_TRIM_THRESHOLD, kRetainedHeapByteCount);
   std::ignore = initialize_dcmtk();  // Opens the data dictionary. Each DICOM file reports a failure again.
-  const Status filter_status = install_system_call_filter();
-  if (!send_bytes(STDIN_FILENO, filter_status.is_ok() ? &kReadyState : &kUnfilteredState, 1)) {
+  DecoderWorker worker(answer_request);
+  const char state = worker.restart_worker();
+  if (state != 0 && !send_bytes(STDIN_FILENO, &state, 1)) {
     return make_error(ErrorCode::kFailedPrecondition, "standard input is not the socket of a decoder pool");
   }
-  TWINFER_RETURN_IF_ERROR(filter_status);
+  if (state != kReadyState) {
+    return make_error(ErrorCode::kFailedPrecondition, "cannot start a worker process with a seccomp filter");
+  }
   for (DecoderRequest request; receive_bytes(STDIN_FILENO, &request, sizeof(request));) {
-    const auto contents = std::make_unique_for_overwrite<char[]>(request.file_byte_count);
-    if (!receive_bytes(STDIN_FILENO, contents.get(), request.file_byte_count)) {
-      break;
-    }
-    alarm(kOrphanTimeoutS);
-    const Result<std::string> result = answer_request(request, {contents.get(), request.file_byte_count});
-    alarm(0);
-    const std::string& payload = result.is_ok() ? *result : result.get_error().message;
-    const DecoderResponse response = {static_cast<uint32_t>(payload.size()), !result.is_ok()};
-    if (!send_bytes(STDIN_FILENO, &response, sizeof(response)) ||
-        !send_bytes(STDIN_FILENO, payload.data(), payload.size())) {
-      break;
-    }
+    worker.forward_request(request);
+    worker.restart_worker();
   }
   return {};
 }

@@ -1,5 +1,5 @@
-// Decodes untrusted files in reusable child processes, so that a decoder that crashes, hangs or exhausts its memory
-// fails one file and nothing else.
+// Decodes untrusted files in child processes, so that a decoder that crashes, hangs or exhausts its memory fails one
+// file and nothing else. Each child forks a worker for each request: see decoder_worker.h.
 #pragma once
 
 #include <condition_variable>

@@ -1,7 +1,9 @@
 """Generated DICOM images for tests and benchmarks."""
 
+import datetime
 import io
 import subprocess
+import zlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -19,7 +21,10 @@ Destination = TypeVar("Destination", Path, io.BytesIO)
 
 
 def create_image_dataset(samples: np.ndarray, bits_stored: int, **attributes: Any) -> Dataset:
-    """A frontal chest radiograph with new UIDs. `samples` is gray or RGB, and signed if its type is."""
+    """A frontal chest radiograph with new UIDs, and with its own acquisition time unless `attributes` has a time.
+
+    `samples` is gray or RGB, and signed if its type is.
+    """
     dataset = Dataset()
     dataset.file_meta = FileMetaDataset()
     dataset.file_meta.TransferSyntaxUID = ExplicitVRLittleEndian
@@ -49,6 +54,9 @@ def create_image_dataset(samples: np.ndarray, bits_stored: int, **attributes: An
         defaults |= {"SamplesPerPixel": 3, "PhotometricInterpretation": "RGB", "PlanarConfiguration": 0}
     for keyword, value in (defaults | attributes).items():
         setattr(dataset, keyword, value)
+    if not any(keyword.endswith("Time") for keyword in attributes):
+        offset = datetime.timedelta(milliseconds=zlib.crc32(str(dataset.SOPInstanceUID).encode()))
+        dataset.AcquisitionDateTime = f"{datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC) + offset:%Y%m%d%H%M%S.%f}"
     return dataset
 
 

@@ -40,7 +40,9 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_study_instance_uid(normalize_identifier(text.study_instance_uid));
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
-  if (text.patient_identity_removed != "YES") {  // A copy under a pseudonym corrects nothing.
+  identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
+  if (!identifiers.is_anonymized()) {  // A copy under a pseudonym corrects nothing.
+    identifiers.set_study_time(text.study_time.empty() ? "" : normalize_identifier(text.study_date + text.study_time));
     identifiers.set_acquisition_time(normalize_identifier(text.acquisition_time));
   }
   identifiers.set_patient_digest("");

@@ -210,6 +210,9 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   if (!report.is_report_stored) {
     const TimePoint start_time = get_time();
     const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
+    if (dataset.is_ok()) {  // The PACS may store a report whose response a timeout or a crash loses.
+      access_log_.record_event(pacs_, {"send_report", {report.record.id}});
+    }
     if (get_time() - start_time > kMaxCheckAge) {
       TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
       if (!is_current) {

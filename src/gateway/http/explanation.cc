@@ -181,9 +181,12 @@ Json explain_matches(const SearchResult& matches, const Status& readiness) {
   for (const FoundRequest& request : requests.last(std::min(requests.size(), kMaxListedCount))) {
     explanations.push_back(explain_request(request, matches.report_outage, readiness));
   }
+  std::vector<std::string> kept_copy_ids;
+  std::ranges::transform(matches.kept_copy_ids, std::back_inserter(kept_copy_ids), &RequestId::to_hex);
   return {{"request_count", requests.size()},
           {"exclusion_count", matches.exclusions.size()},
           {"has_unindexed_requests", matches.has_unindexed_requests},
+          {"other_patient_request_ids", kept_copy_ids},
           {"requests", std::move(explanations)},
           {"exclusions", explain_exclusions(matches)}};
 }

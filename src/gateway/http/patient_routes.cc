@@ -24,6 +24,8 @@ Result<SearchResult> find_matches_to_change(const RouteContext& context, const H
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request));
   TWINFER_RETURN_IF_ERROR(matches.check_command_order(request.receipt));
   TWINFER_RETURN_IF_ERROR(matches.check_single_patient());
+  TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
+  TWINFER_RETURN_IF_ERROR(record_selector_change(context.spool.get_database(), selector));
   return matches;
 }
 

@@ -47,19 +47,43 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
 }
 
 void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
-  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
-    transaction.execute_statement(kInsertStatement,
-                                  {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id});
+  if (!identifiers.is_anonymized()) {
+    transaction.execute_statement(
+        kInsertStatement,
+        {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, identifiers.acquisition_time()), id});
   }
 }
 
-void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
-  if (const std::string& time = identifiers.acquisition_time(); !time.empty()) {
-    transaction.execute_statement(
-        "UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
-        {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
-         compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime, time)});
+void index_former_acquisitions(Transaction& transaction) {
+  if (!transaction.get_state().has_acquisition_index()) {
+    transaction.get_state().set_has_acquisition_index(true);
+    for (const SqlRow& row : transaction.query_rows("SELECT request_id FROM reports")) {
+      index_acquisition(transaction, row[0].bytes, {});
+    }
   }
+}
+
+const std::string& get_former_acquisition_key(const wire::SpooledRequest& stored) {
+  const std::string& time = stored.origin().identifiers().acquisition_time();
+  return time.empty() ? stored.input_checksum() : time;
+}
+
+void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
+  transaction.execute_statement("UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
+                                {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime,
+                                                           stored.origin().identifiers().acquisition_time()),
+                                 id,
+                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime,
+                                                           get_former_acquisition_key(stored))});
+}
+
+SqlRows list_unqueued_requests(Transaction& transaction, IdentifierKind kind, std::string_view value,
+                               size_t max_count) {
+  return transaction.query_rows(
+      "SELECT requests.id, record, number FROM identifiers JOIN requests ON requests.id = identifiers.id "
+      "LEFT JOIN reports ON request_id = requests.id WHERE digest = ?1 AND "
+      "(request_id IS NULL OR hold_cause IS NOT NULL) ORDER BY number + 0 DESC LIMIT ?2",
+      {compute_identifier_digest(transaction, kind, value), max_count});
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,

@@ -77,6 +77,12 @@ bool has_correction_for_other_model(Transaction& transaction, const RequestConte
   });
 }
 
+// The values that a correction with new UIDs may keep.
+std::set<std::string> list_copy_keys(const wire::SpooledRequest& stored) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  return {image.acquisition_time().empty() ? image.study_time() : image.acquisition_time(), stored.input_checksum()};
+}
+
 }  // namespace
 
 size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id) {
@@ -165,8 +171,10 @@ bool MoveConflictDetector::read_new_requests(Transaction& transaction) {
   for (const SqlRow& row : rows) {
     last_number_ = row[2].integer;
     const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
-    if (stored.is_ok() && stored->move_id() != move_id_ && !stored->origin().identifiers().acquisition_time().empty()) {
-      ids_by_acquisition_time_.emplace(stored->origin().identifiers().acquisition_time(), row[0].bytes);
+    if (stored.is_ok() && stored->move_id() != move_id_ && !stored->instance_digest().empty()) {
+      for (const std::string& key : list_copy_keys(*stored)) {
+        ids_by_copy_key_.emplace(key, row[0].bytes);
+      }
     }
   }
   return rows.size() == kReadBatchSize;
@@ -175,9 +183,14 @@ bool MoveConflictDetector::read_new_requests(Transaction& transaction) {
 bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
                                                       const wire::SpooledRequest& moved) const {
   bool has_copy = false;
-  auto [position, end] = ids_by_acquisition_time_.equal_range(moved.origin().identifiers().acquisition_time());
-  for (size_t count = 0; end != position && count < kMaxComparedCopyCount; ++count) {
-    const std::string& id = (--end)->second;
+  std::set<std::string> ids;
+  for (const std::string& key : list_copy_keys(moved)) {
+    auto [position, end] = ids_by_copy_key_.equal_range(key);
+    for (size_t count = 0; end != position && count < kMaxComparedCopyCount; ++count) {
+      ids.insert((--end)->second);
+    }
+  }
+  for (const std::string& id : ids) {
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
     if (stored.is_ok() && stored->superseding_id().empty() && is_other_patients_copy(transaction, moved, *stored)) {
       has_copy = true;

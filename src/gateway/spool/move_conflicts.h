@@ -34,7 +34,7 @@ class MoveConflictDetector {
   const uint64_t move_id_;
   std::multimap<std::string, std::shared_ptr<const wire::Exclusion>> refused_images_;  // By SOP instance UID.
   // The index has only the requests with an undelivered report.
-  std::multimap<std::string, std::string> ids_by_acquisition_time_;
+  std::multimap<std::string, std::string> ids_by_copy_key_;
   uint64_t last_number_ = 0;
   std::set<std::string> rejected_study_uids_;
   uint64_t exclusion_time_us_ = 0;

@@ -14,7 +14,7 @@ constexpr Duration kMaxChangeAge = std::chrono::minutes(10);
 std::set<uint32_t> compute_tags(Transaction& transaction, const wire::ImageIdentifiers& image,
                                 const std::string& key_digest) {
   std::set<std::string> values = list_stored_forms(image.patient_id());
-  values.insert({image.study_instance_uid(), image.sop_instance_uid(), key_digest});
+  values.insert({image.study_instance_uid(), image.accession_number(), image.sop_instance_uid(), key_digest});
   values.erase("");
   std::set<uint32_t> tags;
   for (const std::string& value : values) {

@@ -101,7 +101,7 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
   if (Result<wire::SpooledRequest> stored = open_request(transaction, id, rows[0][4].bytes); stored.is_ok()) {
     const size_t previous_size = stored->ByteSizeLong();
     stored->set_retention_start_us(get_retention_start_us(transaction));
-    reindex_acquisition(transaction, id, stored->origin().identifiers());
+    reindex_acquisition(transaction, id, *stored);
     stored->set_report_outcome(outcome);
     stored->set_report_end_time_us(transaction.get_state().database_time_us());
     stored->set_report_refusal_count(uint32_t(rows[0][1].integer));

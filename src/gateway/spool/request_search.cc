@@ -6,11 +6,14 @@
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
+#include "gateway/spool/same_acquisition.h"
 
 namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kBatchSize = 32;
+// Of the requests with one acquisition time, which may be a placeholder.
+constexpr size_t kMaxCopyCandidateCount = 256;
 
 constexpr const char* kMatchQuery =
     "SELECT requests.record, exclusions.record, pending.due_us, context IS NOT NULL, hold_cause, refusal_count, "
@@ -131,6 +134,57 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
+Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
+  std::set<std::string> known_ids;
+  std::map<std::pair<IdentifierKind, std::string>, std::vector<const FoundRequest*>> requests_by_key;
+  for (const FoundRequest& request : result.requests) {
+    known_ids.insert(request.id.to_bytes());
+    if (const wire::SpooledRequest& stored = request.stored; !stored.instance_digest().empty()) {
+      for (const std::string& time : std::set<std::string>{stored.origin().identifiers().acquisition_time(), ""}) {
+        requests_by_key[{IdentifierKind::kAcquisitionTime, time}].push_back(&request);
+      }
+      for (const std::string& key : std::set{get_former_acquisition_key(stored), stored.input_checksum()}) {
+        requests_by_key[{IdentifierKind::kFormerAcquisitionTime, key}].push_back(&request);
+      }
+    }
+  }
+  SearchResult rejected;
+  const auto compare_candidate = [&](Transaction& transaction, const SqlRow& row, const auto& requests) {
+    const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
+    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    for (const FoundRequest* request : requests) {
+      if (!id.is_ok() || !stored.is_ok() || known_ids.contains(row[0].bytes)) {
+        return;
+      }
+      if (!is_other_patients_copy(transaction, request->stored, *stored)) {
+        continue;
+      }
+      result.kept_copy_ids.insert(*id);
+      if (row[2].integer < request->event_number && stored->superseding_id().empty() &&
+          (stored->report_outcome() == wire::REPORT_OUTCOME_DROPPED ||
+           stored->report_outcome() == wire::REPORT_OUTCOME_CANCELLED)) {
+        result.kept_copy_ids.erase(*id);
+        known_ids.insert(row[0].bytes);
+        add_matches(transaction, std::array{row[0].bytes}, {}, rejected);
+      }
+    }
+  };
+  for (const auto& entry : requests_by_key) {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      const auto& [kind, value] = entry.first;
+      for (const SqlRow& row : list_unqueued_requests(transaction, kind, value, kMaxCopyCandidateCount)) {
+        compare_candidate(transaction, row, entry.second);
+      }
+      return Status();
+    }));
+  }
+  for (FoundRequest& request : rejected.requests) {
+    request.is_rejected_copy = true;
+    result.requests.push_back(std::move(request));
+  }
+  return {};
+}
+
 // Format 3 has neither a patient digest nor a conversion of every value. Another image of the study may supply both.
 size_t count_patients(const std::vector<const wire::ImageIdentifiers*>& images) {
   std::map<std::pair<std::string, std::string>, std::string> converted_values;  // By study and stored form.
@@ -215,7 +269,7 @@ Status SearchResult::check_single_patient() const {
   std::set<std::string> study_uids;
   for (const FoundRequest& request : requests) {
     study_uids.insert(request.stored.origin().identifiers().study_instance_uid());
-    if (!request.is_damaged && !references.is_predecessor(request)) {
+    if (!request.is_damaged && !request.is_rejected_copy && !references.is_predecessor(request)) {
       images.push_back(&request.stored.origin().identifiers());
     }
   }
@@ -268,10 +322,24 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
   }
   if (!selects_id) {
     TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
+    TWINFER_RETURN_IF_ERROR(add_other_patients_copies(database, result));
   }
   std::ranges::stable_sort(result.requests, {},
                            [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });
   return result;
+}
+
+Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector) {
+  if (selector.kind == IdentifierKind::kRequestId) {
+    return {};
+  }
+  wire::ImageIdentifiers image;
+  image.set_study_instance_uid(selector.value);  // A change's tags do not depend on the kind of the identifier.
+  return database.run_write([&](Transaction& transaction) {
+    record_change(transaction, image);
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  });
 }
 
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause) {

@@ -28,6 +28,8 @@ struct FoundRequest {
   bool is_leased = false;
   std::optional<UndeliveredReport> report;
   uint64_t event_number = 0;  // Of its acceptance.
+  // Another patient's earlier copy of a match, whose report a person has dropped or cancelled.
+  bool is_rejected_copy = false;
 
   bool is_pending() const { return !is_damaged && RequestState(stored.state()) == RequestState::kPending; }
 };
@@ -40,6 +42,8 @@ struct SearchResult {
   bool has_unindexed_requests = false;                // The spool has some from an earlier format.
   std::string report_outage;
   uint64_t clock_us = 0;  // Of the search.
+  // The other copies of the matches: see same_acquisition.h. Their patients may be the right ones, so they are kept.
+  std::set<RequestId> kept_copy_ids;
 
   std::vector<RequestId> list_request_ids() const;
   // kFailedPrecondition if the matches belong to several patients.
@@ -49,6 +53,8 @@ struct SearchResult {
 };
 
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector);
+// Precedes a cancellation or an erasure, which also concerns the scans that are still being received.
+Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector);
 // The next two return `matches` as they were in the transactions that changed them.
 // Fails those that are pending with `cause`, and deletes the undelivered reports. No failure is reported to the PACS.
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause);

@@ -69,6 +69,18 @@ class ResendRuleTest : public testing::SpoolFixture {
     };
     ASSERT_TRUE(spool_->apply_refused_image({create_submission(image).resend_key, {}, inspect_image}).is_ok());
   }
+  // Compares the image, under a new UID, with the stored ones. The result is ready for add_request().
+  NewRequest compare_new_instance(const ImageVersion& image, const std::string& acquisition_time) {
+    instance_ = std::to_string(random_.generate_uint64());
+    NewRequest request = create_submission(image);
+    wire::ImageIdentifiers& identifiers = *request.origin.mutable_identifiers();
+    identifiers.set_sop_instance_uid(instance_);
+    identifiers.set_acquisition_time(acquisition_time);
+    request.compared_event_count = *hold_reports_of_same_acquisition(
+        spool_->get_database(), spool_->get_picture_cache(),
+        {identifiers, {}, [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); }});
+    return request;
+  }
   Receipt create_receipt(bool is_abandoned = false) {
     return {spool_->get_database().get_position(), [=] { return is_abandoned; }, random_.generate_uint64()};
   }
@@ -368,7 +380,9 @@ TEST_F(ResendRuleTest, SlowCopyUndoesNoCorrectionWithNewUids) {
     image.set_sop_instance_uid(instance_);
     image.set_acquisition_time("20260102030405");
     const auto create_input = [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); };
-    return hold_reports_of_same_acquisition(spool_->get_database(), {image, receipt, create_input}).is_ok() &&
+    return hold_reports_of_same_acquisition(spool_->get_database(), spool_->get_picture_cache(),
+                                            {image, receipt, create_input})
+               .is_ok() &&
            spool_->add_request(request).is_ok();
   };
   ASSERT_TRUE(send_copy("A", create_receipt()));
@@ -384,24 +398,37 @@ TEST_F(ResendRuleTest, SlowCopyUndoesNoCorrectionWithNewUids) {
   EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
 }
 
-TEST_F(ResendRuleTest, PlaceholderAcquisitionTimeOfABacklogCostsNoComparison) {
-  wire::ImageIdentifiers image;
-  image.set_acquisition_time("19010101000000");
-  for (int index = 0; index < 65; ++index) {
-    NewRequest request = create_request({.delivery_context = "context"});
-    *request.origin.mutable_identifiers() = image;
+TEST_F(ResendRuleTest, CorrectionWithNewUidsIsFoundInABacklogWithOneTimeOrNone) {
+  uint64_t seed = 0;
+  for (const char* time : {"19010101000000", ""}) {
+    std::vector<std::string> expected = {"right"};
+    for (int index = 0; index < 70; ++index) {
+      expected.push_back(std::to_string(++seed));
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({expected.back(), seed}, time)).is_ok());
+    }
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"right", seed - 68, 1}, time)).is_ok());
+    std::erase(expected, std::to_string(seed - 68));
+    end_pending_requests(Error{ErrorCode::kUnavailable, "no pair"});
+    EXPECT_THAT(deliver_to_patients(), ::testing::UnorderedElementsAreArray(expected));
+  }
+}
+
+TEST_F(ResendRuleTest, ConcurrentCopiesWithOtherUidsHoldBothReports) {
+  for (const NewRequest& request :
+       {compare_new_instance({"A"}, "1"), compare_new_instance({"B"}, "1"), compare_new_instance({"C", 2}, "1")}) {
     ASSERT_TRUE(spool_->add_request(request).is_ok());
   }
-  image.set_patient_id("other");
-  image.set_sop_instance_uid(instance_);
-  const auto refuse_decoding = [](const model::Manifest&) { return Error{ErrorCode::kUnavailable, "no decoder"}; };
-  EXPECT_TRUE(hold_reports_of_same_acquisition(spool_->get_database(), {image, {}, refuse_decoding}).is_ok());
-  end_pending_requests(Error{ErrorCode::kUnavailable, "no pair"});
-  ASSERT_EQ(deliver_reports().size(), 65);
-  NewRequest undelivered = create_request({.delivery_context = "context"});
-  undelivered.origin.mutable_identifiers()->set_acquisition_time(image.acquisition_time());
-  ASSERT_TRUE(spool_->add_request(undelivered).is_ok());
-  EXPECT_FALSE(hold_reports_of_same_acquisition(spool_->get_database(), {image, {}, refuse_decoding}).is_ok());
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("C"));
+}
+
+TEST_F(ResendRuleTest, SearchKeepsTheHeldCopyOfAnotherPatient) {
+  const RequestId held_id = spool_->add_request(compare_new_instance({"A"}, "1"))->record.id;
+  const RequestId copy_id = spool_->add_request(compare_new_instance({"B", 1, 1}, "1"))->record.id;
+  EXPECT_THAT(find_patient("B").list_request_ids(), ElementsAre(copy_id));
+  EXPECT_THAT(find_patient("B").kept_copy_ids, ElementsAre(held_id));
+  ASSERT_TRUE(spool_->get_reports().drop_report(held_id).is_ok());
+  EXPECT_THAT(find_patient("B").list_request_ids(), UnorderedElementsAre(held_id, copy_id));
+  EXPECT_THAT(find_patient("A").list_request_ids(), ElementsAre(held_id));
 }
 
 TEST_F(ResendRuleTest, StoredSketchRecognisesAMirroredPicture) {

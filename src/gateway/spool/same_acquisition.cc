@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/dicom/instance_header.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/picture_sketch.h"
@@ -9,25 +11,37 @@
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
+
+// Has no identifier of the patient, since the cache outlives an erasure.
+struct StoredPicture {
+  std::string id;
+  uint64_t event_number = 0;
+  std::shared_ptr<const model::ModelVersion> version;  // Null if the request cannot be a copy.
+  std::string patient_tag;
+  std::string acquisition_time;
+  std::string study_time;  // Only of a request from before format 4, which has no sketch.
+  std::string input_checksum;
+  std::string sketch;
+};
+
 namespace {
 
-// A time that more undelivered, or more delivered, reports share is a placeholder, as in an anonymised archive, and
-// identifies nothing.
-constexpr size_t kMaxCandidateCount = 64;
+using StoredPictures = std::vector<std::shared_ptr<const StoredPicture>>;
 
-struct AcquisitionCandidate {
-  std::string id;
-  wire::SpooledRequest stored;
-  std::shared_ptr<const model::ModelVersion> version;
-};
+// Of one picture. The newest copies have held the older ones.
+constexpr size_t kMaxCopyCount = 64;
+// The requests before a delayed image's receipt that it is compared with, also if their reports are delivered.
+constexpr uint64_t kRecentEventCount = 1024;
+constexpr size_t kLoadBatchSize = 256;
+constexpr Duration kEvictionInterval = std::chrono::minutes(5);
 
 struct ComparedPicture {
   std::string input_checksum;
   PictureSketch sketch;
 
-  bool is_nearly_equal(const wire::SpooledRequest& stored) const {
-    return input_checksum == stored.input_checksum() ||
-           (!sketch.is_empty() && sketch.compare_signs(stored.picture_sketch()) == PictureRelation::kNearlyEqual);
+  bool is_nearly_equal(const std::string& other_checksum, const std::string& other_sketch) const {
+    return (!input_checksum.empty() && input_checksum == other_checksum) ||
+           (!sketch.is_empty() && sketch.compare_signs(other_sketch) == PictureRelation::kNearlyEqual);
   }
 };
 
@@ -37,114 +51,267 @@ bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const w
                                 first.issuer_of_patient_id() != second.issuer_of_patient_id();
   return first.sop_instance_uid() != second.sop_instance_uid() &&
          (first.patient_id() != second.patient_id() || has_other_issuer ||
-          first.patient_digest() != second.patient_digest());
+          (first.has_patient_digest() && second.has_patient_digest()
+               ? first.patient_digest() != second.patient_digest()
+               : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid()));
+}
+
+bool may_be_copy(const wire::SpooledRequest& stored) {
+  return !stored.instance_digest().empty() && !stored.origin().identifiers().is_anonymized();
+}
+
+bool are_times_compatible(const std::string& first, const std::string& second) {
+  return first.empty() || second.empty() || first == second;
 }
 
 bool may_be_outdated(Transaction& transaction, const std::optional<Receipt>& receipt) {
   return receipt && (receipt->is_abandoned() || receipt->is_delayed(transaction.get_clock_us()));
 }
 
-bool has_undelivered_report(const wire::SpooledRequest& stored) {
-  return stored.report_outcome() == wire::REPORT_OUTCOME_UNSPECIFIED;
+// Equal tags imply one patient, so that the image needs no decoding.
+std::string compute_patient_tag(Transaction& transaction, const wire::ImageIdentifiers& image) {
+  return transaction.get_key().compute_keyed_digest(fmt::format("patient:{}:{}:{}{}{}", image.patient_id().size(),
+                                                                image.issuer_of_patient_id().size(), image.patient_id(),
+                                                                image.issuer_of_patient_id(), image.patient_digest()));
 }
 
-Result<std::vector<AcquisitionCandidate>> list_acquisition_candidates(SpoolDatabase& database,
-                                                                      const AcquiredImage& image) {
-  return database.run_read([&](Transaction& transaction) -> Result<std::vector<AcquisitionCandidate>> {
-    std::vector<AcquisitionCandidate> candidates;
-    std::vector<std::string> ids;
-    const auto add_ids = [&](IdentifierKind kind) {
-      const auto found =
-          list_indexed_ids(transaction, kind, image.identifiers.acquisition_time(), "", kMaxCandidateCount + 1);
-      ids.insert(ids.end(), found.begin(), found.size() > kMaxCandidateCount ? found.begin() : found.end());
-    };
-    add_ids(IdentifierKind::kAcquisitionTime);
-    if (may_be_outdated(transaction, image.receipt)) {
-      add_ids(IdentifierKind::kFormerAcquisitionTime);
-    }
-    for (const std::string& id : ids) {
-      const Result<wire::SpooledRequest> stored = load_request(transaction, id);
-      const auto version = stored.is_ok() ? transaction.read_version(stored->version_id()) : nullptr;
-      // A damaged request's report is never sent.
-      if (version != nullptr && has_other_instance_and_patient(stored->origin().identifiers(), image.identifiers)) {
-        candidates.push_back({id, *stored, version});
-      }
-    }
-    return candidates;
-  });
-}
-
-Status check_acquisition_order(Transaction& transaction, const AcquiredImage& image, const std::string& id) {
-  const std::optional<Receipt>& receipt = image.receipt;
-  if (!may_be_outdated(transaction, receipt)) {
-    return {};
+// `row` has the event number, the record and the delivery context. Null for a damaged request, whose report is never
+// sent.
+std::shared_ptr<const StoredPicture> convert_picture(Transaction& transaction, const std::string& id,
+                                                     const SqlRow& row) {
+  const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[1].bytes);
+  if (!stored.is_ok()) {
+    return nullptr;
   }
-  for (const SqlRow& row : transaction.query_rows("SELECT number, record FROM requests WHERE id = ?1", {id})) {
-    const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[1].bytes);
-    if (stored.is_ok() && stored->message_id() != receipt->message_id &&
-        (receipt->is_abandoned() ||
-         std::max(row[0].integer, stored->refused_correction_number()) > receipt->position.event_count)) {
-      return Error{ErrorCode::kUnavailable, "another patient's copy of this image may be newer; send it again"};
+  const wire::ImageIdentifiers& image = stored->origin().identifiers();
+  StoredPicture picture = {.id = id,
+                           .event_number = row[0].integer,
+                           .version = may_be_copy(*stored) ? transaction.read_version(stored->version_id()) : nullptr,
+                           .patient_tag = compute_patient_tag(transaction, image),
+                           .acquisition_time = image.acquisition_time(),
+                           .input_checksum = stored->input_checksum(),
+                           .sketch = stored->picture_sketch()};
+  const std::string context = transaction.get_key().open_value("reports", id, row[2].bytes).value_or("");
+  if (picture.sketch.empty() && is_former_delivery_context(context)) {
+    if (const auto attributes = decode_delivery_context(context); attributes.is_ok()) {
+      picture.study_time = get_image_identifiers(*attributes).study_time();
     }
   }
-  return {};
+  return std::make_shared<const StoredPicture>(std::move(picture));
 }
 
-}  // namespace
-
-bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
-                            const wire::SpooledRequest& second) {
-  const auto version = transaction.read_version(first.version_id());
-  const PictureSketch sketch = version != nullptr
-                                   ? PictureSketch(model::get_input_shape(version->manifest), first.picture_sketch())
-                                   : PictureSketch();
-  return has_other_instance_and_patient(first.origin().identifiers(), second.origin().identifiers()) &&
-         ComparedPicture{first.input_checksum(), sketch}.is_nearly_equal(second);
-}
-
-Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image) {
-  if (image.identifiers.acquisition_time().empty()) {
-    return {};
-  }
-  TWINFER_ASSIGN_OR_RETURN(const auto candidates, list_acquisition_candidates(database, image));
-  std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
+// Includes each undelivered report with a compatible time. May repeat an id.
+std::vector<std::string> list_candidate_ids(Transaction& transaction, const AcquiredImage& image) {
   std::vector<std::string> ids;
-  std::vector<std::string> undelivered_ids;
-  for (const auto& [id, stored, version] : candidates) {
-    const auto [position, is_new] = pictures.try_emplace(version->id);
+  const auto add_rows = [&](const SqlRows& rows) {
+    std::ranges::transform(rows, std::back_inserter(ids), [](const SqlRow& row) { return row[0].bytes; });
+  };
+  const auto add_indexed_ids = [&](IdentifierKind kind, std::string_view value, size_t max_count) {
+    std::ranges::move(list_indexed_ids(transaction, kind, value, "", max_count), std::back_inserter(ids));
+  };
+  const std::string& time = image.identifiers.acquisition_time();
+  if (time.empty()) {
+    add_rows(transaction.query_rows("SELECT request_id FROM reports"));
+  } else {
+    add_indexed_ids(IdentifierKind::kAcquisitionTime, time, INT32_MAX);
+    add_indexed_ids(IdentifierKind::kAcquisitionTime, "", INT32_MAX);
+  }
+  if (may_be_outdated(transaction, image.receipt)) {
+    add_indexed_ids(IdentifierKind::kFormerAcquisitionTime, time, kMaxCopyCount);
+    add_rows(
+        transaction.query_rows("SELECT id FROM requests WHERE number > ?1",
+                               {std::max(image.receipt->position.event_count, kRecentEventCount) - kRecentEventCount}));
+  }
+  return ids;
+}
+
+// Without a sketch, only the study time shows a copy whose pixels have changed. One that several patients share is a
+// placeholder.
+StoredPictures select_same_study_time(StoredPictures candidates, const std::string& study_time) {
+  std::erase_if(candidates, [&](const auto& stored) { return study_time.empty() || stored->study_time != study_time; });
+  const bool is_placeholder = std::ranges::any_of(
+      candidates, [&](const auto& stored) { return stored->patient_tag != candidates[0]->patient_tag; });
+  return is_placeholder ? StoredPictures() : candidates;
+}
+
+// The request ids by descending event number.
+Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(const StoredPictures& candidates,
+                                                                             const AcquiredImage& image) {
+  std::map<uint64_t, std::string, std::greater<>> ids;
+  std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
+  for (const auto& stored : candidates) {
+    const model::Manifest& manifest = stored->version->manifest;
+    const auto [position, is_new] = pictures.try_emplace(stored->version->id);
     std::optional<ComparedPicture>& picture = position->second;
     if (is_new) {
-      const Result<RingArray> input = image.create_input(version->manifest);
+      const Result<RingArray> input = image.create_input(manifest);
       if (input.is_ok()) {
-        picture = {compute_input_checksum(*input), PictureSketch(model::get_input_shape(version->manifest), *input)};
+        picture = {compute_input_checksum(*input), PictureSketch(model::get_input_shape(manifest), *input)};
       } else if (input.get_error().code == ErrorCode::kUnavailable) {
         return input.get_error();
       }
     }
-    if (picture && picture->is_nearly_equal(stored)) {
-      ids.push_back(id);
-      if (has_undelivered_report(stored)) {
-        undelivered_ids.push_back(id);
+    if (picture && picture->is_nearly_equal(stored->input_checksum, stored->sketch)) {
+      ids[stored->event_number] = stored->id;
+    }
+  }
+  for (const auto& stored : select_same_study_time(candidates, image.identifiers.study_time())) {
+    ids[stored->event_number] = stored->id;
+  }
+  while (ids.size() > kMaxCopyCount) {
+    ids.erase(std::prev(ids.end()));
+  }
+  return ids;
+}
+
+Status check_acquisition_order(Transaction& transaction, const std::optional<Receipt>& receipt, uint64_t event_number,
+                               const wire::SpooledRequest& stored) {
+  if (may_be_outdated(transaction, receipt) && stored.message_id() != receipt->message_id &&
+      (receipt->is_abandoned() ||
+       std::max(event_number, stored.refused_correction_number()) > receipt->position.event_count)) {
+    return Error{ErrorCode::kUnavailable, "another patient's copy of this image may be newer; send it again"};
+  }
+  return {};
+}
+
+void hold_copy(Transaction& transaction, const std::string& id, uint64_t message_id) {
+  ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+  record_request_change(transaction, id, message_id);
+  spdlog::warn("another patient's image of the same acquisition holds the report of request {:02x}",
+               fmt::join(model::view_as_bytes(id), ""));
+}
+
+bool has_undelivered_report(const wire::SpooledRequest& stored) {
+  return stored.report_outcome() == wire::REPORT_OUTCOME_UNSPECIFIED;
+}
+
+}  // namespace
+
+Result<StoredPictures> PictureCache::load_pictures(SpoolDatabase& database, std::span<const std::string> ids) {
+  StoredPictures pictures;
+  std::vector<std::string> missing_ids;
+  std::unique_lock lock(mutex_);
+  for (const std::string& id : ids) {
+    if (const auto entry = entries_.find(id); entry != entries_.end()) {
+      entry->second.is_used = true;
+      pictures.push_back(entry->second.picture);
+    } else {
+      missing_ids.push_back(id);
+    }
+  }
+  lock.unlock();
+  const size_t cached_count = pictures.size();
+  for (size_t start = 0; start < missing_ids.size(); start += kLoadBatchSize) {
+    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+      std::vector<SqlRows> rows(std::min(kLoadBatchSize, missing_ids.size() - start));
+      for (size_t index = 0; index < rows.size(); ++index) {
+        transaction.send_query(
+            rows[index],
+            "SELECT number, record, context FROM requests LEFT JOIN reports ON request_id = id WHERE id = ?1",
+            {missing_ids[start + index]});
+      }
+      transaction.receive_rows();
+      for (size_t index = 0; index < rows.size(); ++index) {
+        if (!rows[index].empty()) {
+          pictures.push_back(convert_picture(transaction, missing_ids[start + index], rows[index][0]));
+        }
+      }
+      return Status();
+    }));
+  }
+  std::erase(pictures, nullptr);
+  lock.lock();
+  for (const auto& picture : std::span(pictures).subspan(cached_count)) {
+    entries_[picture->id] = {picture};
+  }
+  return pictures;
+}
+
+void PictureCache::evict_unused_pictures(uint64_t clock_us) {
+  const std::scoped_lock lock(mutex_);
+  if (clock_us - eviction_clock_us_ >= to_microseconds(kEvictionInterval)) {
+    eviction_clock_us_ = clock_us;
+    std::erase_if(entries_, [](const auto& entry) { return !entry.second.is_used; });
+    for (auto& [id, entry] : entries_) {
+      entry.is_used = false;
+    }
+  }
+}
+
+bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
+                            const wire::SpooledRequest& second) {
+  const wire::ImageIdentifiers& first_image = first.origin().identifiers();
+  const wire::ImageIdentifiers& second_image = second.origin().identifiers();
+  if (!may_be_copy(first) || !may_be_copy(second) || !has_other_instance_and_patient(first_image, second_image) ||
+      !are_times_compatible(first_image.acquisition_time(), second_image.acquisition_time())) {
+    return false;
+  }
+  const auto version = transaction.read_version(first.version_id());
+  const PictureSketch sketch = version != nullptr
+                                   ? PictureSketch(model::get_input_shape(version->manifest), first.picture_sketch())
+                                   : PictureSketch();
+  return ComparedPicture{first.input_checksum(), sketch}.is_nearly_equal(second.input_checksum(),
+                                                                         second.picture_sketch());
+}
+
+Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, PictureCache& cache,
+                                                  const AcquiredImage& image) {
+  uint64_t event_count = database.get_position().event_count;
+  if (image.identifiers.is_anonymized()) {
+    return event_count;
+  }
+  std::vector<std::string> candidate_ids;
+  std::string patient_tag;
+  TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+    event_count = transaction.get_state().event_count();
+    candidate_ids = list_candidate_ids(transaction, image);
+    patient_tag = compute_patient_tag(transaction, image.identifiers);
+    return Status();
+  }));
+  TWINFER_ASSIGN_OR_RETURN(StoredPictures candidates, cache.load_pictures(database, candidate_ids));
+  std::erase_if(candidates, [&](const auto& stored) {
+    return stored->version == nullptr || stored->patient_tag == patient_tag ||
+           !are_times_compatible(stored->acquisition_time, image.identifiers.acquisition_time());
+  });
+  TWINFER_ASSIGN_OR_RETURN(const auto ids, select_same_pictures(candidates, image));
+  if (ids.empty()) {
+    return event_count;
+  }
+  return database.run_write([&](Transaction& transaction) -> Result<uint64_t> {
+    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, image.identifiers, "", image.receipt));
+    std::vector<std::string> undelivered_ids;
+    for (const auto& [event_number, id] : ids) {
+      const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+      if (stored.is_ok() && has_other_instance_and_patient(stored->origin().identifiers(), image.identifiers)) {
+        TWINFER_RETURN_IF_ERROR(check_acquisition_order(transaction, image.receipt, event_number, *stored));
+        if (has_undelivered_report(*stored)) {
+          undelivered_ids.push_back(id);
+        }
+      }
+    }
+    for (const std::string& id : undelivered_ids) {
+      hold_copy(transaction, id, image.receipt ? image.receipt->message_id : 0);
+    }
+    transaction.renew_leases();  // Stores the state, also if the reports were held already.
+    return event_count;
+  });
+}
+
+void hold_concurrent_copies(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
+                            uint64_t compared_event_count) {
+  if (!may_be_copy(stored) || transaction.get_state().event_count() == compared_event_count + 1) {
+    return;
+  }
+  for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM requests WHERE number > ?1 AND id <> ?2",
+                                                  {compared_event_count, id})) {
+    const Result<wire::SpooledRequest> other = open_request(transaction, row[0].bytes, row[1].bytes);
+    if (other.is_ok() && is_other_patients_copy(transaction, stored, *other)) {
+      hold_copy(transaction, id, stored.message_id());
+      if (has_undelivered_report(*other)) {
+        hold_copy(transaction, row[0].bytes, stored.message_id());
       }
     }
   }
-  if (ids.empty()) {
-    return {};
-  }
-  return database.run_write([&](Transaction& transaction) -> Status {
-    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, image.identifiers, "", image.receipt));
-    for (const std::string& id : ids) {
-      TWINFER_RETURN_IF_ERROR(check_acquisition_order(transaction, image, id));
-    }
-    for (const std::string& id : undelivered_ids) {
-      ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
-      record_request_change(transaction, id, image.receipt ? image.receipt->message_id : 0);
-      spdlog::warn("another patient's image of the same acquisition holds the report of request {:02x}",
-                   fmt::join(model::view_as_bytes(id), ""));
-    }
-    transaction.renew_leases();  // Stores the state, also if the reports were held already.
-    return {};
-  });
 }
 
 }  // namespace twinfer::gateway

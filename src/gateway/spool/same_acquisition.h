@@ -1,6 +1,9 @@
-// A PACS may give an image new UIDs when it corrects the patient. Only the acquisition time and the picture then link
-// the two. Either may be the right one, so the earlier report is held, and never withdrawn.
+// A PACS may give an image new UIDs when it corrects the patient. Only the picture then links the two. Two images are
+// copies if they have other instances, other patients and nearly equal pictures, unless one is anonymised or they state
+// different acquisition times. Either may be the right one, so a report is held, and never withdrawn.
 #pragma once
+
+#include <unordered_map>
 
 #include "gateway/spool/spool_database.h"
 
@@ -9,15 +12,42 @@ namespace twinfer::gateway {
 struct AcquiredImage {
   wire::ImageIdentifiers identifiers;
   std::optional<Receipt> receipt;
-  // Whether or not the image is eligible. Called only for the versions of the requests with its acquisition time.
+  // Whether or not the image is eligible. Called only for the versions of the requests that may be copies.
   std::function<Result<RingArray>(const model::Manifest&)> create_input;
 };
 
-// Holds the undelivered reports, of any model, with the image's acquisition time, a nearly equal picture, another
-// instance and another patient. kUnavailable if the image is delayed or abandoned, and may be older than such a report,
-// also a delivered one.
-Status hold_reports_of_same_acquisition(SpoolDatabase& database, const AcquiredImage& image);
-// The same rule for two stored requests with one acquisition time.
+struct StoredPicture;
+
+// The sketches of recently compared requests, so that each image does not decrypt a whole backlog. Thread-safe.
+class PictureCache {
+ public:
+  // Omits missing and damaged requests.
+  Result<std::vector<std::shared_ptr<const StoredPicture>>> load_pictures(SpoolDatabase& database,
+                                                                          std::span<const std::string> ids);
+  // Evicts the entries that were unused for 5 to 10 minutes of the spool's clock.
+  void evict_unused_pictures(uint64_t clock_us);
+
+ private:
+  struct Entry {
+    std::shared_ptr<const StoredPicture> picture;
+    bool is_used = true;
+  };
+
+  std::mutex mutex_;
+  std::unordered_map<std::string, Entry> entries_;  // By request id.
+  uint64_t eviction_clock_us_ = 0;
+};
+
+// Holds the undelivered reports, of any model, of the image's copies. Returns the event number up to which it has
+// compared requests. kUnavailable if the image is delayed or abandoned, and may be older than a copy, also one whose
+// report is delivered.
+Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, PictureCache& cache,
+                                                  const AcquiredImage& image);
+// For a new request. Its order with a copy that was accepted after `compared_event_count` is unknown, so this holds
+// the reports of both.
+void hold_concurrent_copies(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
+                            uint64_t compared_event_count);
+// Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);
 

@@ -160,6 +160,9 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
+    if (request.compared_event_count && !request.delivery_context.empty()) {
+      hold_concurrent_copies(transaction, contents.id, contents.stored, *request.compared_event_count);
+    }
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
   };
@@ -327,6 +330,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
     return delete_expired_requests(transaction);
   });
   database_.update_watermark_file();
+  picture_cache_.evict_unused_pictures(database_.get_position().clock_us);
   return usage;
 }
 

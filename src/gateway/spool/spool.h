@@ -6,6 +6,7 @@
 #include "gateway/spool/refused_correction.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/resend_rule.h"
+#include "gateway/spool/same_acquisition.h"
 #include "gateway/spool/spool_format.h"
 #include "gateway/spool/work_exchange.h"
 
@@ -26,6 +27,7 @@ struct NewRequest {
   std::function<Result<std::string>(const model::Manifest&)> create_preview;
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
+  std::optional<uint64_t> compared_event_count;  // From hold_reports_of_same_acquisition().
 };
 
 // Of all gateways.
@@ -53,6 +55,7 @@ class Spool {
   SpoolDatabase& get_database() { return database_; }
   ReportQueue& get_reports() { return reports_; }
   DocumentStore& get_documents() { return documents_; }
+  PictureCache& get_picture_cache() { return picture_cache_; }
 
   // Stores a pending request, or returns the equal one: see resend_rule.h. kResourceExhausted if the spool is full.
   Result<Acceptance> add_request(const NewRequest& request);
@@ -83,6 +86,7 @@ class Spool {
   SpoolDatabase database_;
   ReportQueue reports_{database_};
   DocumentStore documents_{database_};
+  PictureCache picture_cache_;
 };
 
 }  // namespace twinfer::gateway

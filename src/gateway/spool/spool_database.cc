@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/spool_format.h"
@@ -152,6 +153,7 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
   if (!state.has_unindexed_event_count()) {
     state.set_unindexed_event_count(state.event_count());
   }
+  index_former_acquisitions(transaction_);
   state.clear_has_unlisted_loss();
   recount_reports(transaction_);
   const std::string identity = connection.read_storage_identity("spool");

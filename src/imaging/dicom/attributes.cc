@@ -26,9 +26,8 @@ std::string read_codes(DcmItem& dataset, const DcmTagKey& sequence) {
 
 std::string read_acquisition_time(DcmItem& dataset) {
   std::string value = get_string(dataset, DCM_AcquisitionDateTime);
-  for (const auto& [date_tag, time_tag] : {std::pair(DCM_AcquisitionDate, DCM_AcquisitionTime),
-                                           {DCM_ContentDate, DCM_ContentTime},
-                                           {DCM_StudyDate, DCM_StudyTime}}) {
+  for (const auto& [date_tag, time_tag] :
+       {std::pair(DCM_AcquisitionDate, DCM_AcquisitionTime), {DCM_ContentDate, DCM_ContentTime}}) {
     if (const std::string time = get_string(dataset, time_tag); value.empty() && !time.empty()) {
       value = get_string(dataset, date_tag) + time;
     }

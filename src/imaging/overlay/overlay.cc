@@ -49,6 +49,7 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
   }
   const Colour colour = layer.colour;
   uint8_t* pixel = image.samples.data();
+  std::vector<int> opacities(image.width);
   for (const Taps& taps : compute_taps(image.height, region.rows, layer.region.rows, layer.height)) {
     std::vector<float> levels(image.width);
     for (size_t tap = 0; tap < taps.indices.size(); ++tap) {
@@ -56,12 +57,13 @@ void tint_image(const HeatLayer& layer, const ImageRegion& region, Image& image)
         levels[column] += taps.weights[tap] * wide_rows[taps.indices[tap] * levels.size() + column];
       }
     }
-    for (const float level : levels) {
-      if (level > 0.5F) {
-        const int opacity = static_cast<int>(256 * kMaxOpacity * std::min(2 * level - 1, 1.0F));
-        for (size_t channel = 0; channel < colour.size(); ++channel) {
-          pixel[channel] += opacity * (colour[channel] - pixel[channel]) / 256;
-        }
+    // Without a branch, so that the time does not depend on the levels.
+    std::ranges::transform(levels, opacities.begin(), [](float level) {
+      return std::clamp(static_cast<int>(256 * kMaxOpacity * (2 * level - 1)), 0, static_cast<int>(256 * kMaxOpacity));
+    });
+    for (const int opacity : opacities) {
+      for (size_t channel = 0; channel < colour.size(); ++channel) {
+        pixel[channel] += opacity * (colour[channel] - pixel[channel]) / 256;
       }
       pixel += colour.size();
     }
@@ -109,6 +111,28 @@ void paste_image(const Image& part, size_t first_column, Image& picture) {
   }
 }
 
+// Has no object with a destructor, since libpng reports an error with longjmp.
+bool write_uncompressed_png(png_structp writer, png_infop info, const Image& image, std::string* file) {
+  if (setjmp(png_jmpbuf(writer)) != 0) {
+    return false;
+  }
+  const auto append_bytes = [](png_structp png, png_bytep bytes, size_t byte_count) {
+    static_cast<std::string*>(png_get_io_ptr(png))->append(reinterpret_cast<const char*>(bytes), byte_count);
+  };
+  png_set_write_fn(writer, file, append_bytes, [](png_structp) {});
+  png_set_IHDR(writer, info, image.width, image.height, /*bit_depth=*/8, PNG_COLOR_TYPE_RGB, PNG_INTERLACE_NONE,
+               PNG_COMPRESSION_TYPE_DEFAULT, PNG_FILTER_TYPE_DEFAULT);
+  png_set_sRGB(writer, info, PNG_sRGB_INTENT_PERCEPTUAL);
+  png_set_filter(writer, PNG_FILTER_TYPE_DEFAULT, PNG_FILTER_NONE);
+  png_set_compression_level(writer, 0);
+  png_write_info(writer, info);
+  for (size_t row = 0; row < image.height; ++row) {
+    png_write_row(writer, &image.samples[row * image.get_row_size()]);
+  }
+  png_write_end(writer, info);
+  return true;
+}
+
 }  // namespace
 
 Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
@@ -130,17 +154,14 @@ Result<Image> render_overlay(const Preview& preview, const Preprocessing& prepro
 }
 
 Result<std::string> encode_png(const Image& image) {
-  png_image description = {.version = PNG_IMAGE_VERSION,
-                           .width = image.width,
-                           .height = image.height,
-                           .format = PNG_FORMAT_RGB,
-                           .flags = PNG_IMAGE_FLAG_FAST};
-  png_alloc_size_t byte_count = PNG_IMAGE_PNG_SIZE_MAX(description);
-  std::string file(byte_count, '\0');
-  if (png_image_write_to_memory(&description, file.data(), &byte_count, 0, image.samples.data(), 0, nullptr) == 0) {
-    return make_error(ErrorCode::kUnavailable, "cannot encode the overlay: {}", description.message);
+  png_structp writer = png_create_write_struct(PNG_LIBPNG_VER_STRING, nullptr, nullptr, nullptr);
+  png_infop info = png_create_info_struct(writer);
+  std::string file;
+  const bool is_written = info != nullptr && write_uncompressed_png(writer, info, image, &file);
+  png_destroy_write_struct(&writer, &info);
+  if (!is_written) {
+    return make_error(ErrorCode::kUnavailable, "cannot encode an overlay of {} x {} pixels", image.width, image.height);
   }
-  file.resize(byte_count);
   return file;
 }
 

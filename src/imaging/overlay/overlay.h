@@ -20,7 +20,7 @@ struct HeatLayer {
 Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
                              std::span<const HeatLayer> layers, std::vector<TextRow> rows);
 
-// `image` is RGB.
+// `image` is RGB. The file is uncompressed, so that neither its size nor the time depends on the pixels.
 Result<std::string> encode_png(const Image& image);
 
 }  // namespace twinfer::imaging

@@ -34,6 +34,7 @@ class AccountingChecker:
             expected_ids = {
                 "submit": set(map(find_request_id, scan.list_acknowledgements() + scan.reports)),
                 "read": {find_request_id(each) for each in scan.list_outcomes() if "operation" in each},
+                "send_report": set(map(find_request_id, scan.reports)),
                 # A gateway can crash before the entry. Only a report that is not withdrawn is then delivered again.
                 "deliver_report": set() if scan.correction else set(map(find_request_id, scan.reports)),
                 "erase": {scan.find_copy_request_id()},
