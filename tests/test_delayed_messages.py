@@ -41,6 +41,21 @@ def open_connection(gateway):
     return contextlib.closing(http.client.HTTPConnection(gateway.address, timeout=120))
 
 
+def start_slow_uploads(stack, gateway, scans):
+    """Returns a function that sends each upload's last byte, and returns the statuses."""
+    uploads = [(stack.enter_context(open_connection(gateway)), encode_dataset(scan)) for scan in scans]
+    for connection, contents in uploads:
+        connection.request("POST", "/dicomweb/studies", contents[:-1], DICOM_TYPE | {"Content-Length": len(contents)})
+    time.sleep(MAX_RECEIPT_AGE_S + 1)
+
+    def finish_uploads():
+        for connection, contents in uploads:
+            connection.send(contents[-1:])
+        return [connection.getresponse().status for connection, _ in uploads]
+
+    return finish_uploads
+
+
 @contextlib.contextmanager
 def pause_first_gateway(cluster):
     cluster.send_signal(["gateway0"], signal.SIGSTOP)
@@ -64,20 +79,23 @@ def test_copy_with_a_slow_body_does_not_undo_a_correction(gateways):
     assert run_command(gateways[0], "find", patient_id="SLOW") == []
 
 
+def test_slow_first_upload_does_not_undo_a_refused_correction(gateways):
+    scans = [create_scan(index, PatientID="EARLY") for index in range(2)]
+    with contextlib.ExitStack() as stack:
+        finish_uploads = start_slow_uploads(stack, gateways[0], scans)
+        correction = change_scan(scans[0], PatientID="UNDECODABLE", PixelData=b"00")
+        assert gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE).status == 409
+        assert finish_uploads() == [503, 200]
+
+
 def test_change_without_a_match_refuses_a_slow_first_upload(gateways):
     scans = [create_scan(PatientID=f"FIRST{index}", AccessionNumber=f"ORDER{index}") for index in range(3)]
     with contextlib.ExitStack() as stack:
-        uploads = [(stack.enter_context(open_connection(gateways[0])), encode_dataset(scan)) for scan in scans]
-        for connection, contents in uploads:
-            headers = DICOM_TYPE | {"Content-Length": len(contents)}
-            connection.request("POST", "/dicomweb/studies", contents[:-1], headers)
-        time.sleep(MAX_RECEIPT_AGE_S + 1)
+        finish_uploads = start_slow_uploads(stack, gateways[0], scans)
         assert run_command(gateways[0], "cancel", study_instance_uid=scans[0].StudyInstanceUID) == []
         assert run_command(gateways[0], "cancel", accession_number="ORDER1") == []
         assert run_command(gateways[0], "erase", patient_id="FIRST2") == []
-        for connection, contents in uploads:
-            connection.send(contents[-1:])
-        assert [connection.getresponse().status for connection, _ in uploads] == [503] * 3
+        assert finish_uploads() == [503] * 3
 
 
 def test_resumed_gateway_undoes_no_correction_erasure_or_later_scan(gateways):

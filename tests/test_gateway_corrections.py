@@ -213,7 +213,9 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
 
 
 def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
-    scans = [create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]]
+    scans = [
+        create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]
+    ]
     gateway.store_scans(scans[:1])
     assert list_patients(gateway, scans[0]) == ["SENT"] * 2
     with reject_associations(gateway.pacs):

@@ -263,6 +263,7 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   exclusion.set_cause(cause.message);
   exclusion.set_is_temporary(cause.code != ErrorCode::kInvalidArgument && !imaging::find_ineligibility_cause(cause));
   exclusion.set_client_name(submission.caller.name);
+  exclusion.set_message_id(submission.receipt ? submission.receipt->message_id : 0);
   *exclusion.mutable_identifiers() = submission.identifiers;
   return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));

@@ -13,6 +13,11 @@ namespace twinfer::gateway {
 // number.
 size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id);
 
+// The same conflict for an image that has waited in a gateway. kUnavailable if `receipt` is delayed or abandoned, and
+// another message has since brought a refused instance that may correct `request`.
+Status check_exclusion_order(Transaction& transaction, const RequestContents& request,
+                             const std::optional<Receipt>& receipt);
+
 // Serves one move. Every transaction is the target's.
 class MoveConflictDetector {
  public:

@@ -421,6 +421,15 @@ TEST_F(ResendRuleTest, ConcurrentCopiesWithOtherUidsHoldBothReports) {
   EXPECT_THAT(deliver_to_patients(), ElementsAre("C"));
 }
 
+TEST_F(ResendRuleTest, OriginalIsRefusedIfItsCorrectionWithNewUidsIsAcceptedDuringItsDecoding) {
+  NewRequest original = compare_new_instance({"A"}, "1");
+  original.receipt = create_receipt();
+  ASSERT_TRUE(spool_->add_request(compare_new_instance({"B"}, "1")).is_ok());
+  advance_clock(3s);
+  EXPECT_FALSE(spool_->add_request(original).is_ok());
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("B"));
+}
+
 TEST_F(ResendRuleTest, SearchKeepsTheHeldCopyOfAnotherPatient) {
   const RequestId held_id = spool_->add_request(compare_new_instance({"A"}, "1"))->record.id;
   const RequestId copy_id = spool_->add_request(compare_new_instance({"B", 1, 1}, "1"))->record.id;

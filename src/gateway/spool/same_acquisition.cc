@@ -297,20 +297,33 @@ Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, Pictu
   });
 }
 
-void hold_concurrent_copies(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
-                            uint64_t compared_event_count) {
-  if (!may_be_copy(stored) || transaction.get_state().event_count() == compared_event_count + 1) {
-    return;
+Result<std::vector<std::string>> list_concurrent_copies(Transaction& transaction, const wire::SpooledRequest& stored,
+                                                        const std::optional<Receipt>& receipt,
+                                                        std::optional<uint64_t> compared_event_count) {
+  std::vector<std::string> ids;
+  if (!compared_event_count || !may_be_copy(stored) || transaction.get_state().event_count() == compared_event_count) {
+    return ids;
   }
-  for (const SqlRow& row : transaction.query_rows("SELECT id, record FROM requests WHERE number > ?1 AND id <> ?2",
-                                                  {compared_event_count, id})) {
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT id, record, number FROM requests WHERE number > ?1", {*compared_event_count})) {
     const Result<wire::SpooledRequest> other = open_request(transaction, row[0].bytes, row[1].bytes);
     if (other.is_ok() && is_other_patients_copy(transaction, stored, *other)) {
-      hold_copy(transaction, id, stored.message_id());
-      if (has_undelivered_report(*other)) {
-        hold_copy(transaction, row[0].bytes, stored.message_id());
-      }
+      TWINFER_RETURN_IF_ERROR(check_acquisition_order(transaction, receipt, row[2].integer, *other));
+      ids.push_back(row[0].bytes);
     }
+  }
+  return ids;
+}
+
+void hold_concurrent_copies(Transaction& transaction, const std::string& id, std::span<const std::string> copy_ids,
+                            uint64_t message_id) {
+  for (const std::string& copy_id : copy_ids) {
+    if (const auto stored = load_request(transaction, copy_id); stored.is_ok() && has_undelivered_report(*stored)) {
+      hold_copy(transaction, copy_id, message_id);
+    }
+  }
+  if (!copy_ids.empty()) {
+    hold_copy(transaction, id, message_id);
   }
 }
 

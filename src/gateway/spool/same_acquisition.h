@@ -43,10 +43,13 @@ class PictureCache {
 // report is delivered.
 Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, PictureCache& cache,
                                                   const AcquiredImage& image);
-// For a new request. Its order with a copy that was accepted after `compared_event_count` is unknown, so this holds
-// the reports of both.
-void hold_concurrent_copies(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored,
-                            uint64_t compared_event_count);
+// The copies of a new request that were accepted after `compared_event_count`. kUnavailable as above.
+Result<std::vector<std::string>> list_concurrent_copies(Transaction& transaction, const wire::SpooledRequest& stored,
+                                                        const std::optional<Receipt>& receipt,
+                                                        std::optional<uint64_t> compared_event_count);
+// The order of such copies and the inserted request `id` is unknown, so this holds the reports of all.
+void hold_concurrent_copies(Transaction& transaction, const std::string& id, std::span<const std::string> copy_ids,
+                            uint64_t message_id);
 // Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);

@@ -3,6 +3,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/log_origin.h"
+#include "gateway/spool/move_conflicts.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/spool_transfer.h"
 
@@ -152,6 +153,9 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
+    TWINFER_RETURN_IF_ERROR(check_exclusion_order(transaction, contents, request.receipt));
+    TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_concurrent_copies(transaction, contents.stored, request.receipt,
+                                                                         request.compared_event_count));
     inherit_priority(transaction, match, contents.stored);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
@@ -160,9 +164,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
-    if (request.compared_event_count && !request.delivery_context.empty()) {
-      hold_concurrent_copies(transaction, contents.id, contents.stored, *request.compared_event_count);
-    }
+    hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
   };
