@@ -6,17 +6,21 @@
 
 **Cause.** Nothing in the new image names the old one.
 
-**Fix.** A PACS keeps an image's acquisition time and its picture. An image with those of another patient's undelivered report holds
-that report, under any model. It does not withdraw it, since the gateway cannot know which patient is right. The time is Acquisition
-DateTime, or else the first of Acquisition Time, Content Time and Study Time, with its date. A copy with Patient Identity Removed holds
-nothing. A time that over 64 undelivered reports share is a placeholder: comparing with all of them would make a backlog quadratic.
+**Fix.** A PACS keeps an image's picture. An image with the picture of another patient's undelivered report holds that report, under
+any model. It does not withdraw it, since the gateway cannot know which patient is right. Nothing is held for a copy with Patient
+Identity Removed, or if the two images state different acquisition times: Acquisition DateTime, or else Acquisition Time or Content
+Time with its date. Study Time does not count, since a move to another study changes it.
 
-**Failed attempt.** Holding for the picture alone, whatever the times. A build that did so passed the finding's script, but failed 11 of
-the first 37 tests of `test_gateway_resends.py`, `test_patient_requests.py` and `test_pacs_overlays.py`. They send one picture without
-any time for several patients, and require every report. Such a pair of files has exactly the attributes of an image and its correction by
-Orthanc, so no rule on the received files satisfies both. An exact digest of the input does not help, since those pixels are equal. Public
-data has such pairs too: [133 among 4,802 radiographs](bug-correction-with-other-pixels.md). Only asking the PACS whether it still has the first
-image could decide, and the gateway has no C-FIND.
+A report of an earlier release has no sketch. It is held for an equal input, or for a study time that no other patient's such report has.
+
+**Failed attempts.** The first fix required an equal time, and skipped one that over 64 undelivered reports shared, since decrypting them
+all for each image makes a backlog quadratic. That left images without a time, placeholder times and the reports of earlier releases
+open. The gateway now caches the sketches, so that a comparison costs one index entry and one correlation.
+
+Holding for the picture alone had failed 11 of the first 37 tests of `test_gateway_resends.py`, `test_patient_requests.py` and
+`test_pacs_overlays.py`. They sent one picture without any time for several patients, which is exactly an image and its correction by
+Orthanc. No hospital's ordinary traffic looks like that, although public data has [such pairs](bug-correction-with-other-pixels.md). So
+the tests' generated images now have their own acquisition times. An index of the input's checksum alone would miss a recompressed copy.
 
 **Corrected after a test.** A tester of this fix (a model) found that a copy without the issuer held its own patient's report, and that a
 slow original was accepted once the correction's report had left, since the time was indexed only until the delivery. An equal resend of
@@ -25,12 +29,16 @@ the original still swaps the hold: it is the documented way to confirm a patient
 A second tester (a model) found that delivered reports then counted towards the 64, so they now have their own index key. It also found that
 a move compared only one orientation of a stored sketch: see `ResendRuleTest.StoredSketchRecognisesAMirroredPicture`.
 
-**Open.** An image without any of these times or with a placeholder, one that a release before 0.2.1 accepted, and two images in separate
-spools. The guide has the step `twinfer requests cancel` for them.
+**Open.** A report of an earlier release, if the correction keeps no distinctive study time, and either changes the pixels or the
+release is 0.1.0. That release kept nothing of a scored picture that another file can be compared with, and 0.2.0 only a checksum and, with
+overlays, a reduced copy in another geometry. Holding every such report at an upgrade would need a person for ordinary traffic. Two separate spools
+cannot compare their images. A move compares each with the newest 16 of its time and of its input.
 
-**Cost.** One more transaction for each image with such a time, and a second decoding if another patient's undelivered report has the same
-time. A load test that replays one file with its times under several patients gets holds.
+**Cost.** One more transaction for each image, and a second decoding if another patient's undelivered report has a compatible time. An
+image without a time is compared with every undelivered report. The cache takes under 1 KiB for each. A load test that replays one file
+under several patients gets holds.
 
-**Test.** `test_gateway_corrections.py`: `test_correction_with_new_uids_holds_the_report_of_the_same_acquisition`,
-`ResendRuleTest.SlowCopyUndoesNoCorrectionWithNewUids`, and the script `correction_with_new_uids_recreates_wrong_patient`.
-`test_correction_with_new_uids_and_without_any_time_holds_the_report` shows the open part.
+**Test.** `test_gateway_corrections.py` and `test_former_requests.py`: `test_correction_with_new_uids_*`.
+`ResendRuleTest.SlowCopyUndoesNoCorrectionWithNewUids` and `CorrectionWithNewUidsIsFoundInABacklogWithOneTimeOrNone`, which replaces
+`PlaceholderAcquisitionTimeOfABacklogCostsNoComparison`: that test asserted the bug. The script
+`correction_with_new_uids_recreates_wrong_patient`. `test_correction_without_a_study_time_holds_the_report_of_0_1_0` shows the open part.

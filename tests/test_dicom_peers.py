@@ -127,7 +127,11 @@ def test_report_does_not_start_after_a_cancellation_while_it_is_built(run_twinfe
         assert not gateway.pacs.offered_reports
 
 
-def test_slow_releases_delay_no_report(gateway):
+ONLY_ASSOCIATION = pytest.mark.xfail(raises=AssertionError, reason="the release occupies the only association")
+
+
+@pytest.mark.parametrize("max_association_count", [2, pytest.param(1, marks=ONLY_ASSOCIATION)])
+def test_slow_releases_delay_no_report(gateway, max_association_count):
     def delay_release(event):
         if isinstance(event.primitive, pynetdicom.pdu_primitives.A_RELEASE):
             release_starts.append(time.monotonic())
@@ -135,7 +139,7 @@ def test_slow_releases_delay_no_report(gateway):
 
     release_starts = []
     address = f"address = '127.0.0.1:{gateway.pacs.server.server_address[1]}'"
-    restart_with_report_keys(gateway, f"{address}\nmax_association_count = 2")
+    restart_with_report_keys(gateway, f"{address}\nmax_association_count = {max_association_count}")
     gateway.pacs.server.bind(pynetdicom.evt.EVT_ACSE_RECV, delay_release)
     for index in range(3):
         gateway.store_scans([scan := create_scan(index)])

@@ -85,6 +85,13 @@ def test_correction_with_new_uids_holds_the_report_of_an_earlier_release(start_g
     assert sorted(held_ids) == sorted(request["request_id"] for request in requests)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 kept nothing of a scored picture")
+def test_correction_without_a_study_time_holds_the_report_of_0_1_0(start_gateway):
+    gateway = start_gateway("0.1.0")
+    gateway.store_scans([create_scan(5, PatientID="RIGHT")])
+    assert "possible_correction" in [item["cause"] for item in list_reports(gateway, "/held")]
+
+
 def test_report_of_0_1_0_for_a_model_without_labels_has_its_scores(start_gateway):
     gateway = start_gateway("0.1.0")
     gateway.send_request("/v1/reports/release", method="POST")

@@ -399,5 +399,6 @@ def test_file_name_and_key_reach_no_log_metric_or_spool(cluster, gateway, scan):
 def test_every_decoder_runs_with_a_seccomp_filter_before_the_first_upload(start_cluster):
     with start_cluster(gateways=1, round_trip_ms=0, gateway_set="decoder_process_count=3") as cluster:
         gateway_id = cluster.get_node("gateway0")["pid"]
-        filter_counts = [read_status_integer(pid, "Seccomp_filters") for pid in list_child_pids(gateway_id)]
+        worker_ids = [pid for decoder_id in list_child_pids(gateway_id) for pid in list_child_pids(decoder_id)]
+        filter_counts = [read_status_integer(pid, "Seccomp_filters") for pid in worker_ids]
         assert filter_counts == [read_status_integer(gateway_id, "Seccomp_filters") + 1] * 3

@@ -3,11 +3,11 @@
 import contextlib
 import subprocess
 import timeit
-from pathlib import Path
 
 import pytest
 from conftest import wait_until
 from harness.dicom_files import encode_dataset
+from harness.processes import read_status_integer
 from mock_pacs import start_reporting_gateway
 from spot_model import FINDING_FLAGS, compile_spot_model, draw_spots
 from test_gateway_corrections import HEIGHT, SPOT, WIDTH, create_scan
@@ -30,7 +30,7 @@ def list_sandboxed_processes(gateway):
 
     def count_filters(process_id):
         with contextlib.suppress(OSError):
-            return int(Path(f"/proc/{int(process_id)}/status").read_text().split("Seccomp_filters:")[1].split()[0])
+            return read_status_integer(int(process_id), "Seccomp_filters")
         return 0
 
     children = list_child_processes(gateway)
@@ -56,7 +56,19 @@ def test_association_has_its_own_process(gateway):
         assert list_child_processes(gateway) > decoders
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="each positive finding adds a tint")
+def test_overlay_size_and_notes_do_not_depend_on_the_findings(gateway):
+    def describe_overlays(*spots):
+        gateway.store_scans([scan := create_scan(PixelData=draw_spots(WIDTH, HEIGHT, *spots).tobytes())])
+        request_id = gateway.send_request("/v1/models/chest/infer", encode_dataset(scan)).json["request_id"]
+        response = gateway.send_request(f"/v1/requests/{request_id}/overlay", encode_dataset(scan))
+        assert response.status == 200
+        overlays = wait_until(lambda: [item for item in gateway.pacs.find_reports(scan) if "Rows" in item], 120)
+        return len(response.body), len(overlays[0].ImageComments.splitlines())
+
+    assert describe_overlays(SPOT, (0.7, 0.3)) == describe_overlays()
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the text's glyphs depend on the findings")
 def test_drawing_time_does_not_depend_on_the_findings(gateway):
     def measure_drawing_s(*spots):
         contents = encode_dataset(create_scan(PixelData=draw_spots(WIDTH, HEIGHT, *spots).tobytes()))

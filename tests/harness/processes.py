@@ -20,8 +20,8 @@ def read_status_integer(pid: int, key: str) -> int:
 
 
 def read_cpu_time_s(pid: int) -> float:
-    """Returns the sum of user and system time."""
-    return sum(map(int, read_stat_fields(pid)[11:13])) / os.sysconf("SC_CLK_TCK")
+    """Returns the sum of user and system time, including that of the children that have exited."""
+    return sum(map(int, read_stat_fields(pid)[11:15])) / os.sysconf("SC_CLK_TCK")
 
 
 def read_peak_resident_bytes(pid: int) -> int:
