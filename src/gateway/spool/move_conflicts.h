@@ -13,6 +13,11 @@ namespace twinfer::gateway {
 // number.
 size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id);
 
+// The same conflict for an image that has waited in a gateway. kUnavailable if `receipt` is delayed or abandoned, and
+// another message has since brought a refused instance that may correct `request`.
+Status check_exclusion_order(Transaction& transaction, const RequestContents& request,
+                             const std::optional<Receipt>& receipt);
+
 // Serves one move. Every transaction is the target's.
 class MoveConflictDetector {
  public:
@@ -34,7 +39,7 @@ class MoveConflictDetector {
   const uint64_t move_id_;
   std::multimap<std::string, std::shared_ptr<const wire::Exclusion>> refused_images_;  // By SOP instance UID.
   // The index has only the requests with an undelivered report.
-  std::multimap<std::string, std::string> ids_by_acquisition_time_;
+  std::multimap<std::string, std::string> ids_by_copy_key_;
   uint64_t last_number_ = 0;
   std::set<std::string> rejected_study_uids_;
   uint64_t exclusion_time_us_ = 0;
