@@ -36,6 +36,7 @@ struct PairLoad {
   uint32_t token_count = 0;
   uint32_t offer_count = kUnlimitedOfferCount;  // The scans for which this client may use the spare capacity.
   bool has_expiring_demand = false;             // Of any client.
+  bool has_widespread_expiry = false;           // Of kWidespreadExpiryHospitalCount hospitals.
 
   Duration get_spare_backlog() const { return from_seconds(kSpareFraction * to_seconds(target - idle_latency)); }
   // What a new scan could lose and still meet the target. One report interval is left for the shares' way to the pair

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 namespace twinfer::admission {
 namespace {
@@ -41,6 +42,32 @@ bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfil
   });
 }
 
+bool OfferAllocator::update_widespread_expiry(ModelVersionId version_id, TimePoint now) {
+  std::set<std::string_view> expiring_hospital_names;
+  Duration min_age = Duration::max();
+  for (const auto& [key, client] : clients_) {
+    const auto demand = client.demands.find(version_id);
+    if (demand == client.demands.end() || demand->second.priority == Priority::kBackfill) {
+      continue;
+    }
+    if (demand->second.is_expiring) {
+      expiring_hospital_names.insert(client.hospital_name);
+      min_age = std::min(min_age, demand->second.age);
+    }
+    if (demand->second.age > kMinBacklogAge && widespread_expiries_.contains(version_id)) {
+      widespread_expiries_.at(version_id).update_time = now;
+    }
+  }
+  std::erase_if(widespread_expiries_,
+                [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
+  if (expiring_hospital_names.size() < kWidespreadExpiryHospitalCount) {
+    return false;
+  }
+  const Duration max_deadline = from_seconds(to_seconds(min_age) / kOverloadExpiringAgeFraction);
+  const WidespreadExpiry expiry{.end_time = now + kMaxYieldDeadlineCount * max_deadline, .update_time = now};
+  return now < widespread_expiries_.try_emplace(version_id, expiry).first->second.end_time;
+}
+
 Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad& load, TimePoint now) {
   std::erase_if(clients_, [now](const auto& entry) { return now - entry.second.update_time > kLagLimit; });
   std::erase_if(blocked_versions_,
@@ -54,6 +81,7 @@ Offers OfferAllocator::allocate_offers(ModelVersionId version_id, const PairLoad
       has_only_backfill &= client.demands.at(version_id).priority == Priority::kBackfill;
     }
   }
+  offers.has_widespread_expiry = update_widespread_expiry(version_id, now);
   const Decision decision = decide_admission(load, {.is_bulk = true});
   if (decision == Decision::kNoBundle || decision == Decision::kNoMemory) {
     blocked_versions_.erase(version_id);

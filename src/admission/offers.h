@@ -27,6 +27,7 @@ using Demands = std::map<ModelVersionId, Demand>;
 struct Offers {
   std::map<ClientKey, uint32_t> scan_counts;  // Has every client that waits.
   bool has_expiring_demand = false;
+  bool has_widespread_expiry = false;
 
   // Any client may use the spare capacity for which none waits.
   uint32_t get_count(ClientKey key) const;
@@ -57,10 +58,19 @@ class OfferAllocator {
     size_t offered_report_count = 0;
   };
 
+  // It starts again only after the version's backlog is gone, so that a lasting overload keeps most scans timely.
+  struct WidespreadExpiry {
+    TimePoint end_time;
+    TimePoint update_time;  // Of the last demand older than kMinBacklogAge.
+  };
+
+  // Returns Offers::has_widespread_expiry.
+  bool update_widespread_expiry(ModelVersionId version_id, TimePoint now);
   // Whether the version must leave the spare capacity to a blocked one.
   bool must_yield(ModelVersionId version_id, bool has_only_backfill, TimePoint now) const;
 
   std::map<ModelVersionId, BlockedVersion> blocked_versions_;
+  std::map<ModelVersionId, WidespreadExpiry> widespread_expiries_;
   std::map<ClientKey, WaitingClient> clients_;
   std::map<std::string, uint64_t> last_offer_numbers_;  // By hospital.
   uint64_t offer_number_ = 0;

@@ -86,6 +86,23 @@ TEST_F(OfferAllocatorTest, UnusedOffersPauseAnotherModelOnlyBriefly) {
   EXPECT_THAT(offer_counts, ElementsAre(0, 0, 0, 1, 1, 1));
 }
 
+TEST_F(OfferAllocatorTest, ExpiryIsWidespreadOnlyWithThreeHospitalsAndOncePerBacklog) {
+  const auto count_widespread_reports = [&](size_t hospital_count, Duration duration) {
+    size_t report_count = 0;
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += kReportInterval) {
+      for (ClientKey key = 0; key < 6; ++key) {
+        allocator_.set_demands(key, std::to_string(key % hospital_count), {{{}, {Priority::kLive, 16s, true}}}, now_);
+      }
+      report_count += allocator_.allocate_offers({}, load_, now_).has_widespread_expiry ? 1 : 0;
+    }
+    return report_count;
+  };
+  EXPECT_EQ(count_widespread_reports(2, 10s), 0);
+  EXPECT_EQ(count_widespread_reports(3, 100s), 64s / kReportInterval);
+  count_offers({}, 50);
+  EXPECT_EQ(count_widespread_reports(3, 10s), 10s / kReportInterval);
+}
+
 TEST_F(OfferAllocatorTest, DemandOfASilentClientExpires) {
   count_offers({{}}, 1);
   EXPECT_EQ(allocator_.allocate_offers({}, load_, now_).get_count(1), 0);

@@ -59,6 +59,8 @@ inline constexpr Duration kMinBacklogAge = 5 * kDefaultLatencyTarget;
 // New scans yield to a backlog for at most this many of its deadlines. One that lasts longer is a flood, or competes
 // with one, and would keep them late for good.
 inline constexpr int kMaxYieldDeadlineCount = 2;
+// While this many hospitals have expiring requests, the cause is no single flood, and all hospitals' new scans yield.
+inline constexpr size_t kWidespreadExpiryHospitalCount = 3;
 
 // Supply.
 

@@ -257,7 +257,9 @@ void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
   if (!queue.has_late_request()) {
     queue.yield_end_time = TimePoint::max();
   }
-  queue.is_oldest_first = false;
+  queue.is_oldest_first =
+      queue.has_waiting_request() && routing_time_ < queue.yield_end_time &&
+      std::ranges::any_of(get_candidates(version_id), &PairLoad::has_widespread_expiry, &Candidate::load);
   for (const Priority priority : kLivePriorities) {
     const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
     if (oldest == queue.bulk.end() || routing_time_ >= queue.yield_end_time) {

@@ -94,7 +94,8 @@ class Router {
     std::optional<TimePoint> probe_time;
     PairLoad reference_load;                   // The last report with the highest target.
     TimePoint outage_time = TimePoint::min();  // The last one at which no pair was ready.
-    // It has a backlog, and a request of this or another client is expiring. Only urgent requests then pass older ones.
+    // It has a backlog and a request of any client is expiring, or several hospitals' requests are. Only urgent
+    // requests then pass older ones.
     bool is_oldest_first = false;
     // From then until no late request waits, none is expiring and the queue is not oldest first.
     TimePoint yield_end_time = TimePoint::max();

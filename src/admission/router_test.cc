@@ -115,6 +115,19 @@ TEST_F(RouterTest, OnlyAClientWithABacklogYieldsToAnotherClientsExpiringRequest)
   EXPECT_THAT(keys_, ElementsAre(0, 2));
 }
 
+TEST_F(RouterTest, WidespreadExpiryHoldsLiveScansOfAClientWithoutABacklog) {
+  loads_ = {kIdleLoad};
+  loads_[0].offer_count = 0;
+  loads_[0].has_widespread_expiry = true;
+  add_request(0);
+  add_request(1, Priority::kUrgent);
+  route_after(0s);
+  EXPECT_THAT(keys_, ElementsAre(1));
+  loads_[0].has_widespread_expiry = false;
+  route_after(100ms);
+  EXPECT_THAT(keys_, ElementsAre(1, 0));
+}
+
 TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
   loads_ = {kIdleLoad};
   loads_[0].offer_count = 0;

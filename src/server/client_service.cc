@@ -452,6 +452,7 @@ void ClientService::send_load(uint64_t client_id, const wire::LoadReport& report
   own_report.set_token_count(callbacks_.count_tokens(client.connection->get_peer().organisation));
   for (wire::VersionLoad& version : *own_report.mutable_versions()) {
     version.set_has_expiring_demand(offers_[version.version_id()].has_expiring_demand);
+    version.set_has_widespread_expiry(offers_[version.version_id()].has_widespread_expiry);
     if (const uint32_t count = offers_[version.version_id()].get_count(client_id);
         count != admission::kUnlimitedOfferCount) {
       version.set_offer_count(count);

@@ -41,7 +41,8 @@ std::optional<admission::PairLoad> decode_load(const wire::LoadReport& report, M
       .scarcest_resource = static_cast<admission::Resource>(std::min(version->scarcest_resource(), kLastResource)),
       .token_count = report.token_count(),
       .offer_count = version->has_offer_count() ? version->offer_count() : admission::kUnlimitedOfferCount,
-      .has_expiring_demand = version->has_expiring_demand()};
+      .has_expiring_demand = version->has_expiring_demand(),
+      .has_widespread_expiry = version->has_widespread_expiry()};
 }
 
 wire::Demands encode_demands(const admission::Demands& demands) {

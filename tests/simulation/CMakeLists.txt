@@ -46,9 +46,8 @@ add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filt
 foreach(seed 0 1 2)
   add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
-add_test(NAME known_failure_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
+add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
-set_tests_properties(known_failure_backlog_near_capacity PROPERTIES WILL_FAIL TRUE)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
 twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
 twinfer_add_expected_failure(simulation_test AFlippedBitInAScansMessagesGivesNoWrongResult)

@@ -128,6 +128,23 @@ TEST_F(FleetEventTest, NoRequestExpiresAfterACutOfTwoThirdsOfItsDeadline) {
                      kSeedCount));
 }
 
+// The third pair serves 6.5 of 12 scans/s, so the oldest request waits for 21 s only if no hospital's new scans pass
+// it.
+TEST_F(FleetEventTest, NoRequestExpiresWhileTwoOfThreePairsAreDownForOneAndAHalfDeadlines) {
+  const FleetScenario scenario{.pair_count = 3,
+                               .scans_per_s = 12,
+                               .duration_s = 65,
+                               .faults = {{FaultKind::kKill, 15, 45, 1, 0}, {FaultKind::kKill, 15, 45, 1, 1}}};
+  EXPECT_EQ(simulate_fleet(scenario, kSeedCount).refused_count, 0);
+}
+
+TEST_F(FleetEventTest, LastingOverloadOfAllHospitalsKeepsMostResultsTimely) {
+  const FleetOutcome outcome =
+      simulate_fleet({.pair_count = 1, .scans_per_s = 8, .duration_s = 400, .measure_start_s = 200}, 2);
+  EXPECT_GT(outcome.refused_count, 0);
+  EXPECT_LE(outcome.get_quantile(0.5), 3);
+}
+
 // The model has no uploads. Every pair loses what they and the prefill may take: 32.5% of the link, and half the CPU.
 TEST_F(FleetEventTest, LargerModelIsPublished) {
   for (const auto& [kind, factor] : {std::pair(FaultKind::kSlowLink, 1 / (1 - 0.325)), {FaultKind::kSlowCpu, 2}}) {

@@ -127,6 +127,8 @@ class FleetModel {
       PairState state{pair.id, pair.report_time, pair.loads[version_index]};
       state.load->token_count = pair.tracker.count_tokens(name, pair.report_time);
       state.load->offer_count = pair.offers[version_index].get_count(index);
+      state.load->has_expiring_demand = pair.offers[version_index].has_expiring_demand;
+      state.load->has_widespread_expiry = pair.offers[version_index].has_widespread_expiry;
       return state;
     }
     std::vector<PairState> list_pairs(ModelVersionId version_id) const override {
