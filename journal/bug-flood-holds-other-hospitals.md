@@ -17,10 +17,6 @@ which the promotion at 93% mostly prevents.
 **Cost.** Beside a flood, a client with a short deadline is late for up to two deadlines after an outage, and part of its backlog
 expires. A gateway's backlog gets a part of every fourth offer.
 
-**Still open.** While the backlog lasts, 17 of 450 simulated new scans are late, and 2 of 300 on real processes. They never get a bundle
-in time. The probable cause is that tokens follow the pair's rate in bytes, and not a dealer's supply limit. An earlier build had none
-with the same seed, so the test allows each hospital 10%, and the limit of none is the expected failure `FloodOfALimitedSupplyMakesNoOtherScanLate`.
-
 **Test.** `OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood` and `BacklogThatIsFarFromItsDeadlineHoldsNoNewScan`.
 `OnlyAClientWithABacklogYields...` keeps its assertions, and its old request now has a deadline of 100 s instead of 24 hours.
 
@@ -29,3 +25,12 @@ with the same seed, so the test allows each hospital 10%, and the limit of none 
 The same tester found that all 80 new scans of a gateway were late after an outage of 200 s, without any flood. A gateway submits a
 request for 30 s at a time, and the router took that for the request's end. The first fix therefore left 167 of the 300 scans above late.
 A request now also carries its final deadline, and only that makes it expiring (`BacklogThatIsFarFromItsTimeoutHoldsNoNewScan`).
+
+## Tokens above a limited supply
+
+While the backlog lasted, 17 of 450 simulated new scans were still late, and 2 of 300 on real processes. Tokens returned at a quarter of the pair's rate
+in bytes, which exceeded a quarter of the dealer's supply, so the flood's tokens took the reserve of bundles. For 2 s after a refusal for lack of bundles, tokens now
+return with each admission instead. None of those scans is late (`FloodOfALimitedSupplyMakesNoOtherScanLate`, which also replaces the
+limit of 10% on the same run). A first form used the admissions' mean rate over 5 s. That starts at zero after an outage, and left 2 scans late.
+
+**Still open.** A flood that saturates a server's network interface was seen once, on virtual machines. Reproducing it needs such machines.

@@ -13,4 +13,5 @@ memory](../docs/sessions.md#memory). The first form started a claim only at a re
 because a request with a deadline of 1 s ends before its probe. A client's demand now suffices. The cost is the dropped bundles.
 
 **Test.** `MemoryContentionTest.PublicationsLeaveTheActiveVersionInService`, `SeedsWithLittleMemoryServeTheSecondVersion`, and the
-simulator's progress check.
+simulator's progress check. Later changes moved those two seeds away from the short deadline, so they passed without that part of the fix.
+`RequestsWithAShortDeadlineClaimMemory` builds the case directly: all 10 requests succeed, and none without the fix.

@@ -14,6 +14,10 @@ Duration interpolate_time(std::span<const Duration> times, double fraction) {
          from_seconds((position - static_cast<double>(index)) * to_seconds(times[index + 1] - times[index]));
 }
 
+double get_token_rate_fraction(size_t hospital_count) {
+  return 1 / std::max(1 / kTokenRateFraction, static_cast<double>(hospital_count));
+}
+
 }  // namespace
 
 // The rate before any measurement: one study and one more scan fill the spare capacity, if the link allows that. An
@@ -57,8 +61,8 @@ PairLoad LoadTracker::get_load(const ScanCost& cost, TimePoint now) const {
 
 // All hospitals together get no more tokens than the pair can serve.
 double LoadTracker::get_credit_bytes(TimePoint now) const {
-  const double rate_fraction = 1 / std::max(1 / kTokenRateFraction, static_cast<double>(buckets_.size()));
-  return credit_bytes_ + rate_fraction * bytes_per_s_ * to_seconds(now - credit_time_);
+  const Duration elapsed = now - std::max(credit_time_, std::min(shortage_end_time_, now));
+  return credit_bytes_ + get_token_rate_fraction(buckets_.size()) * bytes_per_s_ * to_seconds(elapsed);
 }
 
 void LoadTracker::update_credit(TimePoint now) {
@@ -94,6 +98,10 @@ Duration LoadTracker::get_penalty(TimePoint now) const {
 
 void LoadTracker::record_decision(const std::string& hospital_name, const AttemptClass& attempt, Decision decision,
                                   const ScanCost& cost, TimePoint now) {
+  if (decision == Decision::kNoBundle) {  // A client that still waits sends a probe within this time.
+    update_credit(now);
+    shortage_end_time_ = now + 2 * kProbeInterval;
+  }
   if (attempt.is_bulk || (!is_admitted(decision) && count_tokens(hospital_name, now) == 0)) {
     return;
   }
@@ -114,6 +122,10 @@ void LoadTracker::start_scan(ScanKey key, const ScanCost& cost, TimePoint now) {
   if (!profiles_.contains(cost.version_id)) {
     update_credit(now);
     bytes_per_s_ = std::max(bytes_per_s_, get_initial_rate(cost));
+  }
+  if (now < shortage_end_time_) {
+    update_credit(now);
+    credit_bytes_ += get_token_rate_fraction(buckets_.size()) * std::max(cost.online_bytes + cost.supply_bytes, 1.0);
   }
   if (scans_.empty()) {
     update_time_ = now;

@@ -115,6 +115,8 @@ class LoadTracker {
   double credit_bytes_ = 0;                     // At `credit_time_`.
   TimePoint credit_time_;
   double bytes_per_s_ = 0;  // Zero before the first scan.
+  // Until then the pair lacks bundles, so the credit follows its admissions and not `bytes_per_s_`.
+  TimePoint shortage_end_time_;
   RateSample sample_;
   TimePoint update_time_;
   Penalty penalty_;

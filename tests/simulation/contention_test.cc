@@ -181,13 +181,11 @@ class OutageDuringFloodTest : public SimulationTest {
 };
 
 TEST_F(OutageDuringFloodTest, OtherHospitalsAreTimelyAgainAfterAnOutageDuringAFlood) {
-  EXPECT_LE(measure_late_fraction(600s, 45s), 0.1);
   // With a short deadline, new scans first yield to their backlog for 60 s.
   EXPECT_LE(measure_late_fraction(30s, 105s), 1.0 / 3);
 }
 
-// A known failure: tokens follow the pair's rate in bytes, so the flood's exceed its share of a limited supply.
-TEST_F(OutageDuringFloodTest, DISABLED_FloodOfALimitedSupplyMakesNoOtherScanLate) {
+TEST_F(OutageDuringFloodTest, FloodOfALimitedSupplyMakesNoOtherScanLate) {
   EXPECT_EQ(measure_late_fraction(600s, 45s), 0);
 }
 
@@ -328,6 +326,25 @@ TEST_F(ReadinessTest, ModelsThatAlternateInMemoryStayServable) {
       EXPECT_FALSE(wait_for_unservable_model(25s)) << dealer_count;
     }
     finish_simulation();
+  }
+}
+
+// Each request ends before its client sends a probe, so the leader sees only the demand.
+TEST_F(SimulationTest, RequestsWithAShortDeadlineClaimMemory) {
+  scenario_.dealer_count = 0;
+  scenario_.server.node.memory_limit_bytes = 2 << 20;
+  for (const char* name : {"tiny", "other"}) {
+    start_simulation();
+    ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kTiny, true));
+    while (simulation_->publish_model("inactive", ModelKind::kTiny, false)) {
+    }
+    simulation_->start_fault({.kind = FaultKind::kServerCrash});
+    simulation_->run_for(65s);  // An evicted version is loaded again after a minute.
+    for (size_t index = 0; index < 10; ++index) {
+      simulation_->get_hospital(0).submit_model_scan(name, 900ms, Priority::kLive);
+      simulation_->run_for(1s);
+    }
+    EXPECT_GE(count_successes(), 5) << name;
   }
 }
 

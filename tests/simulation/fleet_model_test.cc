@@ -138,6 +138,15 @@ TEST_F(FleetEventTest, NoRequestExpiresWhileTwoOfThreePairsAreDownForOneAndAHalf
   EXPECT_EQ(simulate_fleet(scenario, kSeedCount).refused_count, 0);
 }
 
+// A known failure. 8 requests also expire if the pair serves the oldest first from the end of the cut.
+TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAvoidablyAfterACutNearTheCapacity) {
+  const FleetScenario scenario{.pair_count = 1,
+                               .scans_per_s = 5,
+                               .duration_s = 70,
+                               .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 15, .duration_s = 20}}};
+  EXPECT_LE(simulate_fleet(scenario, 2 * kSeedCount).refused_count, 8);
+}
+
 TEST_F(FleetEventTest, LastingOverloadOfAllHospitalsKeepsMostResultsTimely) {
   const FleetOutcome outcome =
       simulate_fleet({.pair_count = 1, .scans_per_s = 8, .duration_s = 400, .measure_start_s = 200}, 2);
