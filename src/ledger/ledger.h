@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -67,8 +68,11 @@ class Ledger {
   // The next successful append_records() stores `uses` in its transaction.
   virtual void buffer_seed_uses(const std::vector<SeedUse>& uses) = 0;
 
-  // One watermark per session, ordered by session id. The cost does not depend on the number of records.
-  virtual Result<std::vector<Watermark>> get_watermarks() = 0;
+  // At most `max_count` watermarks, of the sessions after `previous_id` and ordered by session id. The cost does not
+  // depend on the number of records.
+  virtual Result<std::vector<Watermark>> read_watermarks(std::optional<SessionId> previous_id, size_t max_count) = 0;
+  // One watermark per session.
+  Result<std::vector<Watermark>> get_watermarks() { return read_watermarks(std::nullopt, INT64_MAX); }
 
   // At most `max_record_count` consecutive records of `start.session_id`, from sequence number `start.record_count`.
   virtual Result<std::vector<LedgerRecord>> read_records(Watermark start, size_t max_record_count) = 0;

@@ -63,13 +63,16 @@ class SqliteLedger final : public Ledger {
     seed_uses_.insert(seed_uses_.end(), uses.begin(), uses.end());
   }
 
-  Result<std::vector<Watermark>> get_watermarks() override {
+  Result<std::vector<Watermark>> read_watermarks(std::optional<SessionId> previous_id, size_t max_count) override {
+    const SessionId start_id = previous_id.value_or(SessionId());
     std::vector<Watermark> watermarks;
-    const Status status = database_.run_statement("SELECT session_id, record_count FROM sessions ORDER BY session_id",
-                                                  {}, [&](const SqliteDatabase::Row& row) {
-                                                    watermarks.push_back({.record_count = row.get_integer(1)});
-                                                    return row.read_id(0, watermarks.back().session_id);
-                                                  });
+    const Status status = database_.run_statement(
+        "SELECT session_id, record_count FROM sessions WHERE session_id >= ?1 AND (session_id > ?1 OR ?2) "
+        "ORDER BY session_id LIMIT ?3",
+        {start_id.bytes, uint64_t{previous_id ? 0U : 1U}, max_count}, [&](const SqliteDatabase::Row& row) {
+          watermarks.push_back({.record_count = row.get_integer(1)});
+          return row.read_id(0, watermarks.back().session_id);
+        });
     if (!status.is_ok()) {
       return add_context(status.get_error(), context_);
     }

@@ -114,6 +114,17 @@ TEST_F(SqliteLedgerTest, RecoversRecordsFromTheFilesOfAnUnclosedLedger) {
   EXPECT_THAT(*recovered->read_records({session_id_, UINT64_MAX}, 5), ElementsAre());
 }
 
+TEST_F(SqliteLedgerTest, ReadsWatermarksInPages) {
+  const std::array<SessionId, 3> ids{{{{0}}, {{1}}, {{200}}}};
+  for (const SessionId id : ids) {
+    ASSERT_TRUE(ledger_->append_records({{.session_id = id}}).is_ok());
+  }
+  ASSERT_TRUE(std::ranges::is_sorted(ids));
+  EXPECT_THAT(*ledger_->read_watermarks(std::nullopt, 2), ElementsAre(Watermark{ids[0], 1}, Watermark{ids[1], 1}));
+  EXPECT_THAT(*ledger_->read_watermarks(ids[1], 2), ElementsAre(Watermark{ids[2], 1}));
+  EXPECT_THAT(*ledger_->read_watermarks(ids[2], 2), ElementsAre());
+}
+
 TEST_F(SqliteLedgerTest, SyncsBeforeEverySuccessEvenWithoutNewRecords) {
   for (const auto& records : {records_, records_, std::vector<LedgerRecord>()}) {
     log_.sync_count = 0;

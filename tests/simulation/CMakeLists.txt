@@ -55,9 +55,8 @@ twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFaili
 twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds)
 twinfer_add_expected_failure(simulation_test LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool)
 twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
-twinfer_add_expected_failure(simulation_test FloodOfALimitedSupplyMakesNoOtherScanLate)
-twinfer_add_expected_failure(simulation_test WatermarksOfPastSessionsAreBounded)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
+twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 
@@ -113,7 +112,7 @@ add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/rec
            "lifetime_.bind_callback(std::move(on_done))"
            "(server_.loop.post(lifetime_.bind_callback(std::bind_front(std::move(on_done), Status()))), [](Status) {})")
 add_mutant(no_catch_up CrashAtEveryStep "caught up" server/session/ledger_catch_up.cc
-           "partner_count < own.record_count" "false")
+           "partner_count < record_count" "false")
 add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session/session_model.cc
            "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
 

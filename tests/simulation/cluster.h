@@ -18,7 +18,10 @@ class SimulatedLedger final : public ledger::Ledger {
 
   Status append_records(const std::vector<ledger::LedgerRecord>& records) override;
   void buffer_seed_uses(const std::vector<ledger::SeedUse>& /*uses*/) override {}
-  Result<std::vector<ledger::Watermark>> get_watermarks() override { return contents.get_watermarks(); }
+  Result<std::vector<ledger::Watermark>> read_watermarks(std::optional<SessionId> previous_id,
+                                                         size_t max_count) override {
+    return contents.read_watermarks(previous_id, max_count);
+  }
   Result<std::vector<ledger::LedgerRecord>> read_records(ledger::Watermark start, size_t max_record_count) override {
     return contents.read_records(start, max_record_count);
   }

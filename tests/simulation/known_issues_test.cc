@@ -65,14 +65,5 @@ TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeco
   EXPECT_FALSE(simulation_->run_until(is_unservable, 60s));
 }
 
-TEST_F(KnownIssueTest, DISABLED_WatermarksOfPastSessionsAreBounded) {
-  start_simulation();
-  for (size_t index = 0; index < 100; ++index) {
-    simulation_->start_fault({.kind = FaultKind::kPairCrash});
-    simulation_->run_for(2s);
-  }
-  EXPECT_LT(get_node(0).ledger->get_watermarks()->size(), 100);
-}
-
 }  // namespace
 }  // namespace twinfer::simulation

@@ -45,11 +45,11 @@ Status MemoryLedger::append_record(const LedgerRecord& record) {
   return {};
 }
 
-Result<std::vector<Watermark>> MemoryLedger::get_watermarks() {
+Result<std::vector<Watermark>> MemoryLedger::read_watermarks(std::optional<SessionId> previous_id, size_t max_count) {
   std::vector<Watermark> watermarks;
-  watermarks.reserve(sessions_.size());
-  for (const auto& [session_id, records] : sessions_) {
-    watermarks.push_back({session_id, records.size()});
+  for (auto session = previous_id ? sessions_.upper_bound(*previous_id) : sessions_.begin();
+       session != sessions_.end() && watermarks.size() < max_count; ++session) {
+    watermarks.push_back({session->first, session->second.size()});
   }
   return watermarks;
 }

@@ -14,7 +14,7 @@ class MemoryLedger final : public Ledger {
   void buffer_seed_uses(const std::vector<SeedUse>& uses) override {
     seed_uses_.insert(seed_uses_.end(), uses.begin(), uses.end());
   }
-  Result<std::vector<Watermark>> get_watermarks() override;
+  Result<std::vector<Watermark>> read_watermarks(std::optional<SessionId> previous_id, size_t max_count) override;
   Result<std::vector<LedgerRecord>> read_records(Watermark start, size_t max_record_count) override;
 
   // While set, every append fails with kIoFailure.

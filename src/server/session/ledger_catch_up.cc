@@ -7,7 +7,6 @@ namespace {
 
 using ledger::Ledger;
 
-constexpr int kPageWatermarkCount = 4096;
 constexpr size_t kPageBytes = size_t{896} << 10;
 // Each commit rewrites most of the index of bundle ids, so few large ones are much faster than one per page. The
 // records of the next commit, about 15 MB, arrive while the previous one runs.
@@ -19,16 +18,23 @@ constexpr uint64_t kReadRecordCount = 512;
 LedgerCatchUp::LedgerCatchUp(ledger::LedgerWriter& ledger_writer, PeerLink& link,
                              Callback<void(const Error&)> on_failure)
     : ledger_writer_(ledger_writer), link_(link), on_failure_(std::move(on_failure)) {
-  ledger_writer_.read_ledger([](Ledger& ledger) { return ledger.get_watermarks(); },
-                             lifetime_.bind_callback([this](Result<std::vector<Watermark>> watermarks) {
-                               if (!watermarks.is_ok()) {
-                                 on_failure_(watermarks.get_error());
-                                 return;
-                               }
-                               send_watermarks(*watermarks);
-                               own_watermarks_ = *std::move(watermarks);
-                               compare_watermarks();
-                             }));
+  read_watermarks();
+}
+
+void LedgerCatchUp::read_watermarks() {
+  is_reading_watermarks_ = true;
+  auto read_page = [previous_id = own_watermarks_.last_id](Ledger& ledger) {
+    return ledger.read_watermarks(previous_id, kPageWatermarkCount);
+  };
+  ledger_writer_.read_ledger(read_page, lifetime_.bind_callback([this](Result<std::vector<Watermark>> watermarks) {
+    if (!watermarks.is_ok()) {
+      on_failure_(watermarks.get_error());
+      return;
+    }
+    is_reading_watermarks_ = false;
+    send_watermarks(*watermarks);
+    compare_watermarks();
+  }));
 }
 
 void LedgerCatchUp::send_watermarks(const std::vector<Watermark>& watermarks) {
@@ -38,12 +44,11 @@ void LedgerCatchUp::send_watermarks(const std::vector<Watermark>& watermarks) {
     wire::PeerWatermark& entry = *page.add_watermarks();
     entry.set_session_id(watermark.session_id.to_bytes());
     entry.set_record_count(watermark.record_count);
-    if (page.watermarks_size() == kPageWatermarkCount) {
-      link_.send_control_message(message);
-      page.Clear();
-    }
+    own_watermarks_.uncompared.push_back(watermark);
+    own_watermarks_.last_id = watermark.session_id;
   }
-  page.set_is_last_watermark_page(true);
+  own_watermarks_.is_complete = watermarks.size() < kPageWatermarkCount;
+  page.set_is_last_watermark_page(own_watermarks_.is_complete);
   link_.send_control_message(message);
 }
 
@@ -55,31 +60,48 @@ Status LedgerCatchUp::handle_message(const wire::PeerCatchUp& message) {
     send_next_page();
     return {};
   }
-  if (has_partner_watermarks_) {
+  if (partner_watermarks_.is_complete) {
     return make_error(ErrorCode::kProtocolViolation, "unexpected ledger catch-up message");
   }
   for (const wire::PeerWatermark& entry : message.watermarks()) {
     TWINFER_ASSIGN_OR_RETURN(const SessionId session_id, SessionId::parse_bytes(entry.session_id()));
-    partner_record_counts_[session_id] = entry.record_count();
+    if (partner_watermarks_.has_reached(session_id)) {
+      return make_error(ErrorCode::kProtocolViolation, "the watermark of session {} is out of order",
+                        session_id.to_hex());
+    }
+    partner_watermarks_.uncompared.push_back({session_id, entry.record_count()});
+    partner_watermarks_.last_id = session_id;
   }
-  has_partner_watermarks_ = message.is_last_watermark_page();
+  partner_watermarks_.is_complete = message.is_last_watermark_page();
   compare_watermarks();
   return {};
 }
 
+// Only the server that is not ahead sends a further page, so each holds at most one page of either stream.
 void LedgerCatchUp::compare_watermarks() {
-  if (!own_watermarks_ || !has_partner_watermarks_) {
-    return;
-  }
-  for (const Watermark& own : *own_watermarks_) {
-    const uint64_t partner_count = partner_record_counts_[own.session_id];
-    if (partner_count < own.record_count) {
-      missing_ranges_.push_back({.start = {own.session_id, partner_count}, .end_count = own.record_count});
+  std::deque<Watermark>& own = own_watermarks_.uncompared;
+  std::deque<Watermark>& partner = partner_watermarks_.uncompared;
+  for (; !own.empty() && partner_watermarks_.has_reached(own.front().session_id); own.pop_front()) {
+    const auto& [session_id, record_count] = own.front();
+    while (!partner.empty() && partner.front().session_id < session_id) {
+      partner.pop_front();
+    }
+    const uint64_t partner_count =
+        !partner.empty() && partner.front().session_id == session_id ? partner.front().record_count : 0;
+    if (partner_count < record_count) {
+      missing_ranges_.push_back({.start = {session_id, partner_count}, .end_count = record_count});
     }
   }
-  own_watermarks_.reset();
-  partner_record_counts_.clear();
-  send_next_page();
+  while (!partner.empty() && own_watermarks_.has_reached(partner.front().session_id)) {
+    partner.pop_front();
+  }
+  if (own_watermarks_.is_complete) {
+    if (partner_watermarks_.is_complete) {
+      send_next_page();
+    }
+  } else if (own.empty() && !is_reading_watermarks_) {
+    read_watermarks();
+  }
 }
 
 void LedgerCatchUp::send_next_page() {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 
 #include "server/session/peer_link.h"
 
@@ -11,6 +10,9 @@ namespace twinfer::server {
 
 class LedgerCatchUp {
  public:
+  // Such a page fits a message header of 1 MiB.
+  static constexpr size_t kPageWatermarkCount = 32768;
+
   LedgerCatchUp(ledger::LedgerWriter& ledger_writer, PeerLink& link, Callback<void(const Error&)> on_failure);
 
   Status handle_message(const wire::PeerCatchUp& message);
@@ -24,7 +26,16 @@ class LedgerCatchUp {
     Watermark start;
     uint64_t end_count = 0;
   };
+  // One server's watermarks, in the order of their session ids.
+  struct WatermarkStream {
+    std::deque<Watermark> uncompared;
+    std::optional<SessionId> last_id;
+    bool is_complete = false;
 
+    bool has_reached(SessionId session_id) const { return is_complete || last_id >= session_id; }
+  };
+
+  void read_watermarks();
   void send_watermarks(const std::vector<Watermark>& watermarks);
   void compare_watermarks();
   void send_next_page();
@@ -35,9 +46,9 @@ class LedgerCatchUp {
   ledger::LedgerWriter& ledger_writer_;
   PeerLink& link_;
   Callback<void(const Error&)> on_failure_;
-  std::optional<std::vector<Watermark>> own_watermarks_;
-  std::map<SessionId, uint64_t> partner_record_counts_;
-  bool has_partner_watermarks_ = false;
+  WatermarkStream own_watermarks_;
+  WatermarkStream partner_watermarks_;
+  bool is_reading_watermarks_ = false;
   std::deque<MissingRange> missing_ranges_;
   bool is_awaiting_acknowledgement_ = false;
   std::vector<LedgerRecord> received_records_;  // For the next commit.
