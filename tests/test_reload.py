@@ -164,6 +164,19 @@ def test_a_revocation_ends_an_open_session_until_the_certificate_is_replaced(clu
     wait_until(lambda: all(node["ready"] for node in query_status(run_twinfer, cluster).values()))
 
 
+def test_a_revocation_at_either_server_drops_the_dealers_pooled_bundles(cluster, run_twinfer):
+    def count_bundles():
+        return [cluster.get_metric(f"pair{pair}-party0", "twinfer_pool_bundle_count") for pair in (0, 1)]
+
+    wait_until(lambda: all(count_bundles()))
+    certificates = [cluster.directory / f"credentials/{name}.crt" for name in cluster.get_dealer_names()]
+    outputs = [run_twinfer("certificate", "show", certificate, "--json").stdout for certificate in certificates]
+    serial_numbers = [json.loads(output)["serial_number"] for output in outputs]
+    edit_file(cluster.file, "name = 'dealer-operator'", rf"\g<0>\nrevoked_serial_numbers = {serial_numbers}")
+    cluster.send_signal(["pair0-party0", "pair1-party1"], signal.SIGHUP)
+    wait_until(lambda: not any(count_bundles()))
+
+
 def test_the_port_of_a_stopped_node_stays_reserved_and_restart_waits_for_readiness(cluster, run_twinfer):
     port = int(query_status(run_twinfer, cluster)["pair0-party1"]["address"].split(":")[1])
     cluster.kill_node("pair0-party1")

@@ -51,7 +51,10 @@ void DealerClient::set_dealers(config::ServerLocation location, const std::vecto
     } else {
       links_[name] = std::make_unique<Link>();
       links_[name]->dealer = dealer;
+      links_[name]->disconnection_time = loop_.get_time();
     }
+    // A reload authenticates only the open connections again.
+    links_[name]->revocation_time = links_[name]->disconnection_time;
     if (!dealer.is_draining) {
       preferences_[get_party_index(dealer.region)].push_back(links_[name].get());
     }
@@ -127,6 +130,11 @@ void DealerClient::set_due_time(const std::string& dealer_name, BundleId bundle_
 TimePoint DealerClient::get_progress_time(const std::string& dealer_name) const {
   const auto link = links_.find(dealer_name);
   return link == links_.end() ? TimePoint() : link->second->progress_time;
+}
+
+TimePoint DealerClient::get_revocation_time(const std::string& dealer_name) const {
+  const auto link = links_.find(dealer_name);
+  return link == links_.end() ? TimePoint::max() : link->second->revocation_time;
 }
 
 void DealerClient::cancel_bundle(BundleId bundle_id) {
@@ -216,6 +224,12 @@ void DealerClient::fail_link(Link& link, const Error& cause) {
   const Error error = make_error(ErrorCode::kUnavailable, "dealer {} is unavailable: {}", name, cause.message);
   if (!std::exchange(link.has_failed, true)) {
     spdlog::warn("{}", error.message);
+  }
+  if (link.connection != nullptr) {
+    link.disconnection_time = loop_.get_time();
+  }
+  if (cause.code == ErrorCode::kPermissionDenied) {
+    link.revocation_time = link.disconnection_time;
   }
   link.connection.reset();
   link.retry_time = loop_.get_time() + from_seconds(kMeanRetryDelayS * (0.5 + random_.generate_fraction()));

@@ -39,6 +39,7 @@ class DealerClient {
   void request_bundle(BundleRequest request, Callback<void(Result<protocol::BundleHalf>)> on_done);
   void set_due_time(const std::string& dealer_name, BundleId bundle_id, TimePoint due_time);
   TimePoint get_progress_time(const std::string& dealer_name) const;
+  TimePoint get_revocation_time(const std::string& dealer_name) const;
   void cancel_bundle(BundleId bundle_id);
 
  private:
@@ -50,6 +51,8 @@ class DealerClient {
     bool has_failed = false;  // Since it was last usable.
     TimePoint retry_time;
     TimePoint progress_time;
+    TimePoint disconnection_time;  // The last one, or the creation of the link.
+    TimePoint revocation_time;
     size_t memory_limit_bytes = 0;  // 0 if the dealer reports none.
     Lifetime lifetime;
 

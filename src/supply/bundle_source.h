@@ -57,6 +57,8 @@ class BundleSource {
   virtual void advance_due_time(const BundleOrder& order, TimePoint due_time) = 0;
   // When the dealer last reported that it works for this pair. Only the leader gets reports.
   virtual TimePoint get_progress_time(const std::string& dealer_name) const = 0;
+  // Bundles that the dealer delivered up to this time must not be used, since the cluster file may no longer accept it.
+  virtual TimePoint get_revocation_time(const std::string& /*dealer_name*/) const { return TimePoint::min(); }
   // Drops the callback and everything received. Does nothing for a finished order.
   virtual void cancel_bundle(BundleId bundle_id) = 0;
 };

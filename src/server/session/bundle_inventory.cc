@@ -120,6 +120,14 @@ bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
   return true;
 }
 
+void BundleInventory::drop_revoked_bundles() {
+  for (auto& [version_id, version] : versions_) {
+    if (version.pool != nullptr) {
+      version.pool->drop_revoked_slots();
+    }
+  }
+}
+
 Status BundleInventory::refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes) {
   update_demand();
   update_loaded_versions();

@@ -24,6 +24,7 @@ class BundleInventory {
   // Returns true if the servers have failed to load the version for several seconds of its preparation, as when the
   // follower has lost the share. The next preparation gets the same time.
   bool abandon_preparation(ModelVersionId version_id);
+  void drop_revoked_bundles();
   // Loads, unloads and orders. `running_bundle_bytes` are those that the running scans have not consumed yet.
   Status refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
 

@@ -77,6 +77,7 @@ Status Follower::update_state(const Status& readiness) {
   if (!session_.server.has_dealers()) {
     TWINFER_RETURN_IF_ERROR(session_.server.failed_checks.check_partner());
   }
+  drop_revoked_halves();
   for (const auto& [attempt_id, attempt] : attempts_) {
     if ((readiness.is_ok() && !attempt->is_abandoned()) || !attempt->mark_withdrawn()) {
       continue;
@@ -86,6 +87,20 @@ Status Follower::update_state(const Status& readiness) {
     session_.link.send_control_message(message);
   }
   return {};
+}
+
+// The leader then drops the bundle. A proposal that crosses the outcome ends the session.
+void Follower::drop_revoked_halves() {
+  for (auto& [bundle_id, slot] : slots_) {
+    if (const Status status = slot.half ? check_revocation(session_, slot.dealer_name, slot.delivery_time) : Status();
+        !status.is_ok()) {
+      slot.half.reset();
+      wire::PeerMessage message;
+      message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
+      *message.mutable_bundle_outcome()->mutable_error() = encode_error(status.get_error());
+      session_.link.send_control_message(message);
+    }
+  }
 }
 
 void Follower::report_load(wire::LoadReport& report) const {
@@ -152,7 +167,8 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
   TWINFER_ASSIGN_OR_RETURN(const BundleId bundle_id, BundleId::parse_bytes(order.bundle_id()));
   TWINFER_ASSIGN_OR_RETURN(const auto mask_entry, find_entry(masks_, order.weight_mask_id(), "weight mask"));
   const WeightMask& mask = mask_entry->second.mask;
-  if (!slots_.emplace(bundle_id, Slot{mask.id, mask.model->served->version->id, std::nullopt}).second) {
+  if (!slots_.emplace(bundle_id, Slot{mask.id, mask.model->served->version->id, order.dealer_name(), std::nullopt})
+           .second) {
     return make_error(ErrorCode::kProtocolViolation, "the leader ordered bundle {} twice", bundle_id.to_hex());
   }
   TWINFER_RETURN_IF_ERROR(check_memory());
@@ -164,6 +180,7 @@ Status Follower::order_bundle(const wire::PeerBundleOrder& order) {
                                  Slot& slot = slots_.at(bundle_id);
                                  slot.byte_count = count_bytes(*half);
                                  slot.half = *std::move(half);
+                                 slot.delivery_time = session_.server.loop.get_time();
                                } else {
                                  *message.mutable_bundle_outcome()->mutable_error() = encode_error(half.get_error());
                                }

@@ -28,8 +28,10 @@ class Follower final : public SessionRole {
   struct Slot {
     WeightMaskId weight_mask_id;
     ModelVersionId version_id;
+    std::string dealer_name;
     std::optional<protocol::BundleHalf> half;
     size_t byte_count = 0;  // Of `half`.
+    TimePoint delivery_time{};
   };
 
   Status load_version(std::string_view id_bytes);
@@ -37,6 +39,7 @@ class Follower final : public SessionRole {
   Status close_weight_mask(std::string_view id_bytes);
   Status order_bundle(const wire::PeerBundleOrder& order);
   Status drop_bundle(std::string_view id_bytes);
+  void drop_revoked_halves();
   Status release_attempt(const wire::PeerRelease& release);
   Status handle_proposal(const wire::PeerProposal& proposal);
   Status accept_weight_mask(LedgerRecord record);

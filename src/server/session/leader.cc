@@ -67,6 +67,7 @@ Status Leader::update_state(const Status& readiness) {
   }
   matcher_.refuse_stale_attempts();
   update_running_scans();
+  inventory_.drop_revoked_bundles();
   // Admission comes before the refill, so it has the first claim on freed memory.
   TWINFER_RETURN_IF_ERROR(admit_attempts());
   TWINFER_RETURN_IF_ERROR(inventory_.refill_pool(count_running_bundle_bytes()));

@@ -46,6 +46,15 @@ void release_weight_mask(const SessionContext& session, WeightMaskId id) {
   session.source.release_weight_mask(id);
 }
 
+Status check_revocation(const SessionContext& session, const std::string& dealer_name, TimePoint delivery_time) {
+  if (delivery_time <= session.source.get_revocation_time(dealer_name)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "dealer {} delivered it over a connection that the current cluster file has not authenticated",
+                      dealer_name);
+  }
+  return {};
+}
+
 Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
                            Callback<void(Result<protocol::BundleHalf>)> on_done) {
   return session.source.request_bundle(mask, order,

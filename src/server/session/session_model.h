@@ -25,5 +25,7 @@ void release_weight_mask(const SessionContext& session, WeightMaskId id);
 // Requests this server's half of a bundle under `mask`.
 Status request_bundle_half(const SessionContext& session, const WeightMask& mask, const supply::BundleOrder& order,
                            Callback<void(Result<protocol::BundleHalf>)> on_done);
+// Fails if a half that arrived at `delivery_time` must be dropped.
+Status check_revocation(const SessionContext& session, const std::string& dealer_name, TimePoint delivery_time);
 
 }  // namespace twinfer::server

@@ -84,6 +84,68 @@ TEST_P(SessionTest, EmptyLedgerCatchesUpBeforeThePairIsReady) {
   expect_service();
 }
 
+// Of every 1,000 sessions, each ledger lacks one, and has a second record of another.
+TEST_P(SessionTest, WatermarksOfPastSessionsAreBounded) {
+  constexpr size_t kPageCount = LedgerCatchUp::kPageWatermarkCount;
+  start_pair();
+  harness_->kill_server(GetParam());
+  for (size_t index = 0; index < 2 * kPageCount + 1000; ++index) {
+    RandomSource& random = harness_->get_random();
+    const LedgerRecord first{.session_id = SessionId::generate(random), .bundles = {{{}, BundleId::generate(random)}}};
+    const LedgerRecord second{
+        .session_id = first.session_id, .sequence_number = 1, .bundles = {{{}, BundleId::generate(random)}}};
+    for (const Party party : {Party::kLeader, Party::kFollower}) {
+      std::vector<LedgerRecord> records{first, second};
+      const size_t position = (index + 500 * get_party_index(party)) % 1000;
+      records.resize(position < 3 ? position : 1);
+      ASSERT_TRUE(harness_->get_ledger(party).append_records(records).is_ok());
+    }
+  }
+  // The difference of the two counts is what the servers hold in memory or have in their queues.
+  std::array<int64_t, 2> sent_counts{};
+  int64_t max_difference = 0;
+  harness_->get_internet().set_message_observer(
+      [&](const identity::Identity& sender, const identity::Identity& receiver, transport::Message& message) {
+        if (wire::PeerMessage parsed;
+            sender.role == receiver.role && message.payload.empty() && parsed.ParseFromString(message.header)) {
+          sent_counts[sender == harness_->get_endpoint(Party::kLeader).identity ? 0 : 1] +=
+              parsed.catch_up().watermarks_size();
+          max_difference = std::max(max_difference, std::abs(sent_counts[0] - sent_counts[1]));
+        }
+      });
+  restart_server(GetParam());
+  EXPECT_GT(sent_counts[0], 2 * kPageCount);
+  EXPECT_LE(max_difference, kPageCount + 100);
+  expect_service();
+  run_for(1s);
+  expect_equal_ledgers();
+}
+
+TEST_P(SessionTest, ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate) {
+  for (const bool is_removed : {false, true}) {
+    start_pair();
+    const size_t bundle_count = harness_->get_pool_bundle_count();
+    config::ClusterConfig cluster = harness_->get_cluster();
+    for (const size_t index : {0, 1}) {
+      harness_->get_dealer(index).loop.set_paused(true);
+    }
+    if (is_removed) {
+      cluster.dealers.pop_back();
+    } else {
+      harness_->kill_dealer(1);
+    }
+    run_for(200ms);
+    EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count);
+    harness_->get_server(GetParam()).set_cluster(cluster);
+    run_for(200ms);
+    EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count / 2);
+    harness_->get_dealer(0).loop.set_paused(false);
+    run_for(8s);
+    expect_service();
+    EXPECT_EQ(count_sessions(), 1);
+  }
+}
+
 TEST_P(SessionTest, ShortPauseStopsAdmissionAndResumes) {
   start_pair();
   submit_scan();

@@ -96,6 +96,7 @@ Result<bool> VersionPool::order_bundle() {
   const auto store_half = [this, slot](Result<protocol::BundleHalf> half) {
     if (half.is_ok()) {
       slot->half = *std::move(half);
+      slot->delivery_time = session_.server.loop.get_time();
       handle_half(slot, {});
     } else {
       handle_half(slot, half.get_error());
@@ -121,7 +122,7 @@ void VersionPool::pace_refill(const admission::OrderPlan& plan) {
 
 bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outcome) {
   const auto slot = std::ranges::find(slots_, bundle_id, [](const Slot& entry) { return entry.order.bundle_id; });
-  if (slot == slots_.end() || slot->has_partner_half) {
+  if (slot == slots_.end() || (slot->has_partner_half && outcome.is_ok())) {
     return false;
   }
   slot->has_partner_half = outcome.is_ok();
@@ -156,7 +157,23 @@ void VersionPool::drop_timed_out_slots() {
   }
 }
 
+void VersionPool::drop_revoked_slots() {
+  for (auto next = slots_.begin(); next != slots_.end();) {
+    if (const auto slot = next++; slot->half) {
+      if (const Status status = check_revocation(session_, slot->order.dealer_name, slot->delivery_time);
+          !status.is_ok()) {
+        fail_slot(slot, status.get_error());
+      }
+    }
+  }
+}
+
 void VersionPool::fail_slot(SlotIterator slot, const Error& error) {
+  if (slot->is_ready()) {  // Its order has succeeded.
+    spdlog::info("dropping a bundle: {}", error.message);
+    drop_slot(slot);
+    return;
+  }
   spdlog::warn("bundle order at {} failed: {}", slot->order.dealer_name, error.message);
   session_.server.metrics.failed_bundles.Increment();
   has_last_order_failed_ = true;

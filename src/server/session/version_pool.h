@@ -76,6 +76,7 @@ class VersionPool {
   // Returns false if the bundle is not in this pool.
   bool handle_partner_outcome(BundleId bundle_id, const Status& outcome);
   void drop_timed_out_slots();
+  void drop_revoked_slots();
   // Returns false if no slot can be dropped.
   bool drop_newest_slot();
 
@@ -101,6 +102,7 @@ class VersionPool {
     MemoryBudget::Reservation order_reservation;  // Until the slot is ready.
     std::optional<protocol::BundleHalf> half;
     bool has_partner_half = false;
+    TimePoint delivery_time;  // Of `half`.
 
     bool is_ready() const { return half.has_value() && has_partner_half; }
     bool is_opened() const { return is_ready() && mask->is_opened; }

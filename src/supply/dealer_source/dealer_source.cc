@@ -50,6 +50,9 @@ class DealerSource final : public BundleSource {
   TimePoint get_progress_time(const std::string& dealer_name) const override {
     return client_.get_progress_time(dealer_name);
   }
+  TimePoint get_revocation_time(const std::string& dealer_name) const override {
+    return client_.get_revocation_time(dealer_name);
+  }
   void cancel_bundle(BundleId bundle_id) override { client_.cancel_bundle(bundle_id); }
 
  private:
