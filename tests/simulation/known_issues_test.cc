@@ -65,5 +65,20 @@ TEST_F(KnownIssueTest, DISABLED_ModelStaysServableWhileEachBundleTakesThirtySeco
   EXPECT_FALSE(simulation_->run_until(is_unservable, 60s));
 }
 
+TEST_F(KnownIssueTest, DISABLED_StoredVersionsStayWithinALoweredMemoryLimit) {
+  start_simulation();
+  for (size_t index = 0; index < 30; ++index) {
+    ASSERT_TRUE(simulation_->publish_model("inactive", ModelKind::kLargeResidual, false));
+  }
+  ServerNode& follower = get_node(1);
+  follower.config.node.memory_limit_bytes = 0;
+  for (const auto& [version_id, served] : follower.process->server->get_catalog().get_versions()) {
+    follower.config.node.memory_limit_bytes += served->plan->weights_memory_bytes / 2;
+  }
+  simulation_->start_fault({.kind = FaultKind::kServerCrash, .server_index = 1});
+  simulation_->run_for(3s);
+  EXPECT_LE(follower.process->loop.memory.peak_bytes, follower.config.node.memory_limit_bytes);
+}
+
 }  // namespace
 }  // namespace twinfer::simulation
