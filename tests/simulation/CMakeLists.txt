@@ -46,9 +46,8 @@ add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filt
 foreach(seed 0 1 2)
   add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
-add_test(NAME known_failure_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
+add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
-set_tests_properties(known_failure_backlog_near_capacity PROPERTIES WILL_FAIL TRUE)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
 twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
 twinfer_add_expected_failure(simulation_test AFlippedBitInAScansMessagesGivesNoWrongResult)
@@ -56,9 +55,9 @@ twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFaili
 twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds)
 twinfer_add_expected_failure(simulation_test LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool)
 twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
-twinfer_add_expected_failure(simulation_test FloodOfALimitedSupplyMakesNoOtherScanLate)
-twinfer_add_expected_failure(simulation_test WatermarksOfPastSessionsAreBounded)
+twinfer_add_expected_failure(simulation_test StoredVersionsStayWithinALoweredMemoryLimit)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
+twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 
@@ -114,7 +113,7 @@ add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/rec
            "lifetime_.bind_callback(std::move(on_done))"
            "(server_.loop.post(lifetime_.bind_callback(std::bind_front(std::move(on_done), Status()))), [](Status) {})")
 add_mutant(no_catch_up CrashAtEveryStep "caught up" server/session/ledger_catch_up.cc
-           "partner_count < own.record_count" "false")
+           "partner_count < record_count" "false")
 add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session/session_model.cc
            "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
 
