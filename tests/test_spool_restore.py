@@ -92,6 +92,53 @@ def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
     assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
 
 
+@pytest.mark.parametrize("evidence", ["command", "witness", "age", "move"])
+def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, evidence):
+    history = [create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"] * 2)]
+    history += [change_scan(scan, PatientID="RIGHT") for scan in history[::3]]
+    gateway.store_scans([*history[:3], create_scan(9, PatientID="UNCHECKED")])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans(history[3:])
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    stop_gateway(gateway)
+    shutil.rmtree(gateway.data_directory)
+    shutil.copytree(backup_directory, gateway.data_directory)
+    if evidence == "age":
+        gateway.config_file.write_text("max_spool_downtime_s = 1\n" + gateway.config_file.read_text())
+        discard_witnesses(gateway)
+        time.sleep(1)
+    elif evidence != "witness":
+        run_spool_command(gateway, "mark-restored")
+    if evidence == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        run_spool_command(gateway, "move")
+    gateway.cluster.restart_node("gateway0")
+
+    for scans in (history[:6], history[6:]):
+        gateway.store_scans(scans)
+        assert deliver_reports(gateway) == []
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.store_scans([history[2]])  # Its first resend may have preceded the witness.
+    assert list_hold_causes(gateway) == [*["possible_replay"] * 4, "restored_spool"]
+    assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
+    assert gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json == {"report_count": 4}
+    gateway.store_scans([create_scan(10, PatientID="LIVE")])
+    assert deliver_reports(gateway) == ["KEPT", "LIVE", "RIGHT"]
+    assert list_hold_causes(gateway) == ["restored_spool"]
+
+
+def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
+    backup_directory = back_up_spool(gateway)
+    shutil.rmtree(gateway.data_directory)
+    backup_directory.rename(gateway.data_directory)
+    for patient_id in ("FIRST", "SECOND"):
+        gateway.cluster.restart_node("gateway0")
+        gateway.store_scans([create_scan(PatientID=patient_id)])
+        assert patient_id in deliver_reports(gateway)
+        gateway.cluster.kill_node("gateway0")
+
+
 def set_access_log_file(gateway, path):
     stop_gateway(gateway)
     gateway.config_file.write_text(f"access_log_file = '{path}'\n{gateway.config_file.read_text()}")
@@ -189,22 +236,27 @@ def test_witness_recognises_a_snapshot_from_before_a_command(gateway, request, c
     assert "WRONG" not in deliver_reports(gateway)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the later witnesses equal those of a clone")
-@pytest.mark.parametrize("command", ["mark-restored", "move"])
-def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway, request, command):
+@pytest.mark.parametrize(
+    ("commands", "later_commands"), [(["mark-restored"], []), (["move"], []), (["recover", "move"], []), ([], ["move"])]
+)
+def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway, request, commands, later_commands):
+    def start_after_commands(names):
+        for name in names:
+            if name == "move":
+                set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+            run_spool_command(gateway, name)
+        gateway.cluster.restart_node("gateway0")
+
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     gateway.cluster.kill_node("gateway0")
     gateway.cluster.database_url, sqlite_text = None, gateway.config_file.read_text()
     restore_snapshot = take_snapshot(gateway)
-    if command == "move":
-        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
-    run_spool_command(gateway, command)
-    gateway.cluster.restart_node("gateway0")
+    start_after_commands(commands)
     gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     gateway.config_file.write_text(sqlite_text)
-    gateway.cluster.restart_node("gateway0")
+    start_after_commands(later_commands)
     assert "WRONG" not in deliver_reports(gateway)
 
 

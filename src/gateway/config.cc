@@ -115,6 +115,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(config::TableReader table, config::TableReader::open_file(path));
   GatewayConfig gateway{config::read_node_keys(table, identity::Role::kHospital)};
   read_spool_keys(table, gateway.spool);
+  gateway.spool.gateway_name = gateway.node.identity.name;
   if (table.has_key("default_model")) {
     gateway.default_model = table.read_name("default_model");
   }

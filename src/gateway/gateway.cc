@@ -49,6 +49,7 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   gateway->run_periodic_checks();
   gateway->maintain_spool_periodically();
   TWINFER_RETURN_IF_ERROR(gateway->start_interfaces());
+  TWINFER_RETURN_IF_ERROR(clear_origin(*gateway->spool_));
   return gateway;
 }
 

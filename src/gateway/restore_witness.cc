@@ -13,11 +13,19 @@ std::string get_witness_row_key(const SpoolDatabase& database) {
   return std::to_string(database.get_initial_state().spool_id());
 }
 
+std::string add_origin_tag(Spool& spool, std::string_view ciphertext) {
+  const wire::SpoolState& initial = spool.get_database().get_initial_state();
+  const auto moved = initial.moved_origins().find(spool.get_gateway_name());
+  const std::string& origin = moved != initial.moved_origins().end() ? moved->second : initial.origin();
+  return std::string(ciphertext) + SpoolKey::compute_keyed_digest(model::view_as_bytes(origin), ciphertext);
+}
+
 }  // namespace
 
-std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness) {
-  return database.get_key().create_witness_key().seal_value(kWitnessTable, get_witness_row_key(database),
-                                                            witness.SerializeAsString());
+std::string seal_witness(Spool& spool, const wire::SpoolWitness& witness) {
+  const SpoolDatabase& database = spool.get_database();
+  return add_origin_tag(spool, database.get_key().create_witness_key().seal_value(
+                                   kWitnessTable, get_witness_row_key(database), witness.SerializeAsString()));
 }
 
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id) {
@@ -34,19 +42,34 @@ wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t proces
 
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id) {
   const SpoolDatabase& database = spool.get_database();
-  const auto serialized =
-      database.get_key().create_witness_key().open_value(kWitnessTable, get_witness_row_key(database), sealed);
-  wire::SpoolWitness witness;
-  if (!serialized || !witness.ParseFromString(*serialized)) {
+  if (sealed.size() <= SpoolKey::kKeyedDigestBytes) {
     return std::nullopt;
   }
+  const std::string_view ciphertext = sealed.substr(0, sealed.size() - SpoolKey::kKeyedDigestBytes);
   const wire::SpoolState& initial = database.get_initial_state();
   const uint64_t timeline_id = database.get_committed_state().timeline_id();
+  const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id();
+  const bool shows_other_run = !is_loss_recorded && sealed == add_origin_tag(spool, ciphertext);
+  const auto serialized =
+      database.get_key().create_witness_key().open_value(kWitnessTable, get_witness_row_key(database), ciphertext);
+  wire::SpoolWitness witness;
+  if (!serialized || !witness.ParseFromString(*serialized)) {
+    return shows_other_run ? std::optional(witness) : std::nullopt;
+  }
   const bool follows_opening = witness.process_id() == process_id ||
                                (spool.is_shared() && witness.database_time_us() >= initial.database_time_us());
-  const bool is_lost = witness.commit_count() >= initial.commit_count() && !follows_opening &&
-                       (witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id);
-  return is_lost ? std::optional(witness) : std::nullopt;
+  const bool has_same_timeline = witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id;
+  const bool is_lost = has_same_timeline ? witness.commit_count() >= initial.commit_count() : shows_other_run;
+  return is_lost && !follows_opening ? std::optional(witness) : std::nullopt;
+}
+
+Status clear_origin(Spool& spool) {
+  return spool.get_database().run_write([&](Transaction& transaction) {
+    transaction.get_state().clear_origin();
+    transaction.get_state().mutable_moved_origins()->erase(spool.get_gateway_name());
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  });
 }
 
 void RestoreWitness::start_exchange() {
@@ -74,8 +97,7 @@ void RestoreWitness::handle_witness(client::PairChannel& channel, const wire::Wi
 }
 
 std::string RestoreWitness::seal_present_witness() const {
-  const SpoolDatabase& database = spool_->get_database();
-  return seal_witness(database, create_witness(database, process_id_));
+  return seal_witness(*spool_, create_witness(spool_->get_database(), process_id_));
 }
 
 void RestoreWitness::send_witnesses_periodically() {

@@ -3,6 +3,9 @@
 // A server keeps each connection's last witness, which names a durable commit, and returns those of a hospital to its
 // gateways. A witness of a commit that the spool lacked when it was opened shows a restore. A witness is encrypted,
 // has a fixed size, and is sent at a connection's start and on a timer, so that it tells a server nothing.
+//
+// After a move or a recognised restore, witnesses have another key or timeline. So each also has a tag under the secret
+// SpoolState::origin. Two runs with one origin have started from the same state, and each lacks the other's commits.
 #pragma once
 
 #include "client/client.h"
@@ -10,10 +13,12 @@
 
 namespace twinfer::gateway {
 
-std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness);
+std::string seal_witness(Spool& spool, const wire::SpoolWitness& witness);
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id);
 // Absent unless `sealed` is this spool's witness of a lost commit, and the spool has not recorded that loss.
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id);
+// Call when a gateway has started, so that the next one gets another origin.
+Status clear_origin(Spool& spool);
 
 // Used on the event loop's thread. The references outlive it.
 class RestoreWitness {

@@ -10,7 +10,7 @@ namespace {
 class RestoreWitnessTest : public testing::SpoolFixture {
  protected:
   std::string seal_present_witness(uint64_t process_id = 1) {
-    return seal_witness(spool_->get_database(), create_witness(spool_->get_database(), process_id));
+    return seal_witness(*spool_, create_witness(spool_->get_database(), process_id));
   }
   bool shows_restore(const std::string& sealed) { return open_lost_witness(*spool_, sealed, 2).has_value(); }
 
@@ -48,16 +48,18 @@ TEST_F(RestoreWitnessTest, RestartAndReconnectionShowNoRestore) {
   EXPECT_FALSE(shows_restore(""));
 }
 
-TEST_F(RestoreWitnessTest, LostCommitHoldsOnlyTheReportsFromBeforeTheOpeningAndOnlyOnce) {
+TEST_F(RestoreWitnessTest, LostCommitMarksOnlyTheReportsFromBeforeTheOpeningAsRestoredAndOnlyOnce) {
   add_request({.delivery_context = "old"});
   std::string witness = restore_snapshot();
   add_request({.delivery_context = "new"});
   ASSERT_TRUE(shows_restore(witness));
-  witness.back() ^= 1;
+  witness.front() ^= 1;
   EXPECT_FALSE(shows_restore(witness));
-  witness.back() ^= 1;
+  witness.front() ^= 1;
   ASSERT_TRUE(spool_->get_database().declare_restored_before_opening("of a witness").is_ok());
   EXPECT_FALSE(shows_restore(witness));
+  EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
+  EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), 1);
   spool_->get_reports().set_paused(true);
   EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
   spool_->get_reports().set_paused(false);
@@ -78,6 +80,32 @@ TEST_F(RestoreWitnessTest, LateWitnessErasesNoUploadThatAReplayHasConfirmed) {
   EXPECT_TRUE(spool_->read_request(id).is_ok());
 }
 
+TEST_F(RestoreWitnessTest, OtherTimelineFromTheSameStateShowsARestoreOnceUnlessItIsAClone) {
+  ASSERT_TRUE(clear_origin(*spool_).is_ok());
+  spool_.reset();
+  const std::string spool_file = *read_file(directory_ / kSpoolFileName, SIZE_MAX);
+  const auto start_gateway = [&](const char* name) {
+    spool_.reset();
+    ASSERT_TRUE(write_file_durably(directory_ / kSpoolFileName, spool_file).is_ok());
+    options_.gateway_name = name;
+    reopen_spool();
+    ASSERT_TRUE(clear_origin(*spool_).is_ok());
+  };
+  start_gateway("original");
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test declares it").is_ok());
+  const std::string witness = seal_present_witness();
+  start_gateway("clone");
+  EXPECT_FALSE(shows_restore(witness));
+  start_gateway("original");
+  EXPECT_TRUE(shows_restore(witness));
+  EXPECT_FALSE(shows_restore(seal_present_witness(2)));
+  ASSERT_TRUE(spool_->get_database().declare_restored_before_opening("of a witness").is_ok());
+  ASSERT_TRUE(spool_->get_reports().release_holds(std::nullopt).is_ok());
+  EXPECT_FALSE(shows_restore(witness));
+  reopen_spool();
+  EXPECT_FALSE(shows_restore(witness));
+}
+
 TEST_F(RestoreWitnessTest, RebuiltStateShowsNoRestore) {
   add_request();
   const std::string witness = seal_present_witness();
@@ -94,10 +122,10 @@ TEST_F(RestoreWitnessTest, RebuiltStateShowsNoRestore) {
 TEST_F(RestoreWitnessTest, CopyThatHasRecordedItsRestoreIgnoresTheLaterWitnessesOfItsOriginal) {
   wire::SpoolWitness original = create_witness(spool_->get_database(), 1);
   original.set_commit_count(1'000'000);
-  ASSERT_TRUE(shows_restore(seal_witness(spool_->get_database(), original)));
+  ASSERT_TRUE(shows_restore(seal_witness(*spool_, original)));
   ASSERT_TRUE(spool_->get_database().declare_restored("it is a clone").is_ok());
   reopen_spool();
-  EXPECT_FALSE(shows_restore(seal_witness(spool_->get_database(), original)));
+  EXPECT_FALSE(shows_restore(seal_witness(*spool_, original)));
   const wire::SpoolWitness copy = create_witness(spool_->get_database(), 1);
   EXPECT_NE(copy.timeline_id(), original.timeline_id());
   EXPECT_NE(copy.recovered_timeline_id(), original.timeline_id());

@@ -277,12 +277,19 @@ Status ClientService::store_witness(uint64_t client_id, const std::string& witne
     return make_error(ErrorCode::kProtocolViolation, "the witness has {} bytes, above the limit of {}", witness.size(),
                       kMaxWitnessBytes);
   }
-  auto& witnesses = hospitals_.at(clients_.at(client_id).connection->get_peer().organisation).witnesses;
-  std::erase_if(witnesses, [&](const auto& entry) { return entry.first == client_id; });
-  if (std::ssize(witnesses) == wire::kMaxWitnessCount) {
-    witnesses.erase(witnesses.begin());
+  const auto& peer = clients_.at(client_id).connection->get_peer();
+  std::vector<Witness>& witnesses = hospitals_.at(peer.organisation).witnesses;
+  std::erase_if(witnesses, [&](const Witness& entry) { return entry.client_id == client_id; });
+  witnesses.push_back({client_id, peer.name, witness});
+  if (std::ssize(witnesses) > wire::kMaxWitnessCount) {
+    // Evicts the oldest one of the gateway that has the most, so that its reconnections displace no other gateway's.
+    std::map<std::string, size_t> counts;
+    for (const Witness& entry : witnesses) {
+      ++counts[entry.gateway_name];
+    }
+    witnesses.erase(
+        std::ranges::max_element(witnesses, {}, [&](const Witness& entry) { return counts[entry.gateway_name]; }));
   }
-  witnesses.emplace_back(client_id, witness);
   return {};
 }
 
@@ -292,8 +299,8 @@ void ClientService::send_witness(const Client& client) const {
   }
   wire::ClientResponse response;
   wire::Witnesses& witnesses = *response.mutable_witnesses();
-  for (const auto& [client_id, witness] : hospitals_.at(client.connection->get_peer().organisation).witnesses) {
-    witnesses.add_values(witness);
+  for (const Witness& witness : hospitals_.at(client.connection->get_peer().organisation).witnesses) {
+    witnesses.add_values(witness.value);
   }
   client.connection->send_message(response);
 }

@@ -53,10 +53,15 @@ class ClientService {
     std::optional<wire::ClientDescription> description;
     bool has_pending_versions = false;  // Only a gateway reports them.
   };
+  struct Witness {
+    uint64_t client_id = 0;
+    std::string gateway_name;
+    std::string value;
+  };
   struct Hospital {
     size_t connection_count = 0;
     size_t queued_count = 0;
-    std::vector<std::pair<uint64_t, std::string>> witnesses;  // By client id, the most recent one last.
+    std::vector<Witness> witnesses;  // The most recent one last.
   };
 
   Status handle_message(uint64_t client_id, const transport::Message& message);

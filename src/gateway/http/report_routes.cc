@@ -17,9 +17,8 @@ Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request) {
   return id;
 }
 
-// For a route without parameters, whose path may name a request.
+// For a route whose path may name a request.
 Result<std::optional<RequestId>> parse_optional_id(const HttpRequest& request) {
-  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   std::optional<RequestId> id;
   if (!request.path_groups[0].empty()) {
     TWINFER_ASSIGN_OR_RETURN(id, RequestId::parse_hex(request.path_groups[0]));
@@ -86,13 +85,21 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "release_reports"));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
+  TWINFER_RETURN_IF_ERROR(id ? check_parameter_names(request, {}) : check_parameter_names(request, {"cause"}));
+  const bool has_cause = request.parameters.contains("cause");
+  const HoldCause max_cause = has_cause ? HoldCause::kPossibleReplay : HoldCause::kRestoredSpool;
+  if (has_cause && request.get_parameter("cause") != get_name(max_cause)) {
+    return make_error(ErrorCode::kInvalidArgument, "cause is '{:.32}', expected {}", request.get_parameter("cause"),
+                      get_name(max_cause));
+  }
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count,
-                           context.service.get_report_queue().release_holds(id, request.receipt));
+                           context.service.get_report_queue().release_holds(id, request.receipt, max_cause));
   record_action(context, request, "release_reports", id);
   return make_json_response({{"report_count", report_count}});
 }
 
 Result<HttpResponse> retry_reports(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
   TWINFER_ASSIGN_OR_RETURN(const size_t report_count, context.service.get_report_queue().retry_reports(id));
   record_action(context, request, "retry_reports", id);

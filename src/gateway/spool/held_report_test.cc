@@ -135,6 +135,8 @@ TEST_F(HeldReportTest, RestoreHoldsEveryReportUntilItIsReleased) {
   add_request({.delivery_context = "later"});
   EXPECT_EQ(*reports.retry_reports(std::nullopt), 0);
   advance_clock(2s);
+  EXPECT_THAT(deliver_reports(), IsEmpty());
+  EXPECT_EQ(*reports.release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), 1);
   EXPECT_THAT(deliver_reports(), ElementsAre("later"));
   EXPECT_EQ(list_hold_causes(), std::vector(kReportCount, HoldCause::kRestoredSpool));
   EXPECT_EQ(*reports.release_holds(std::nullopt), kReportCount);

@@ -321,7 +321,8 @@ Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<Req
   });
 }
 
-Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt) {
+Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt,
+                                          HoldCause max_cause) {
   // Other transactions run between the batches, so that leases are renewed.
   const auto release_batch = [&](Transaction& transaction) -> Result<size_t> {
     if (id) {
@@ -331,9 +332,11 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std
       }
       return 1;
     }
+    transaction.get_state().clear_holds_new_reports();
+    transaction.renew_leases();  // Stores the state.
     return size_t(
-        std::ranges::count_if(transaction.query_rows("SELECT request_id FROM reports WHERE hold_cause = ?1 LIMIT ?2",
-                                                     {uint64_t(HoldCause::kRestoredSpool), kReleaseBatchSize}),
+        std::ranges::count_if(transaction.query_rows("SELECT request_id FROM reports WHERE hold_cause <= ?1 LIMIT ?2",
+                                                     {uint64_t(max_cause), kReleaseBatchSize}),
                               [&](const SqlRow& row) { return release_hold(transaction, row[0].bytes); }));
   };
   size_t total_count = 0;
@@ -412,7 +415,8 @@ void ReportQueue::raise_priority(Transaction& transaction, const std::string& id
 }
 
 void ReportQueue::hold_report(Transaction& transaction, const std::string& id, HoldCause cause) {
-  hold_reports(transaction, "request_id = ?1 AND coalesce(hold_cause, 0) < " + std::to_string(int(cause)), id, cause);
+  hold_reports(transaction, fmt::format("request_id = ?1 AND (hold_cause IS NULL OR hold_cause < {})", int(cause)), id,
+               cause);
 }
 
 void ReportQueue::hold_all_reports(Transaction& transaction, uint64_t last_number) {
@@ -422,6 +426,16 @@ void ReportQueue::hold_all_reports(Transaction& transaction, uint64_t last_numbe
       int(kCause));
   if (const size_t count = hold_reports(transaction, condition, last_number, kCause)) {
     spdlog::warn("holding {} reports, which a later correction may have withdrawn; see /v1/reports/held", count);
+  }
+  if (transaction.get_state().holds_new_reports()) {
+    hold_reports(transaction, "hold_cause IS NULL AND request_id IN (SELECT id FROM requests WHERE number > ?1)",
+                 last_number, HoldCause::kPossibleReplay);
+  }
+}
+
+void ReportQueue::hold_possible_replay(Transaction& transaction, const std::string& id) {
+  if (transaction.get_state().holds_new_reports()) {
+    hold_report(transaction, id, HoldCause::kPossibleReplay);
   }
 }
 

@@ -28,16 +28,18 @@ struct LeasedReport {
 };
 
 // The values are stored in the spool.
-enum class HoldCause : uint8_t {
+enum class HoldCause : int8_t {
+  kPossibleReplay = -1,     // The image has arrived since a restore, which may have lost its correction or erasure.
   kRestoredSpool = 1,       // The spool may lack a later correction.
   kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or a note rejects an image.
   kLostOutcome = 3,  // A failure report, of a request that may have succeeded in the lost part of a restored spool.
 };
 
 inline const char* get_name(HoldCause cause) {
-  return cause == HoldCause::kRestoredSpool ? "restored_spool"
-         : cause == HoldCause::kLostOutcome ? "lost_outcome"
-                                            : "possible_correction";
+  return cause == HoldCause::kRestoredSpool    ? "restored_spool"
+         : cause == HoldCause::kPossibleReplay ? "possible_replay"
+         : cause == HoldCause::kLostOutcome    ? "lost_outcome"
+                                               : "possible_correction";
 }
 
 struct HeldReport {
@@ -97,9 +99,11 @@ class ReportQueue {
 
   // The held reports whose request id is above `after_id`, by request id. list_reports() and retry_reports() omit them.
   Result<std::vector<HeldReport>> list_held_reports(std::optional<RequestId> after_id, size_t max_count);
-  // Ends the hold of the report `id`, or else of every report with kRestoredSpool. Returns their number. kNotFound if
-  // `id` is not held. kUnavailable if `receipt` is delayed, and may precede a further cause for the hold of `id`.
-  Result<size_t> release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt = {});
+  // Ends the hold of the report `id`, or else of every report with a cause up to `max_cause`, and then also the hold of
+  // new reports after a restore. Returns their number. kNotFound if `id` is not held. kUnavailable if `receipt` is
+  // delayed, and may precede a further cause for the hold of `id`.
+  Result<size_t> release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt = {},
+                               HoldCause max_cause = HoldCause::kRestoredSpool);
   // Holds every undelivered report in that study, with kPossibleCorrection. `message_id` is that of the note's receipt.
   Status hold_study(std::string_view study_instance_uid, uint64_t message_id = 0);
 
@@ -119,8 +123,10 @@ class ReportQueue {
   static void repair_schedules(Transaction& transaction);
   // Also ends the report's lease. A cause replaces only a lower one.
   static void hold_report(Transaction& transaction, const std::string& id, HoldCause cause);
-  // With kRestoredSpool, for the requests up to the event `last_number`.
+  // With kRestoredSpool, for the requests up to the event `last_number`. The later ones get hold_possible_replay().
   static void hold_all_reports(Transaction& transaction, uint64_t last_number);
+  // For a submission's report. Holds it from a restore until release_holds().
+  static void hold_possible_replay(Transaction& transaction, const std::string& id);
   // Returns whether the report was held.
   static bool release_hold(Transaction& transaction, const std::string& id);
   // Returns whether there was one. Also updates the request's record, so an earlier copy of that is stale.

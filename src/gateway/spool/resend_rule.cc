@@ -90,7 +90,8 @@ void add_similar_requests(Transaction& transaction, const ResendKey& key, const 
     const bool is_restored = HoldCause(row[3].integer) == HoldCause::kRestoredSpool &&
                              stored->origin().identifiers().study_instance_uid() == study_instance_uid;
     if (has_same_picture || is_restored || (has_report && relation == PictureRelation::kUnknown)) {
-      const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual && row[3].integer != 0);
+      const bool is_withdrawn = !has_report || (relation >= PictureRelation::kNearlyEqual &&
+                                                HoldCause(row[3].integer) >= HoldCause::kRestoredSpool);
       match.similar_requests.push_back({row[0].bytes, *std::move(stored), is_withdrawn, has_same_picture,
                                         relation >= PictureRelation::kNearlyEqual});
     }
@@ -401,7 +402,9 @@ void confirm_equal_request(Transaction& transaction, const ResendMatch& match, c
     add_similar_ids(match, changed);
     record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
-  ReportQueue::release_hold(transaction, id);
+  if (ReportQueue::release_hold(transaction, id)) {
+    ReportQueue::hold_possible_replay(transaction, id);
+  }
 }
 
 void invalidate_report(Transaction& transaction, const ResendMatch::SimilarRequest& request,

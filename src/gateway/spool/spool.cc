@@ -49,7 +49,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
   auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime, creation_permission));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
@@ -160,6 +160,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
+    ReportQueue::hold_possible_replay(transaction, contents.id);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
   };

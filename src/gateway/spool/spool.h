@@ -48,6 +48,7 @@ class Spool {
   static Result<std::shared_ptr<Spool>> open_spool(const SpoolOptions& options);
   Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> connection, SpoolKey key);
 
+  const std::string& get_gateway_name() const { return options_.gateway_name; }
   size_t get_limit_bytes() const { return options_.limit_bytes; }
   bool is_shared() const { return !options_.database_url.empty(); }
   SpoolDatabase& get_database() { return database_; }

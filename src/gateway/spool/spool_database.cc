@@ -4,7 +4,6 @@
 
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/request_rows.h"
-#include "gateway/spool/spool_format.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -44,6 +43,13 @@ void recount_reports(Transaction& transaction) {
 }
 
 }  // namespace
+
+std::string compute_origin(const SpoolKey& key, const wire::SpoolState& state, std::string_view gateway_name) {
+  return state.origin().empty()
+             ? key.compute_keyed_digest(fmt::format("origin:{}:{}:{}:{}", state.spool_id(), state.commit_count(),
+                                                    state.database_time_us(), gateway_name))
+             : state.origin();
+}
 
 SqlRows Transaction::update_rows(const std::string& sql, storage::SqlParameters parameters) {
   SqlRows rows = query_rows(sql, parameters);
@@ -120,10 +126,10 @@ std::set<std::string> Transaction::list_model_names() {
   return names;
 }
 
-Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& creation_permission) {
+Status SpoolDatabase::initialize_tables(const SpoolOptions& options, const Status& creation_permission) {
   // A former primary may accept connections, and only a transaction shows that it cannot commit.
   for (size_t attempt_count = 1;; ++attempt_count) {
-    Status status = commit_transaction([&] { prepare_tables(max_downtime, creation_permission); });
+    Status status = commit_transaction([&] { prepare_tables(options, creation_permission); });
     if (status.is_ok() || is_disk_error(status) || attempt_count >= transaction_.connection_->get_server_count()) {
       initial_state_ = get_committed_state();
       return status;
@@ -131,7 +137,7 @@ Status SpoolDatabase::initialize_tables(Duration max_downtime, const Status& cre
   }
 }
 
-void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation_permission) {
+void SpoolDatabase::prepare_tables(const SpoolOptions& options, const Status& creation_permission) {
   storage::SqlConnection& connection = *transaction_.connection_;
   wire::SpoolState& state = transaction_.state_;
   const bool has_tables = connection.has_table("spool");
@@ -146,7 +152,7 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
   for (const char* statement : has_format2 ? get_format3_schema() : std::span<const char* const>()) {
     connection.execute_statement(statement);
   }
-  if (!load_state()) {
+  if (!load_state(connection.is_shared() ? "" : options.gateway_name)) {
     return;
   }
   if (!state.has_unindexed_event_count()) {
@@ -156,13 +162,15 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
   recount_reports(transaction_);
   const std::string identity = connection.read_storage_identity("spool");
   const std::string stored_identity = std::exchange(*state.mutable_storage_identity(), identity);
+  const bool is_old = idle_time_us_ > int64_t(to_microseconds(options.max_downtime));
   // Format 3 stored only the part before the slash.
   if (stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
-    mark_restored("its storage has changed");
-  } else if (idle_time_us_ > int64_t(to_microseconds(max_downtime))) {
+    // A new owner or disk loses nothing. If a recent copy has lost commits, a witness shows that.
+    mark_restored("its storage has changed", INT64_MAX, /*has_lost_commits=*/is_old);
+  } else if (is_old) {
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
-                 idle_time_us_ / 1'000'000, to_seconds(max_downtime));
+                 idle_time_us_ / 1'000'000, to_seconds(options.max_downtime));
     may_be_snapshot_ = true;
     hold_all_reports();
   }
@@ -448,7 +456,7 @@ Status SpoolDatabase::record_health(Status status) {
   return status;
 }
 
-bool SpoolDatabase::load_state() {
+bool SpoolDatabase::load_state(std::optional<std::string_view> origin_name) {
   wire::SpoolState& state = transaction_.state_;
   const SpoolKey& key = transaction_.key_;
   const SqlRows rows = transaction_.query_rows("SELECT format_version, key_check, state FROM spool");
@@ -471,6 +479,9 @@ bool SpoolDatabase::load_state() {
   state_status_ = {};
   if (!is_intact) {
     rebuild_state();
+  }
+  if (origin_name) {
+    state.set_origin(compute_origin(key, state, *origin_name));
   }
   const int64_t database_time_us = transaction_.connection_->read_unix_time().count();
   idle_time_us_ = is_intact ? database_time_us - state.database_time_us() : 0;
@@ -510,8 +521,12 @@ void SpoolDatabase::rebuild_state() {
   transaction_.has_writes_ = true;
 }
 
-void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_number) {
+void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_number, bool has_lost_commits) {
   spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
+  if (has_lost_commits) {
+    spdlog::warn("new reports are held until POST /v1/reports/release, since senders may repeat outdated images");
+    transaction_.state_.set_holds_new_reports(true);
+  }
   transaction_.state_.set_restored_event_count(
       std::min(std::max(last_number, transaction_.state_.restored_event_count()), transaction_.state_.event_count()));
   transaction_.state_.set_clock_us(get_retention_start_us(transaction_) +

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "gateway/request.h"
+#include "gateway/spool/spool_format.h"
 #include "gateway/spool/spool_key.h"
 #include "gateway/spool/watermark.h"
 #include "spool.pb.h"
@@ -23,6 +24,9 @@ using storage::SqlRows;
 inline constexpr Duration kLeaseDuration = std::chrono::seconds(6);
 
 inline uint64_t to_microseconds(Duration duration) { return duration / std::chrono::microseconds(1); }
+
+// SpoolState::origin for the stored `state`, which may have it already. The clones of a disk differ in `gateway_name`.
+std::string compute_origin(const SpoolKey& key, const wire::SpoolState& state, std::string_view gateway_name);
 
 // The right to write the row `id` of `table`, while that row has `token`. From the row's `due_us`, another gateway may
 // claim it. A transaction starts with any renewal that is overdue, so a gateway never sees its own lease as expired.
@@ -103,9 +107,9 @@ class SpoolDatabase {
   ~SpoolDatabase() { update_watermark_file(); }
 
   // Creates the tables or checks their format and key, and rebuilds what can be derived. Precedes all other calls.
-  // Holds the reports if the spool is a restored copy, or if its last write is more than `max_downtime` ago.
+  // Holds the reports if the spool is a restored copy, or if its last write is more than `options.max_downtime` ago.
   // If there is no spool yet, and `creation_permission` is an error, returns that.
-  Status initialize_tables(Duration max_downtime, const Status& creation_permission);
+  Status initialize_tables(const SpoolOptions& options, const Status& creation_permission);
   // Whether initialize_tables() has held the reports for the downtime alone.
   bool may_be_snapshot() const { return may_be_snapshot_; }
   // Treats the spool as a restored copy, which abandons its move. `evidence` completes "since" in the log.
@@ -163,7 +167,7 @@ class SpoolDatabase {
     return result;
   }
 
-  void prepare_tables(Duration max_downtime, const Status& creation_permission);
+  void prepare_tables(const SpoolOptions& options, const Status& creation_permission);
   void create_tables();
   // Requires `transaction_mutex_`. Returns the status of `call`, during which check_progress() detects a stall.
   Status monitor_call(const std::function<Status()>& call);
@@ -177,10 +181,11 @@ class SpoolDatabase {
   // Requires both mutexes. Returns `status`, with the remedy if it reports a damaged page.
   Status record_health(Status status);
   // Returns false if the spool's row is missing or has another format or key, which is in `state_status_`.
-  bool load_state();
+  // With `origin_name`, sets the state's origin.
+  bool load_state(std::optional<std::string_view> origin_name = {});
   void rebuild_state();
-  // Both affect the requests up to the event `last_number`.
-  void mark_restored(std::string_view evidence, uint64_t last_number = INT64_MAX);
+  // Both affect the requests up to the event `last_number`. With `has_lost_commits`, later reports are held too.
+  void mark_restored(std::string_view evidence, uint64_t last_number = INT64_MAX, bool has_lost_commits = true);
   void hold_all_reports(uint64_t last_number = INT64_MAX);
   void store_state();
 

@@ -29,6 +29,7 @@ struct SpoolOptions {
   Duration max_downtime = std::chrono::minutes(10);
   storage::UnixClock sqlite_clock;  // Empty: the system's clock.
   bool must_exist = false;
+  std::string gateway_name;
 };
 
 std::span<const char* const> get_format2_schema();

@@ -16,7 +16,6 @@ constexpr size_t kKeyBytes = 32;
 constexpr size_t kNonceBytes = 12;
 constexpr size_t kTagBytes = 16;
 static_assert(kNonceBytes + kTagBytes == SpoolKey::kSealOverheadBytes);
-constexpr size_t kKeyedDigestBytes = 16;
 constexpr size_t kMaxFileBytes = 4096;
 
 Buffer compute_hmac(Bytes key, std::string_view data) {
@@ -98,9 +97,8 @@ std::optional<std::string> SpoolKey::open_value(std::string_view table, std::str
   return plaintext;
 }
 
-std::string SpoolKey::compute_keyed_digest(std::string_view data) const {
-  return data.empty() ? ""
-                      : std::string(model::view_as_text(compute_hmac(digest_key_, data)).substr(0, kKeyedDigestBytes));
+std::string SpoolKey::compute_keyed_digest(Bytes key, std::string_view data) {
+  return data.empty() ? "" : std::string(model::view_as_text(compute_hmac(key, data)).substr(0, kKeyedDigestBytes));
 }
 
 }  // namespace twinfer::gateway

@@ -14,6 +14,7 @@ class SpoolKey {
  public:
   // What seal_value() adds to a plaintext.
   static constexpr size_t kSealOverheadBytes = 28;
+  static constexpr size_t kKeyedDigestBytes = 16;
 
   // The file holds 64 hexadecimal digits.
   static Result<SpoolKey> load_file(const std::filesystem::path& path);
@@ -26,7 +27,8 @@ class SpoolKey {
   std::optional<std::string> open_value(std::string_view table, std::string_view row_key,
                                         std::string_view sealed) const;
   // The first 16 bytes of HMAC-SHA-256. Empty for empty `data`.
-  std::string compute_keyed_digest(std::string_view data) const;
+  static std::string compute_keyed_digest(Bytes key, std::string_view data);
+  std::string compute_keyed_digest(std::string_view data) const { return compute_keyed_digest(digest_key_, data); }
   // A key whose seal_value() is for values that leave the hospital. It has no digests.
   SpoolKey create_witness_key() const;
 

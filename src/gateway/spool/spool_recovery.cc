@@ -243,6 +243,8 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     state.set_spool_id(spool.state ? previous_state.spool_id() : state.spool_id());
     state.set_commit_count(uint64_t(state.database_time_us()));  // Above every witness's.
     state.set_recovered_timeline_id(previous_state.timeline_id());
+    state.set_origin(spool.state ? compute_origin(transaction.get_key(), previous_state, options.gateway_name) : "");
+    state.set_holds_new_reports(previous_state.holds_new_reports());
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_unlisted_loss(summary.has_unlisted_loss);
@@ -315,8 +317,12 @@ Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs
       .has_unlisted_loss = !is_complete,
       .damaged_file = fmt::format("{}.damaged-{}", path.string(), get_wall_time().time_since_epoch().count())};
   fs::remove_all(work_directory, error);
-  TWINFER_RETURN_IF_ERROR(write_spool(
-      spool, {.data_directory = work_directory, .key_file = key_file, .sqlite_clock = options.sqlite_clock}, summary));
+  TWINFER_RETURN_IF_ERROR(write_spool(spool,
+                                      {.data_directory = work_directory,
+                                       .key_file = key_file,
+                                       .sqlite_clock = options.sqlite_clock,
+                                       .gateway_name = options.gateway_name},
+                                      summary));
   // `path` never lacks a file, since a gateway would create an empty spool there.
   fs::create_hard_link(path, summary.damaged_file, error);
   if (!error) {

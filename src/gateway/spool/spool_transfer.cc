@@ -380,6 +380,13 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
+  TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
+    wire::SpoolState& target_state = transaction.get_state();
+    (*target_state.mutable_moved_origins())[source.get_gateway_name()] = state.origin();
+    target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  }));
   TransferSummary summary;
   MoveConflictDetector detector(state.move_id());
   for (bool has_more = true; has_more;) {

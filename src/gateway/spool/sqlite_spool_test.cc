@@ -24,7 +24,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
   }
 
   // Requests that were pending in the backup and have succeeded since then can no longer be evaluated.
-  void expect_restore_to_mark_failures(const std::vector<std::string>& file_names) {
+  void expect_restore_to_mark_failures(const std::vector<std::string>& file_names, size_t replay_count) {
     const RequestRecord record = add_request({.delivery_context = "context"});
     spool_.reset();
     std::map<std::string, std::string> backup;
@@ -46,6 +46,7 @@ class SqliteSpoolTest : public testing::SpoolFixture {
     EXPECT_EQ(failed->state, RequestState::kFailed);
     EXPECT_THAT(failed->error.message, HasSubstr("the version is retired; the spool may be a restored copy"));
     EXPECT_EQ(spool_->read_request(later.id)->error.message, "the version is retired");
+    EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), replay_count);
     const std::optional<LeasedReport> report = claim_report();
     EXPECT_EQ(report.value().record.id, later.id);
     EXPECT_FALSE(claim_report());
@@ -98,12 +99,13 @@ TEST_F(SqliteSpoolTest, ClockStepsDeleteNoResultFailNoRequestAndDelayNoReport) {
 }
 
 TEST_F(SqliteSpoolTest, RestoredDatabaseFileMarksAFailureThatMayContradictASuccess) {
-  expect_restore_to_mark_failures({kSpoolFileName});
+  expect_restore_to_mark_failures({kSpoolFileName}, /*replay_count=*/1);
 }
 
 TEST_F(SqliteSpoolTest, RestoredDirectoryMarksAFailureThatMayContradictASuccess) {
   ASSERT_TRUE(spool_->run_maintenance().is_ok());
-  expect_restore_to_mark_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName});
+  expect_restore_to_mark_failures({kSpoolFileName, "spool.anchor", "spool.watermark", kDefaultKeyFileName},
+                                  /*replay_count=*/0);
 }
 
 TEST_F(SqliteSpoolTest, DowntimeAboveTheLimitHoldsTheReportsAndKeepsFailures) {
