@@ -121,6 +121,11 @@ def list_hold_causes(gateway):
     return sorted(report["cause"] for report in gateway.send_request("/v1/reports/held").json["reports"])
 
 
+def end_restore(gateway):
+    """Returns the number of released reports. Those from before the restore stay held."""
+    return gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json["report_count"]
+
+
 def refuse_all_reports(gateway):
     gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
 

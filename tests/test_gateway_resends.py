@@ -14,7 +14,7 @@ from harness.dicom_peers import parse_content
 from harness.postgres import query_database, start_postgres
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from spool_operations import discard_witnesses
+from spool_operations import discard_witnesses, end_restore
 
 INELIGIBLE, UNREADABLE = 0xB006, 0xC000
 
@@ -195,6 +195,9 @@ def test_restored_spool_holds_a_report_that_a_correction_had_withdrawn(run_twinf
             )
         gateway.pacs.select_status = lambda _: SUCCESS
         gateway.cluster.restart_node("gateway0")
+        wait_until(lambda: list_held_images(gateway))
+        if evidence != "downtime":  # An outage holds no new report.
+            assert end_restore(gateway) == 0
         assert collect_reports(gateway, 0) == []
         assert list_held_images(gateway).keys() == {scan.SOPInstanceUID for scan in (moved, resent, released)}
         assert gateway.get_metric("held_report_count") == 3

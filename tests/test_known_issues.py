@@ -23,7 +23,7 @@ SCRIPTS = {
     "upgrade_refuses_cancel_of_one_study": FIXED,
     "upgrade_turns_scores_into_failure": FIXED,
     # The spool
-    "resend_after_restore_delivers_withdrawn_report": TIMING_DEPENDENT,
+    "resend_after_restore_delivers_withdrawn_report": FIXED,
     "restore_steps_undo_erasure": DETERMINISTIC,
 }
 

@@ -265,6 +265,16 @@ def test_recovery_reports_lost_results_also_when_it_is_repeated(gateway, has_ind
     assert ("is damaged" in gateway.send_request(f"/v1/requests/{request_id}").json["error"]) == has_index
 
 
+@pytest.mark.parametrize("name", ["documents", "sqlite_autoindex_documents_1"])
+def test_recovery_reports_lost_documents(gateway, name):
+    gateway.wait_for_result(submit_scan(gateway))
+    wait_until(lambda: b"lifecycle" in gateway.spool_file.read_bytes())
+    stop_gateway(gateway)
+    write_bytes_at(gateway.spool_file, find_root_offset(gateway, name), bytes(PAGE_BYTES))
+    recovery = run_spool_command(gateway, "recover", check=False)
+    assert (recovery.returncode, "pair update" in recovery.stdout) == ((1, True) if name == "documents" else (0, False))
+
+
 def test_recovery_can_be_killed_at_each_sync_and_repeated_after_a_correction_and_an_erasure(gateway):
     wrong, erased, kept = (create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"]))
     gateway.store_scans([wrong, erased, kept])

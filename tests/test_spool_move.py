@@ -15,6 +15,7 @@ from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
     deliver_reports,
+    end_restore,
     list_hold_causes,
     read_start_error,
     refuse_all_reports,
@@ -197,6 +198,8 @@ def test_clones_of_a_spool_move_into_one_database_and_revive_no_erased_request(g
         shutil.copytree(image_directory, moving.data_directory)
         moving.cluster.restart_node("gateway0")
         moving.store_scans([create_scan(PatientID=patient_id)])
+        if patient_id == "SECOND":  # Under one certificate, the second clone is a restored backup.
+            wait_until(lambda: end_restore(moving))
         moving.cluster.kill_node("gateway0")
         sqlite_text = set_database_url(moving, shared.database_url)
         run_spool_command(moving, "move")

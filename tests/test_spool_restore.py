@@ -14,6 +14,7 @@ from mock_pacs import create_scan
 from spool_operations import (
     deliver_reports,
     discard_witnesses,
+    end_restore,
     list_hold_causes,
     read_start_error,
     restart_with_library,
@@ -64,6 +65,7 @@ def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_back
     assert erasure["requests"][0]["report"]["may_be_in_pacs"]
     last_version = change_scan(twice, PatientID="LAST", PixelData=create_scan(9).PixelData)
     gateway.store_scans([reverted, change_scan(wrong, PatientID="RIGHT"), last_version])
+    assert end_restore(gateway) == 3
     deliver_reports(gateway)
     assert [report.PatientID for report in gateway.pacs.find_reports(reverted)] == ["REVERTED", "MISTAKE", "REVERTED"]
     first_report, second_report = gateway.pacs.find_reports(wrong)
@@ -122,7 +124,7 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     gateway.store_scans([history[2]])  # Its first resend may have preceded the witness.
     assert list_hold_causes(gateway) == [*["possible_replay"] * 4, "restored_spool"]
     assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
-    assert gateway.send_request("/v1/reports/release?cause=possible_replay", method="POST").json == {"report_count": 4}
+    assert end_restore(gateway) == 4
     gateway.store_scans([create_scan(10, PatientID="LIVE")])
     assert deliver_reports(gateway) == ["KEPT", "LIVE", "RIGHT"]
     assert list_hold_causes(gateway) == ["restored_spool"]
@@ -173,6 +175,42 @@ def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_acce
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
 
 
+def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    gateway.wait_for_result(submit_scan(gateway))
+    gateway.cluster.kill_node("pair0-party0")
+    gateway.store_scans(create_scan(index, PatientID=name) for index, name in enumerate(["PENDING", "ENDED"]))
+    gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    time.sleep(0.5)
+    backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
+    gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
+    gateway.run_requests_command("cancel", "--patient-id", "PENDING")
+    gateway.cluster.restart_node("pair0-party0")
+    statuses = [request["status"] for request in list_requests(gateway)]
+    assert statuses == ["succeeded", "failed", "succeeded"]
+    gateway.run_requests_command("cancel", "--patient-id", "ENDED")
+    restore_spool(gateway, backup_directory)
+    assert [request["status"] for request in list_requests(gateway)] == statuses
+    assert list_hold_causes(gateway) == deliver_reports(gateway) == []
+
+
+@pytest.mark.parametrize("has_tables", [False, True])
+def test_mark_of_a_restore_reaches_a_spool_that_awaits_its_move(gateway, replicated_postgres, has_tables):
+    gateway.store_scans([create_scan()])
+    stop_gateway(gateway)
+    set_database_url(gateway, replicated_postgres.create_database())
+    if has_tables:
+        unmoved_directory = gateway.data_directory.rename(gateway.data_directory.with_name("unmoved"))
+        gateway.cluster.restart_node("gateway0")
+        stop_gateway(gateway)
+        shutil.rmtree(gateway.data_directory, ignore_errors=True)
+        unmoved_directory.rename(gateway.data_directory)
+    assert run_spool_command(gateway, "mark-restored").stdout == "1 reports are held\n"
+    run_spool_command(gateway, "move")
+    gateway.cluster.restart_node("gateway0")
+    assert list_hold_causes(gateway) == ["restored_spool"]
+
+
 def test_entry_that_is_repeated_late_undoes_no_resend(gateway, tmp_path):
     set_access_log_file(gateway, log_file := tmp_path / "access.log")
     gateway.store_scans(scans := [create_scan(PatientID=name) for name in ("ERASED", "CANCELLED")])
@@ -189,6 +227,7 @@ def test_entry_that_is_repeated_late_undoes_no_resend(gateway, tmp_path):
     stop_gateway(gateway)
     other_log_file.rename(log_file)
     gateway.cluster.restart_node("gateway0")
+    assert end_restore(gateway) == 2
     assert deliver_reports(gateway) == ["CANCELLED", "ERASED"]
     assert gateway.send_request(f"/v1/requests/{upload_id}").status == 200
 

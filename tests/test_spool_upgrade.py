@@ -145,6 +145,21 @@ def test_restored_spool_of_format_1_holds_its_reports(stopped_gateway, evidence)
     assert list_hold_causes(stopped_gateway) == ["restored_spool"] * 3
 
 
+def test_restored_spool_of_format_1_repeats_the_erasures_of_the_access_log(stopped_gateway, tmp_path):
+    gateway = stopped_gateway
+    gateway.config_file.write_text(f"access_log_file = '{tmp_path}/access.log'\n{gateway.config_file.read_text()}")
+    update_old_requests(gateway, "acceptance_time_us = 1, end_time_us = sign(end_time_us)")
+    backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
+    gateway.cluster.restart_node("gateway0")
+    request_id = gateway.send_request("/v1/reports/held").json["reports"][0]["request_id"]
+    gateway.run_requests_command("erase", "--request-id", request_id)
+    gateway.cluster.kill_node("gateway0")
+    shutil.rmtree(gateway.data_directory)
+    backup_directory.rename(gateway.data_directory)
+    gateway.cluster.restart_node("gateway0")
+    assert gateway.send_request(f"/v1/requests/{request_id}").status == 404
+
+
 def test_other_input_under_a_converted_instance_neither_erases_nor_delivers_its_report(stopped_gateway):
     gateway = stopped_gateway
     set_pending_acceptance_time_to_now(gateway)

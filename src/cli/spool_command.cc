@@ -37,6 +37,11 @@ Status recover_spool(const gateway::GatewayConfig& config) {
         "request {} has lost its {}{}\n", id.to_hex(), lost_part,
         image.is_ok() ? fmt::format(": study {}, image {}", image->study_instance_uid, image->sop_instance_uid) : "");
   }
+  if (summary.lacks_documents) {
+    fmt::print(
+        "the pair update and the canaries' verdicts may be lost; get a current cluster file if the pairs have "
+        "changed\n");
+  }
   if (summary.has_unlisted_loss) {
     return make_error(ErrorCode::kDataLoss,
                       "the gateway can start, but {} requests have lost a part, and further ones may be lost; send "
@@ -50,13 +55,33 @@ Status recover_spool(const gateway::GatewayConfig& config) {
   return {};
 }
 
-Status mark_spool_restored(const gateway::GatewayConfig& config) {
-  gateway::SpoolOptions options = config.spool;
+// Returns the number of held reports.
+Result<size_t> declare_restore(gateway::SpoolOptions options, bool keeps_move) {
   options.must_exist = true;
   TWINFER_ASSIGN_OR_RETURN(const auto spool, gateway::Spool::open_spool(options));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().declare_restored("`twinfer spool mark-restored` has declared it"));
+  constexpr std::string_view kEvidence = "`twinfer spool mark-restored` has declared it";
+  gateway::SpoolDatabase& database = spool->get_database();
+  TWINFER_RETURN_IF_ERROR(keeps_move && database.get_initial_state().move_id() != 0
+                              ? database.declare_restored_before_opening(kEvidence)
+                              : database.declare_restored(kEvidence));
   TWINFER_ASSIGN_OR_RETURN(const gateway::SpoolUsage usage, spool->run_maintenance());
-  fmt::print("{} reports are held\n", usage.held_count);
+  return usage.held_count;
+}
+
+Status mark_spool_restored(const gateway::GatewayConfig& config) {
+  gateway::SpoolOptions options = config.spool;
+  size_t unmoved_count = 0;
+  // A backup from before a move has the SQLite spool. The database may have been restored too.
+  const bool is_unmoved = !gateway::check_spool_is_moved(options).is_ok();
+  if (is_unmoved) {
+    TWINFER_ASSIGN_OR_RETURN(unmoved_count, declare_restore(gateway::get_sqlite_options(options), /*keeps_move=*/true));
+    options.data_directory.clear();  // Its watermark is the SQLite spool's.
+  }
+  const Result<size_t> held_count = declare_restore(options, /*keeps_move=*/false);
+  if (!held_count.is_ok() && !(is_unmoved && held_count.get_error().message.ends_with(gateway::kMissingSpoolMessage))) {
+    return held_count.get_error();
+  }
+  fmt::print("{} reports are held\n", unmoved_count + (held_count.is_ok() ? *held_count : 0));
   return {};
 }
 

@@ -95,6 +95,9 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
   }
   size_t index = 0;
   do {
+    if (event.ended_count > 0) {
+      entry["ended_count"] = std::clamp(event.ended_count, index, index + kMaxIdCountPerLine) - index;
+    }
     Json& ids = entry["request_ids"] = Json::array();
     for (; index < event.request_ids.size() && ids.size() < kMaxIdCountPerLine; ++index) {
       ids.push_back(event.request_ids[index].to_hex());

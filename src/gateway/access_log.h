@@ -26,6 +26,7 @@ struct AccessEvent {
   std::string_view outcome = "ok";
   bool is_synced = false;  // The entry is on the disk when record_event() returns, if the log has its own file.
   std::vector<std::string> exclusion_ids;  // Keyed digests, of an erasure.
+  size_t ended_count = 0;                  // Of a cancellation: the first ones of `request_ids` keep their outcomes.
 };
 
 // RFC 3339.

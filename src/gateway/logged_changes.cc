@@ -17,6 +17,7 @@ constexpr std::array<std::string_view, 3> kLoggedActionNames = {"drop_report", "
 struct LoggedEntry {
   std::string client_name;
   std::string time;
+  bool has_ended = false;  // Before its cancellation, which has then deleted only its report.
 };
 
 bool is_after_entry(int64_t time_us, const std::string& entry_time) {
@@ -52,14 +53,17 @@ LoggedChanges read_logged_changes(const std::filesystem::path& path) {
       }
     }
     const auto* action = std::ranges::find(kLoggedActionNames, entry["action"].get<std::string>());
+    const size_t ended_count = entry["ended_count"].is_number_unsigned() ? entry["ended_count"].get<size_t>() : 0;
+    size_t index = 0;
     for (const Json& text : entry["request_ids"]) {
+      const bool has_ended = index++ < ended_count;
       const Result<RequestId> id = parse_logged_id(text);
       if (action == kLoggedActionNames.end() || !id.is_ok()) {
         continue;
       }
       auto& entries = changes.entries[size_t(action - kLoggedActionNames.begin())];
       if (entry["outcome"] == "ok") {
-        entries[*id] = {entry["client"].get<std::string>(), entry["time"].get<std::string>()};
+        entries[*id] = {entry["client"].get<std::string>(), entry["time"].get<std::string>(), has_ended};
       } else if (entry["outcome"] == "incomplete") {
         entries.erase(*id);
       }
@@ -75,6 +79,13 @@ Result<bool> has_restored_rows(Transaction& transaction) {
                   "LIMIT 1",
                   {transaction.get_state().uncertain_event_count(), transaction.get_state().restore_clock_us()})
               .empty();
+}
+
+Status cancel_report(SpoolDatabase& database, RequestId id) {
+  return database.run_write([&](Transaction& transaction) {
+    ReportQueue::erase_report(transaction, id.to_bytes(), wire::REPORT_OUTCOME_CANCELLED);
+    return Status();
+  });
 }
 
 }  // namespace
@@ -101,13 +112,15 @@ Status repeat_logged_changes(SpoolDatabase& database, const std::filesystem::pat
       TWINFER_ASSIGN_OR_RETURN(const SearchResult matches,
                                find_requests(database, {IdentifierKind::kRequestId, id.to_bytes()}));
       if (matches.requests.empty() || is_after_entry(matches.requests[0].stored.confirmation_time_us(), entry.time) ||
-          (action != kErase && !matches.requests[0].report && !matches.requests[0].is_pending())) {
+          (action != kErase && !matches.requests[0].report && (entry.has_ended || !matches.requests[0].is_pending()))) {
         continue;
       }
       spdlog::warn("repeating the access log's entry '{}' for request {} in the restored spool",
                    kLoggedActionNames[action], id.to_hex());
       if (action == kErase) {
         erased.requests.push_back(matches.requests[0]);
+      } else if (action == kCancel && entry.has_ended) {
+        TWINFER_RETURN_IF_ERROR(cancel_report(database, id));
       } else if (action == kCancel) {
         TWINFER_RETURN_IF_ERROR(cancel_requests(
             database, matches, make_error(ErrorCode::kFailedPrecondition, "cancelled by {}", entry.client_name)));

@@ -23,10 +23,11 @@ def check_promise(directory, is_control):
         restore_spool(gateway, directory / "backup")
         cluster.restart_node("gateway0")
         gateway.store_scans(history[1:] if is_control else history)
+        assert gateway.send_request("/v1/reports/release", b"")[0] == 200
         wait_for_reports(gateway)
         reports = {(str(report.PatientID), report.SOPInstanceUID) for report in pacs.reports}
         patient_ids = sorted(patient_id for patient_id, _ in reports if patient_id != "OTHER")
-        return "WRONG" not in patient_ids, f"the PACS has distinct reports of the image for {patient_ids}"
+        return patient_ids == ["RIGHT"] * 2, f"the PACS has distinct reports of the image for {patient_ids}"
 
 
 run_script(check_promise)

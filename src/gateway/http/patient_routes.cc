@@ -40,6 +40,11 @@ Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest
   for (const auto& [id, exclusion] : matches.exclusions) {
     event.exclusion_ids.push_back(id);
   }
+  for (size_t index = 0; action == "cancel" && index < matches.requests.size(); ++index) {
+    if (!matches.requests[index].is_pending()) {
+      std::swap(event.request_ids[index], event.request_ids[event.ended_count++]);
+    }
+  }
   access_log.record_event(request.caller, event);
   const Result<SearchResult> changed_matches = change_spool();
   if (!changed_matches.is_ok()) {

@@ -121,6 +121,7 @@ TEST_F(ResendRuleTest, DistinctPictureKeepsARestoredReportReleasableUnlessItIsIn
   ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
   send_version({"C", 3});
   send_version({.patient = "D", .picture_seed = 4, .study = "B"});
+  EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt, {}, HoldCause::kPossibleReplay), 2);
   EXPECT_EQ(*spool_->get_reports().release_holds(std::nullopt), 1);
   EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("A", "C", "D"));
 }

@@ -19,7 +19,7 @@ Status check_creation_permission(const SpoolOptions& options) {
                       "start with an empty spool",
                       (options.data_directory / kWatermarkFileName).string());
   }
-  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, "it is missing or empty"} : Status();
+  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, kMissingSpoolMessage} : Status();
 }
 
 Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlConnection& connection) {

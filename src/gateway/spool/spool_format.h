@@ -16,6 +16,7 @@ constexpr const char* kSpoolFileName = "spool.sqlite";
 constexpr const char* kDefaultKeyFileName = "spool.key";
 constexpr const char* kWatermarkFileName = "spool.watermark";
 constexpr const char* kRecoveryDirectoryName = "recovery";
+constexpr const char* kMissingSpoolMessage = "it is missing or empty";
 constexpr const char* kWrongKeyMessage = "spool_key_file holds another key than the spool's";
 
 struct SpoolOptions {

@@ -148,6 +148,21 @@ bool add_indexed_ids(storage::SqliteDatabase& database, SalvagedSpool& spool) {
   return database.run_statement("SELECT id FROM requests ORDER BY id", {}, add_id).is_ok();
 }
 
+// The table and its primary key's index each list every document. Without a readable schema, nothing shows a loss.
+bool has_lost_documents(storage::SqliteDatabase& database, const SalvagedSpool& spool) {
+  const auto check_document = [&](const storage::SqliteDatabase::Row& row) -> Status {
+    const auto is_equal = [&](const SqlRow& copy) {
+      return copy[0].bytes == row.get_bytes(0) && copy[1].bytes == row.get_bytes(1);
+    };
+    return std::ranges::any_of(spool.documents, is_equal) ? Status()
+                                                          : Error{ErrorCode::kDataLoss, "a document is lost"};
+  };
+  const auto is_complete = [&](const char* query) { return database.run_statement(query, {}, check_document).is_ok(); };
+  return is_complete("SELECT kind, name FROM documents LIMIT 0") &&
+         !is_complete("SELECT kind, name FROM documents ORDER BY kind, name") &&
+         !is_complete("SELECT kind, name FROM documents NOT INDEXED");
+}
+
 // As SpoolState.used_bytes counts them.
 int64_t count_used_bytes(const SalvagedRequest& request) {
   const auto get_sealed_size = [](size_t size) { return int64_t(size == 0 ? 0 : size + SpoolKey::kSealOverheadBytes); };
@@ -313,8 +328,10 @@ Result<RecoverySummary> replace_spool_file(const SpoolOptions& options, const fs
   }
   const bool is_complete = account_for_requests(damaged_database, load_watermark(options.data_directory), spool);
   add_format1_requests(spool);
+  const bool lacks_documents = has_lost_documents(damaged_database, spool);
   RecoverySummary summary = {
-      .has_unlisted_loss = !is_complete,
+      .has_unlisted_loss = !is_complete || lacks_documents,
+      .lacks_documents = lacks_documents,
       .damaged_file = fmt::format("{}.damaged-{}", path.string(), get_wall_time().time_since_epoch().count())};
   fs::remove_all(work_directory, error);
   TWINFER_RETURN_IF_ERROR(write_spool(spool,

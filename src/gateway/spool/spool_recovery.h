@@ -18,7 +18,8 @@ struct IncompleteRequest {
 struct RecoverySummary {
   TransferSummary recovered;
   std::vector<IncompleteRequest> incomplete_requests;
-  bool has_unlisted_loss = false;      // Further requests may be lost or outdated.
+  bool has_unlisted_loss = false;  // Further requests may be lost or outdated.
+  bool lacks_documents = false;
   std::filesystem::path damaged_file;  // The previous file's new name.
 };
 

@@ -83,6 +83,11 @@ bool convert_format1_batch(Transaction& transaction) {
     transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[format1::kNumber].integer});
     transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {id});
   }
+  // The marks of a restore were set before these requests had their numbers.
+  if (wire::SpoolState& state = transaction.get_state(); state.holds_format1_reports()) {
+    state.set_uncertain_event_count(state.event_count());
+    state.set_restored_event_count(state.restore_clock_us() != 0 ? state.event_count() : 0);
+  }
   if (rows.empty()) {
     for (const char* table : {"versions", "requests", "inputs", "contexts"}) {
       transaction.execute_statement(fmt::format("DROP TABLE format1_{}", table));
