@@ -26,7 +26,7 @@ gateway answered every witness of a server, which gave that server an echo for t
 channel under the key of the patients' rows. It now answers once per connection, and seals once a second and once per connection, under a derived key.
 
 **Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
-if those servers have restarted since. `spool move` consults none. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
+if those servers have restarted since. `spool move` consults none, and leaves that to its gateway's next start. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
 that ran without servers after the snapshot, and took a correction, leaves exactly the same evidence. Releasing would trade a delay
 for a wrong patient's report.
 
@@ -37,8 +37,7 @@ earlier witness applies, and a witness also names the timeline that a recovery h
 of every timeline made an original count as restored once its copy had run further. A rebuilt or recovered state counts its commits from the
 time in microseconds, which exceeds every earlier count.
 
-Also open: a snapshot that a move or a recognised restore directly follows. The later witnesses then have another key, or equal those of a
-clone. Left to try: count a descendant timeline if its witness comes under the same certificate.
+A snapshot that a move or a recognised restore directly follows [was missed too](bug-snapshot-before-command.md).
 
 **Cost.** Client protocol 9. One message of 73 bytes per second and server, and up to 256 of them per new connection. Each start
 connects to every pair, and delays reports by a handshake, or by 5 s if a server hangs or none answers. Of two clones of a disk, the

@@ -11,7 +11,7 @@ of the held reports preceded the repeated erasures, which omitted cancellations 
 the held reports are resolved last.
 
 **Rejected.** Holding every new report after a restore until a person ends the replay: that would also stop the reports of live
-and urgent scans.
+and urgent scans. It was [built later](bug-replay-after-restore.md), which changed the steps again.
 
 **Cost.** The hospital needs its own record of erasures. A sender that replays its history anyway still causes the outdated
 report, which the correction's report then names as its predecessor.

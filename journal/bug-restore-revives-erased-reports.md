@@ -15,8 +15,5 @@ is skipped. An erasure's entry also names its exclusions, each of which is erase
 
 **Tests.** `test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log`.
 
-**Still open.** A replayed history, and the resend of an erased image: `resend_after_restore_delivers_withdrawn_report` and
-`restore_steps_undo_erasure`. Without a restore, the same bytes in the same order are a revert and a new request, and must get their
-reports, so no record of the lost part could tell them apart. One fix is left to try: after `spool mark-restored`, hold every new
-report until the operator ends that state. It needs a command of its own. If `POST /v1/reports/release` ended it, an operator who
-needs the live reports would also release the old ones unchecked. A gateway without `access_log_file` repeats nothing.
+**Still open.** An erasure that no `access_log_file` has, or whose image is sent again. See
+[the replay after a restore](bug-replay-after-restore.md).

@@ -299,6 +299,25 @@ def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway,
     assert "WRONG" not in deliver_reports(gateway)
 
 
+def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(gateway, replicated_postgres):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    time.sleep(0.5)
+    gateway.cluster.database_url = None
+    restore_snapshot = take_snapshot(gateway)
+    gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+    gateway.cluster.kill_node("gateway0")
+    gateway.cluster.restart_node("gateway0")  # Sends a witness at once.
+    gateway.wait_for_result(submit_scan(gateway))
+    gateway.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    set_database_url(gateway, replicated_postgres.create_database())
+    run_spool_command(gateway, "move")
+    gateway.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(gateway)
+
+
 def test_access_log_that_a_restore_replaces_is_also_in_the_log_of_the_process(gateway):
     set_access_log_file(gateway, gateway.data_directory / "access.log")
     request_id = submit_scan(gateway)

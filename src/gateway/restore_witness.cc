@@ -13,10 +13,36 @@ std::string get_witness_row_key(const SpoolDatabase& database) {
   return std::to_string(database.get_initial_state().spool_id());
 }
 
+// Null unless this is the gateway's first start after `spool move`.
+const wire::MovedSpool* find_moved_spool(Spool& spool) {
+  const auto& moved_spools = spool.get_database().get_initial_state().moved_spools();
+  const auto position = moved_spools.find(spool.get_gateway_name());
+  return position != moved_spools.end() ? &position->second : nullptr;
+}
+
+std::optional<wire::SpoolWitness> open_witness(const SpoolKey& key, uint64_t spool_id, std::string_view ciphertext) {
+  const auto serialized = key.open_value(kWitnessTable, std::to_string(spool_id), ciphertext);
+  wire::SpoolWitness witness;
+  return serialized && witness.ParseFromString(*serialized) ? std::optional(witness) : std::nullopt;
+}
+
+bool has_timeline(const wire::SpoolWitness& witness, uint64_t timeline_id) {
+  return witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id;
+}
+
+bool shows_loss_before_move(Spool& spool, std::string_view ciphertext) {
+  const wire::MovedSpool* moved = find_moved_spool(spool);
+  if (moved == nullptr) {
+    return false;
+  }
+  const auto witness =
+      open_witness(SpoolKey::create_witness_key(moved->witness_secret()), moved->spool_id(), ciphertext);
+  return witness && has_timeline(*witness, moved->timeline_id()) && witness->commit_count() >= moved->commit_count();
+}
+
 std::string add_origin_tag(Spool& spool, std::string_view ciphertext) {
-  const wire::SpoolState& initial = spool.get_database().get_initial_state();
-  const auto moved = initial.moved_origins().find(spool.get_gateway_name());
-  const std::string& origin = moved != initial.moved_origins().end() ? moved->second : initial.origin();
+  const wire::MovedSpool* moved = find_moved_spool(spool);
+  const std::string& origin = moved != nullptr ? moved->origin() : spool.get_database().get_initial_state().origin();
   return std::string(ciphertext) + SpoolKey::compute_keyed_digest(model::view_as_bytes(origin), ciphertext);
 }
 
@@ -49,24 +75,23 @@ std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_vi
   const wire::SpoolState& initial = database.get_initial_state();
   const uint64_t timeline_id = database.get_committed_state().timeline_id();
   const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id();
-  const bool shows_other_run = !is_loss_recorded && sealed == add_origin_tag(spool, ciphertext);
-  const auto serialized =
-      database.get_key().create_witness_key().open_value(kWitnessTable, get_witness_row_key(database), ciphertext);
-  wire::SpoolWitness witness;
-  if (!serialized || !witness.ParseFromString(*serialized)) {
-    return shows_other_run ? std::optional(witness) : std::nullopt;
+  const bool shows_other_run =
+      !is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) || shows_loss_before_move(spool, ciphertext));
+  const auto witness = open_witness(database.get_key().create_witness_key(), initial.spool_id(), ciphertext);
+  if (!witness) {
+    return shows_other_run ? std::optional(wire::SpoolWitness()) : std::nullopt;
   }
-  const bool follows_opening = witness.process_id() == process_id ||
-                               (spool.is_shared() && witness.database_time_us() >= initial.database_time_us());
-  const bool has_same_timeline = witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id;
-  const bool is_lost = has_same_timeline ? witness.commit_count() >= initial.commit_count() : shows_other_run;
-  return is_lost && !follows_opening ? std::optional(witness) : std::nullopt;
+  const bool follows_opening = witness->process_id() == process_id ||
+                               (spool.is_shared() && witness->database_time_us() >= initial.database_time_us());
+  const bool is_lost =
+      has_timeline(*witness, timeline_id) ? witness->commit_count() >= initial.commit_count() : shows_other_run;
+  return is_lost && !follows_opening ? witness : std::nullopt;
 }
 
 Status clear_origin(Spool& spool) {
   return spool.get_database().run_write([&](Transaction& transaction) {
     transaction.get_state().clear_origin();
-    transaction.get_state().mutable_moved_origins()->erase(spool.get_gateway_name());
+    transaction.get_state().mutable_moved_spools()->erase(spool.get_gateway_name());
     transaction.renew_leases();  // Stores the state.
     return Status();
   });

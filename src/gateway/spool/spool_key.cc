@@ -58,10 +58,10 @@ Result<SpoolKey> SpoolKey::load_file(const std::filesystem::path& path) {
   return key;
 }
 
-SpoolKey SpoolKey::create_witness_key() const {
+SpoolKey SpoolKey::create_witness_key(std::string_view witness_secret) {
+  TWINFER_CHECK(witness_secret.size() == kKeyBytes);
   SpoolKey key;
-  key.encryption_key_ = Buffer(kKeyBytes);
-  std::copy_n(witness_key_.data(), kKeyBytes, key.encryption_key_.data());
+  key.encryption_key_ = Buffer::copy_from(view_as_bytes(witness_secret));
   return key;
 }
 

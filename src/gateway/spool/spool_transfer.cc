@@ -387,7 +387,12 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
     wire::SpoolState& target_state = transaction.get_state();
-    (*target_state.mutable_moved_origins())[source.get_gateway_name()] = state.origin();
+    wire::MovedSpool& moved = (*target_state.mutable_moved_spools())[source.get_gateway_name()];
+    moved.set_origin(state.origin());
+    moved.set_witness_secret(std::string(source.get_database().get_key().get_witness_secret()));
+    moved.set_spool_id(state.spool_id());
+    moved.set_timeline_id(state.timeline_id());
+    moved.set_commit_count(source.get_database().get_initial_state().commit_count());
     target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
     transaction.renew_leases();  // Stores the state.
     return Status();
