@@ -7,6 +7,7 @@ import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
