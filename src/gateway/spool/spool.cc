@@ -20,7 +20,7 @@ Status check_creation_permission(const SpoolOptions& options) {
                       "start with an empty spool",
                       (options.data_directory / kWatermarkFileName).string());
   }
-  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, "it is missing or empty"} : Status();
+  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, kMissingSpoolMessage} : Status();
 }
 
 Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlConnection& connection) {
@@ -50,7 +50,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
   auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime, creation_permission));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
@@ -165,6 +165,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
     hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
+    ReportQueue::hold_possible_replay(transaction, contents.id);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
   };
