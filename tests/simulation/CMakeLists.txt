@@ -28,8 +28,10 @@ target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmoc
 add_executable(simulated_routing_test simulated_routing_test.cc)
 target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
 
-add_executable(simulated_lifecycle_test simulated_lifecycle_test.cc)
-target_link_libraries(simulated_lifecycle_test PRIVATE twinfer_simulation GTest::gmock_main)
+add_library(simulated_lifecycle_test_objects OBJECT simulated_lifecycle_test.cc)
+target_link_libraries(simulated_lifecycle_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
+add_executable(simulated_lifecycle_test)
+target_link_libraries(simulated_lifecycle_test PRIVATE simulated_lifecycle_test_objects)
 
 add_executable(fleet_model_test fleet_model_test.cc)
 target_link_libraries(fleet_model_test PRIVATE twinfer_admission_testing GTest::gmock_main)
@@ -63,8 +65,8 @@ add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
-# `test_name` (a test of simulation_test.cc, or "seeds") to report a violation of `promise`. The product's sources have
-# no switch for this. CTest builds the mutants.
+# `test_name` (a test of simulation_test.cc, "seeds" or "lifecycle") to report a violation of `promise`. The product's
+# sources have no switch for this. CTest builds the mutants.
 add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
 set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
@@ -78,6 +80,9 @@ function(add_mutant name test_name promise source original replacement)
   if(test_name STREQUAL "seeds")
     target_link_libraries(mutant_${name} PRIVATE simulate_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --seed-count 300 --threads 1 --max-violations 3)
+  elseif(test_name STREQUAL "lifecycle")
+    target_link_libraries(mutant_${name} PRIVATE simulated_lifecycle_test_objects)
+    add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.StaleServers*)
   else()
     target_link_libraries(mutant_${name} PRIVATE simulation_test_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.${test_name}*)
@@ -142,6 +147,10 @@ add_mutant(plaintext_share seeds "private" client/attempt.cc "std::minus()" "[](
 add_mutant(swapped_result seeds "exact" server/session/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
+add_mutant(last_activation_wins lifecycle "one version" model/record_set.cc
+           "get_precedence(record) > get_precedence(entry->second)"
+           "get_precedence(record) > get_precedence(entry->second) || (record.kind == RecordKind::kActivation && \
+!record.signer.is_revoked && record.sequence != entry->second.sequence)")
 # Uses the other version's weights under this version's plan, since the plans' widths may differ.
 add_mutant(mixed_version ActivationUnderLoad "exact" server/session/session_model.cc
            "[served = std::move(served),"

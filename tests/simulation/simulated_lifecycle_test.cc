@@ -10,16 +10,22 @@ using namespace std::chrono_literals;
 using model::RecordKind;
 
 constexpr uint64_t kSeedCount = 20;
+// In these further seeds, servers miss the changes while they keep running. Unlike a restarted server, such a server
+// offers its outdated records before it has copied the current ones.
+constexpr uint64_t kStaleServerSeedCount = 8;
 constexpr size_t kStepCount = 6;
 constexpr Duration kCompletionTimeout = 120s;
+constexpr Duration kSequenceCheckInterval = 50ms;
 
 class LifecycleSimulation {
  public:
   explicit LifecycleSimulation(uint64_t seed)
-      : simulation_({.seed = seed, .pair_count = 3 + seed / 2 % 2, .dealer_count = seed % 2 == 0 ? 2U : 0U}) {
+      : simulation_({.seed = seed, .pair_count = 3 + seed / 2 % 2, .dealer_count = seed % 2 == 0 ? 2U : 0U}),
+        has_stale_servers_(seed >= kSeedCount) {
     versions_.push_back(&simulation_.get_vendor().get_latest_version());
     active_version_ = versions_.front();
     renew_certificate();
+    check_sequences_periodically();
   }
 
   void run_step() {
@@ -166,6 +172,7 @@ class LifecycleSimulation {
     for (const size_t index : {leader_index, leader_index + 1}) {
       simulation_.start_fault(
           {.kind = FaultKind::kServerCrash, .server_index = index, .disk_loss = DiskLoss::kEmptyDisk});
+      sequences_.erase(cluster_.get_servers()[index].get_name());
     }
     offer_load(8s);
   }
@@ -175,8 +182,15 @@ class LifecycleSimulation {
   }
 
   void start_fault() {
-    const Duration duration = generator_.draw_duration(20s);
+    // Each of the vendor's commands waits for a silent server until its timeout.
+    const Duration duration = generator_.draw_duration(has_stale_servers_ ? 60s : 20s);
     fault_end_time_ = environment_.loop.get_time() + duration;
+    if (has_stale_servers_) {
+      const FaultKind kind = generator_.draw_element({FaultKind::kServerIsolation, FaultKind::kServerPause});
+      const size_t server_index = generator_.draw_index(cluster_.get_servers().size());
+      simulation_.start_fault({.kind = kind, .duration = duration, .server_index = server_index});
+      return;
+    }
     if (generator_.draw_event(30)) {
       environment_.internet.set_isolated("north", true);
       environment_.loop.post_after(duration, [this] { environment_.internet.set_isolated("north", false); });
@@ -193,6 +207,23 @@ class LifecycleSimulation {
       accept_scans();
       environment_.loop.run_for(generator_.draw_duration(2s));
     }
+  }
+
+  // Other servers soon replace an outdated record again, so a check after the fault would miss it.
+  void check_sequences_periodically() {
+    for (const ServerNode& node : cluster_.get_servers()) {
+      if (node.process == nullptr) {
+        continue;
+      }
+      for (const auto& [key, record] : node.process->server->get_catalog().get_records().get_records()) {
+        const uint64_t previous = std::exchange(sequences_[node.get_name()][key], record.sequence);
+        if (record.is_replaceable() && record.sequence < previous) {
+          environment_.checker.report_violation(promise::kOneVersion,
+                                                fmt::format("{} has returned to an earlier {}", node.get_name(), key));
+        }
+      }
+    }
+    vendor_.loop.post_after(kSequenceCheckInterval, [this] { check_sequences_periodically(); });
   }
 
   void accept_scans() {
@@ -241,6 +272,7 @@ class LifecycleSimulation {
   }
 
   Simulation simulation_;
+  const bool has_stale_servers_;
   Environment& environment_ = simulation_.get_environment();
   Generator& generator_ = environment_.generator;
   Cluster& cluster_ = simulation_.get_cluster();
@@ -255,13 +287,14 @@ class LifecycleSimulation {
   const Version* active_version_ = nullptr;
   std::set<ModelVersionId> retired_ids_;
   std::optional<TimePoint> exclusion_time_;  // When the restriction that omits `south_` was confirmed.
+  std::map<std::string, std::map<std::string, uint64_t>> sequences_;  // By server name and record key.
   TimePoint fault_end_time_;
   size_t pending_count_ = 0;
   size_t result_count_ = 0;
 };
 
-TEST_F(SimulationTest, ConfirmedChangesHoldAndFailNoAcceptedRequest) {
-  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
+void run_seeds(uint64_t first_seed, uint64_t seed_count) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !::testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
     LifecycleSimulation simulation(seed);
     for (size_t index = 0; index < kStepCount; ++index) {
@@ -269,6 +302,50 @@ TEST_F(SimulationTest, ConfirmedChangesHoldAndFailNoAcceptedRequest) {
     }
     simulation.wait_for_results();
   }
+}
+
+TEST_F(SimulationTest, ConfirmedChangesHoldAndFailNoAcceptedRequest) { run_seeds(0, kSeedCount); }
+
+TEST_F(SimulationTest, StaleServersUndoNoChange) { run_seeds(kSeedCount, kStaleServerSeedCount); }
+
+TEST_F(SimulationTest, AVersionAboveALoweredMemoryLimitIsNotActivated) {
+  scenario_.model_kind = ModelKind::kLargeResidual;
+  start_simulation();
+  Environment& environment = simulation_->get_environment();
+  Cluster& cluster = simulation_->get_cluster();
+  const identity::Identity vendor{identity::Role::kVendor, "vendor", "rollback"};
+  const identity::testing::FakeSigner signer(vendor);
+  Process process(environment, vendor);
+  client::Publisher publisher(process.loop, process.network, cluster.get_config().pairs, "vendor", signer,
+                              cluster.get_verifier());
+  std::optional<Result<client::ServerReport>> report;
+  const auto store_report = [&](Result<client::ServerReport> result) { report.emplace(std::move(result)); };
+  const auto wait_for_confirmation = [&] {
+    EXPECT_TRUE(simulation_->run_until([&] { return report.has_value(); }, 20s));
+    return std::exchange(report, std::nullopt).value_or(Error()).is_ok();
+  };
+  const auto activate_version = [&](ModelVersionId version_id) {
+    publisher.list_models([&](const Result<client::ModelListing>& listing) {
+      publisher.change_version(*listing, {.version_id = version_id}, store_report);
+    });
+    return wait_for_confirmation();
+  };
+  const model::ModelVersion& large_version = simulation_->get_vendor().get_latest_version().get_description();
+  model::CompiledModel small_model = model::testing::build_tiny_model(1);
+  small_model.manifest.name = large_version.manifest.name;
+  const auto shares = *model::share_model(small_model, process.random.generate_seed());
+  environment.checker.add_public_description(shares[0].version->description);
+  publisher.publish_version(shares, store_report);
+  ASSERT_TRUE(wait_for_confirmation() && activate_version(shares[0].version->id));
+
+  for (const size_t index : {0, 1}) {
+    cluster.kill_server(index, DiskLoss::kNone);
+    get_node(index).config.node.memory_limit_bytes = 1536 << 10;
+    cluster.start_server(index);
+  }
+  simulation_->run_for(5s);
+  ASSERT_NE(get_node(0).process->server->get_catalog().find_version(large_version.id), nullptr);
+  EXPECT_FALSE(activate_version(large_version.id));
 }
 
 // A pair cannot distinguish a partition from the failure of all other pairs, during which it must serve.
