@@ -314,7 +314,7 @@ TEST_F(ModelLifecycleTest, ARollbackWinsOverARevokedRecordOfAnySequence) {
 TEST_F(ModelLifecycleTest, ASupersededChangeFailsAndNamesTheRecordInForce) {
   publish_versions();
   const client::ModelListing listing = list_models();
-  ASSERT_TRUE(apply_record({RecordKind::kActivation, "tiny", 1000, second_[0].version->id}, vendor_).is_ok());
+  ASSERT_TRUE(apply_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, vendor_).is_ok());
   const auto report = wait_for_result<Result<ServerReport>>(
       [&](auto on_done) { publisher_->change_version(listing, {.version_id = first_[0].version->id}, on_done); });
   EXPECT_THAT(report.get_error().message, HasSubstr(second_[0].version->id.to_hex() + " is in force"));
@@ -536,7 +536,7 @@ TEST_F(ModelLifecycleTest, AHospitalsRecordAppliesOnlyInTheClusterForWhichTheVen
   publish_versions();
   config::ClusterConfig cluster{.pairs = pairs_};
   const auto sign_activation = [&](const config::ClusterConfig& target) {
-    return model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_,
+    return model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, *signer_,
                                         config::create_cluster_scope(target));
   };
   const auto is_applied = [&](const wire::SignedRecord& record) {
@@ -668,7 +668,7 @@ TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivates
   internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
     if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record()) {
       processes_[0]->store->apply_record(
-          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_),
+          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, *signer_),
           [](const Status& /*status*/) {});
     }
   });
@@ -711,6 +711,65 @@ TEST_F(ModelLifecycleTest, AnOverloadedPairsMomentWithoutBundlesConfirmsNoActiva
   }
   EXPECT_THAT(change_version(RecordKind::kActivation, second_),
               IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
+}
+
+TEST_F(ModelLifecycleTest, AShortOutageOfEveryPairConfirmsNoActivation) {
+  publish_versions();
+  has_bundles_ = false;
+  // An unready leader answers that no wait would help.
+  const auto set_outage = [this](bool is_unready) {
+    std::ranges::fill(preparation_times_, is_unready ? TimePoint() : TimePoint::max());
+    for (const size_t index : {0, 2, 4}) {
+      processes_[index]->service->set_idle_check([is_unready] { return is_unready; });
+    }
+  };
+  for (const Duration start_time : {0s, 10s}) {
+    loop_.post_after(start_time, [&] { set_outage(true); });
+    loop_.post_after(start_time + 2s, [&] { set_outage(false); });
+    ASSERT_THAT(change_version(RecordKind::kActivation, second_),
+                IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
+  }
+}
+
+TEST_F(ModelLifecycleTest, AStaleMinorityNeitherRetiresTheActiveVersionNorRenewsAReplacedRecord) {
+  publish_versions();
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({4, 5}, false);
+  set_isolated({0, 1, 2, 3}, true);
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_), IsError(ErrorCode::kUnavailable, "is not retired"));
+  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kUnavailable, "nothing is renewed"));
+  set_isolated({0, 1, 2, 3}, false);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+}
+
+TEST_F(ModelLifecycleTest, AMinoritysChangesUndoNoLaterConfirmedOneWhateverTheClocks) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  for (const uint64_t clock_ms : {300'000, 301'000, 302'000}) {
+    ASSERT_THAT(change_version(RecordKind::kActivation, second_, clock_ms),
+                IsError(ErrorCode::kUnavailable, "not confirmed"));
+  }
+  EXPECT_TRUE(is_serving(4, second_));
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
+TEST_F(ModelLifecycleTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  set_isolated({0, 1, 2, 3}, true);
+  std::ignore = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", 300'000}, on_done);
+  });
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_FALSE(list_models().records.check_access("tiny", "south").is_ok());
 }
 
 TEST_F(ModelLifecycleTest, AServerReplacesTheCorruptOwnerFileOfANameWithoutIntactRecords) {

@@ -27,6 +27,7 @@ struct VersionStatus {
 
 struct ModelListing {
   ServerReport report;
+  bool has_majority = false;  // Otherwise it may lack a confirmed record.
   std::map<ModelVersionId, VersionStatus> versions;
   model::RecordSet records;
   // By model name: the sequence that a new record must exceed.

@@ -16,6 +16,8 @@ constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
 // An activation does not wait for the slowest of this many pairs, which clients then avoid.
 constexpr size_t kPairsPerUnpreparedPair = 8;
 constexpr size_t kMinCopiesPerOperator = 2;
+// The least distance of reserved sequence numbers. Renewals and changes without a reservation take those in between.
+constexpr uint64_t kReservedSequenceStep = 1000;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
@@ -24,6 +26,11 @@ bool is_transient(ErrorCode code) {
 void set_upload(wire::Upload& upload, ModelVersionId version_id, size_t byte_count) {
   upload.set_version_id(version_id.to_bytes());
   upload.set_byte_count(byte_count);
+}
+
+// The smallest step, so that a later change that `listing` lacks still wins.
+uint64_t get_next_sequence(const ModelListing& listing, const model::LifecycleRecord& record) {
+  return std::min(record.sequence, listing.max_sequences.at(record.model_name)) + 1;
 }
 
 Error describe_failures(std::string summary, const ServerReport& report) {
@@ -93,6 +100,13 @@ void Publisher::finish_server(Server& server, const Status& status) {
   }
 }
 
+// The leader with the lowest pair id decides between two halves.
+bool Publisher::has_majority() const {
+  const size_t success_count = std::ranges::count_if(servers_, &Server::has_succeeded);
+  const bool has_tie_breaker = std::ranges::min_element(servers_, {}, &Server::pair_id)->has_succeeded;
+  return 2 * success_count + (has_tie_breaker ? 1 : 0) > servers_.size();
+}
+
 Status Publisher::check_quorum(const ServerReport& report, bool needs_majority) const {
   // Servers copy only from their own operator.
   std::map<std::string, std::pair<size_t, size_t>> counts;
@@ -116,12 +130,9 @@ Status Publisher::check_quorum(const ServerReport& report, bool needs_majority) 
                         organisation);
     }
   }
-  // The leader with the lowest pair id decides between two halves.
-  const size_t success_count = std::ranges::count_if(servers_, &Server::has_succeeded);
-  const bool has_tie_breaker = std::ranges::min_element(servers_, {}, &Server::pair_id)->has_succeeded;
-  if (needs_majority && 2 * success_count + (has_tie_breaker ? 1 : 0) <= servers_.size()) {
-    return make_error(ErrorCode::kUnavailable, "only {} of {} servers stored it, which is no majority", success_count,
-                      servers_.size());
+  if (needs_majority && !has_majority()) {
+    return make_error(ErrorCode::kUnavailable, "only {} of {} servers stored it, which is no majority",
+                      std::ranges::count_if(servers_, &Server::has_succeeded), servers_.size());
   }
   return {};
 }
@@ -229,6 +240,7 @@ void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
         }
         ModelListing listing = merge_inventories({servers_.begin(), servers_.end()}, organisation_, verifier_);
         listing.report = std::move(report);
+        listing.has_majority = has_majority();
         on_done(std::move(listing));
       });
 }
@@ -275,7 +287,8 @@ Result<model::LifecycleRecord> Publisher::complete_change(const ModelListing& li
                       "a record of model {} has the highest sequence number; revoke the certificate that signed it",
                       change.model_name);
   }
-  change.sequence = std::max(change.sequence, max_sequence + 1);
+  change.sequence =
+      std::max(change.sequence, max_sequence + std::min(kReservedSequenceStep, UINT64_MAX - max_sequence));
   return change;
 }
 
@@ -290,6 +303,10 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
     post_error(record.get_error(), std::move(on_done));
     return;
   }
+  const auto previous = listing.records.get_records().find(model::get_record_key(*record));
+  unreserved_sequence_ =
+      previous == listing.records.get_records().end() ? 1 : get_next_sequence(listing, previous->second);
+  can_reserve_sequence_ = listing.has_majority;
   const auto is_replaced = [&](const auto& entry) {
     return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
   };
@@ -347,13 +364,12 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   wire::VendorRequest request;
   request.set_version_id_to_prepare(version_id.to_bytes());
   server.link->send_request(request, {}, [=, this, &server](const wire::VendorResponse& response, Buffer) {
-    // An overloaded pair often has neither a bundle nor a running scan, so its previous answer stays.
+    // A pair may serve nothing for a moment, in an overload or a short outage, so its previous answer stays.
     if (!response.serves_no_version()) {
       server.lacks_bundles = response.lacks_bundles();
-    } else if (response.is_prepared()) {
-      server.lacks_bundles.reset();
     }
-    if (response.is_prepared()) {
+    const bool has_any_bundle = std::ranges::count(servers_, std::optional(false), &Server::lacks_bundles) > 0;
+    if (response.is_prepared() && (has_any_bundle || !response.serves_no_version())) {
       finish_server(server, {});
     } else {
       server.poll_timer = std::make_unique<Lifetime>();
@@ -362,8 +378,7 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
     }
     const size_t open_count =
         std::ranges::count_if(servers_, [](const Server& entry) { return entry.link != nullptr; });
-    if (open_count * kPairsPerUnpreparedPair <= servers_.size() / 2 &&
-        std::ranges::count(servers_, std::optional(false), &Server::lacks_bundles) > 0) {
+    if (open_count * kPairsPerUnpreparedPair <= servers_.size() / 2 && has_any_bundle) {
       finish_open_servers();
     }
   });
@@ -408,6 +423,13 @@ Status Publisher::check_announced_change(const model::LifecycleRecord& record, S
   if (is_activation) {
     return check_activation(listing, record.version_id);
   }
+  if (!has_majority()) {
+    return describe_failures(
+        fmt::format(
+            "version {} is not retired, because no majority of the servers answered, and the others may have it active",
+            record.version_id.to_hex()),
+        listing.report);
+  }
   if (listing.versions[record.version_id].is_active) {
     return make_error(ErrorCode::kFailedPrecondition, "version {} is active by now, so it is not retired",
                       record.version_id.to_hex());
@@ -415,7 +437,38 @@ Status Publisher::check_announced_change(const model::LifecycleRecord& record, S
   return {};
 }
 
-void Publisher::send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done) {
+void Publisher::reserve_sequence(const model::LifecycleRecord& record, Callback<void(uint64_t)> on_done) {
+  if (!record.is_replaceable() || !can_reserve_sequence_) {
+    on_done(record.is_replaceable() ? unreserved_sequence_ : record.sequence);
+    return;
+  }
+  wire::VendorRequest request;
+  *request.mutable_apply_record() =
+      model::sign_lifecycle_record({model::RecordKind::kClaim, record.model_name, record.sequence}, signer_, scope_);
+  const auto send_claim = [this, request](Server& server) {
+    server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& /*response*/, Buffer) {
+      finish_server(server, {});
+      if (has_majority()) {
+        finish_open_servers();
+      }
+    });
+  };
+  run_on_servers(send_claim, [this, sequence = record.sequence,
+                              on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
+    on_done(has_majority() ? sequence : unreserved_sequence_);
+  });
+}
+
+void Publisher::send_change(const model::LifecycleRecord& change, bool keeps_active_version, ReportCallback on_done) {
+  reserve_sequence(
+      change, [this, record = change, keeps_active_version, on_done = std::move(on_done)](uint64_t sequence) mutable {
+        record.sequence = sequence;
+        distribute_change(record, keeps_active_version, std::move(on_done));
+      });
+}
+
+void Publisher::distribute_change(const model::LifecycleRecord& record, bool keeps_active_version,
+                                  ReportCallback on_done) {
   outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
   distribute_records([=, this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && keeps_active_version) {
@@ -441,6 +494,14 @@ void Publisher::send_change(const model::LifecycleRecord& record, bool keeps_act
 }
 
 void Publisher::renew_records(const ModelListing& listing, bool includes_revoked, ReportCallback on_done) {
+  if (!listing.has_majority) {
+    post_error(
+        describe_failures(
+            "nothing is renewed, because no majority of the servers answered, and the others may have later records",
+            listing.report),
+        std::move(on_done));
+    return;
+  }
   outgoing_records_.clear();
   std::string skipped_records;
   for (const auto& [key, record] : listing.records.get_records()) {
@@ -453,8 +514,7 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
       continue;
     }
     model::LifecycleRecord renewal = static_cast<const model::LifecycleRecord&>(record);
-    // The smallest step, so that a later change that `listing` lacks still wins.
-    renewal.sequence = std::min(record.sequence, listing.max_sequences.at(record.model_name)) + 1;
+    renewal.sequence = get_next_sequence(listing, record);
     outgoing_records_.push_back(model::sign_lifecycle_record(renewal, signer_, scope_));
   }
   if (outgoing_records_.empty() && skipped_records.empty()) {

@@ -44,9 +44,10 @@ class Publisher {
   }
 
   // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
-  // the name of its version. `change.sequence` is a minimum. It should be the wall-clock time, which orders the record
-  // after those that only unreachable servers hold. An activation that replaces another version first waits, for at
-  // most 30 s, until the pairs have bundles of the new one. With `requires_bundles`, it fails if none has any.
+  // the name of its version. `change.sequence` is a minimum if a majority of the servers answer. It should be the
+  // wall-clock time, which orders the record after those that the servers have lost or rejected. An activation that
+  // replaces another version first waits, for at most 30 s, until the pairs have bundles of the new one. With
+  // `requires_bundles`, it fails if none has any.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                       bool requires_bundles = true);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
@@ -81,8 +82,12 @@ class Publisher {
   // one server, the later sees the other's announcement or its record. Then calls send_change().
   void announce_change(const model::LifecycleRecord& record, ReportCallback on_done);
   Status check_announced_change(const model::LifecycleRecord& record, ServerReport report) const;
+  // Stores the sequence of a replaceable `record` on a majority, in a claim, so that every later confirmed change
+  // exceeds it even if `record` reaches only one server. Passes it on, or `unreserved_sequence_` without a majority.
+  void reserve_sequence(const model::LifecycleRecord& record, Callback<void(uint64_t)> on_done);
   // With `keeps_active_version`, it fails if the record's version is afterwards both activated and retired.
-  void send_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);
+  void send_change(const model::LifecycleRecord& change, bool keeps_active_version, ReportCallback on_done);
+  void distribute_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);
   void connect_server(Server& server);
   void finish_server(Server& server, const Status& status);
   void begin_upload(Server& server);
@@ -95,6 +100,7 @@ class Publisher {
   Result<ServerReport> confirm_report(ServerReport report, bool needs_majority) const;
   Status check_records_in_force(Server& server) const;
   static Status check_activation(const ModelListing& listing, ModelVersionId version_id);
+  bool has_majority() const;
   Status check_quorum(const ServerReport& report, bool needs_majority) const;
 
   EventLoop& loop_;
@@ -111,6 +117,8 @@ class Publisher {
   std::shared_ptr<const model::ModelVersion> upload_version_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
   std::vector<wire::SignedRecord> outgoing_records_;
+  bool can_reserve_sequence_ = false;
+  uint64_t unreserved_sequence_ = 0;  // Directly follows that of the record which the change replaces.
   std::vector<std::unique_ptr<transport::ModelStoreLink>> announcing_links_;
   Lifetime preparation_timer_;
   Lifetime listing_timer_;

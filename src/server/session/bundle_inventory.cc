@@ -84,8 +84,11 @@ void BundleInventory::handle_heartbeat(const wire::PeerHeartbeat& heartbeat) {
 bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   update_demand();
   const auto entry = versions_.find(version_id);
-  if (entry == versions_.end() || entry->second.state == VersionState::kActive || !check_version(version_id).is_ok()) {
+  if (entry == versions_.end() || entry->second.state == VersionState::kActive) {
     return true;
+  }
+  if (!check_version(version_id).is_ok()) {
+    return false;
   }
   Version& version = entry->second;
   version.demand_time = session_.server.loop.get_time();
@@ -108,6 +111,9 @@ bool BundleInventory::prepare_activation(ModelVersionId version_id) {
 }
 
 bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
+  if (!check_version(version_id).is_ok()) {
+    return true;
+  }
   const auto entry = versions_.find(version_id);
   if (entry == versions_.end() || entry->second.state != VersionState::kActivating) {
     return false;

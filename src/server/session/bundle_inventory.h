@@ -21,8 +21,8 @@ class BundleInventory {
   void record_consumption(ModelVersionId version_id);
   // Prefills a version that its vendor is about to activate. Returns false while a wait would give it more bundles.
   bool prepare_activation(ModelVersionId version_id);
-  // Returns true if the servers have failed to load the version for several seconds of its preparation, as when the
-  // follower has lost the share. The next preparation gets the same time.
+  // Returns true if the version exceeds the memory limit, or if the servers have failed to load it for several seconds
+  // of its preparation, as when the follower has lost the share. The next preparation gets the same time.
   bool abandon_preparation(ModelVersionId version_id);
   // Loads, unloads and orders. `running_bundle_bytes` are those that the running scans have not consumed yet.
   Status refill_pool(const std::map<ModelVersionId, size_t>& running_bundle_bytes);
