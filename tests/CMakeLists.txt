@@ -16,7 +16,6 @@ function(twinfer_add_expected_failure executable name)
 endfunction()
 twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault)
-twinfer_add_expected_failure(gateway_test TheCheckAfterALongDowntimeOutlastsARestart)
 
 add_executable(render_image render_image.cc)
 target_link_libraries(render_image PRIVATE twinfer_imaging)

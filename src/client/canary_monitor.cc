@@ -62,11 +62,12 @@ bool CanaryMonitor::add_verdict(PairId pair_id, const PairVerdict& verdict) {
   return true;
 }
 
-void CanaryMonitor::require_first_checks(bool needs_comparison) {
+void CanaryMonitor::require_first_checks(bool needs_comparison, std::set<PairId> compared_pair_ids) {
   if (fraction_ == 0) {
     return;
   }
   needs_comparison_ = needs_comparison;
+  compared_pair_ids_ = std::move(compared_pair_ids);
   client_.set_checked_pairs(checked_pair_ids_.emplace());
   client_.set_submission_listener([this](const auto& version) { use_version(version); });
   // A request may have been submitted before.
@@ -82,22 +83,33 @@ void CanaryMonitor::update_checked_pairs(VersionState& state) {
   const std::optional<CanaryBaseline> agreement = state.judge.find_baseline();
   const bool is_judged =
       std::ranges::none_of(state.pairs, [](const auto& pair) { return pair.second.has_open_canary; });
-  const bool is_comparable = needs_comparison_ && client_.get_pair_pool().count_undrained_pairs() > 1;
-  const bool has_passed = (agreement && agreement->pair_ids.size() > 1) ||
-                          ((agreement || is_judged) && (state.has_restored_baseline || !is_comparable));
-  for (const auto& [pair_id, pair] : state.pairs) {
+  const bool lacks_baseline =
+      needs_comparison_ && !state.has_restored_baseline && client_.get_pair_pool().count_undrained_pairs() > 1;
+  for (auto& [pair_id, pair] : state.pairs) {
     if (!pair.has_result || verdicts_.contains(pair_id) || checked_pair_ids_->contains(pair_id)) {
       continue;
     }
-    if (has_passed) {
+    const bool needs_second_pair = lacks_baseline && !compared_pair_ids_.contains(pair_id);
+    if ((agreement && agreement->pair_ids.size() > 1) || ((agreement || is_judged) && !needs_second_pair)) {
       mark_checked(pair_id);
-    } else if (is_judged && !std::exchange(state.has_logged_wait, true)) {
-      spdlog::error(
-          "the spool is restored, so pair {0} gets no scan until a second pair confirms its canary; if it had no "
-          "verdict, POST /v1/canaries/{0}/readmit",
-          pair_id);
+    } else if (is_judged && !std::exchange(pair.awaits_comparison, true)) {
+      spdlog::error("{}", check_comparison(pair_id).get_error().message);
     }
   }
+}
+
+Status CanaryMonitor::check_comparison(PairId pair_id) const {
+  const auto awaits_comparison = [pair_id](const auto& version) {
+    const auto pair = version.second.pairs.find(pair_id);
+    return pair != version.second.pairs.end() && pair->second.awaits_comparison;
+  };
+  if (checked_pair_ids_ && !checked_pair_ids_->contains(pair_id) && std::ranges::any_of(versions_, awaits_comparison)) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the spool is restored, so pair {0} gets no scan until a second pair confirms its canary; if it "
+                      "had no verdict, POST /v1/canaries/{0}/readmit",
+                      pair_id);
+  }
+  return {};
 }
 
 void CanaryMonitor::mark_checked(PairId pair_id) {
@@ -257,8 +269,8 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
     pair.needs_check = true;
     const bool holds_scans = checked_pair_ids_ && !checked_pair_ids_->contains(pair_id);
     pair.next_check_time = loop_.get_time() + (holds_scans ? kFirstCheckRetryDelay : kDeadline);
-    if (!needs_comparison_ && response.result.get_error().code == ErrorCode::kPermissionDenied) {
-      mark_checked(pair_id);  // The patients' requests must get this denial too.
+    if (holds_scans && response.result.get_error().code == ErrorCode::kPermissionDenied) {
+      client_.deny_waiting_requests(response.version_id, pair_id, response.result.get_error());
     }
   } else if (state.judge.add_result(pair_id, response.result->logits_fixed_point)) {
     extra_canary_budget_ = kMaxExtraCanaryCount;

@@ -49,9 +49,11 @@ class CanaryMonitor {
   bool add_verdict(PairId pair_id, const PairVerdict& verdict);
   // For a gateway that may have lost verdicts: a pair gets no patient's scan until one of its canaries has been judged,
   // or until mark_checked(). With `needs_comparison`, that canary must agree with another pair or a baseline, unless
-  // all other pairs are drained.
-  void require_first_checks(bool needs_comparison = true);
+  // all other pairs are drained or the pair is in `compared_pair_ids`.
+  void require_first_checks(bool needs_comparison = true, std::set<PairId> compared_pair_ids = {});
   void mark_checked(PairId pair_id);
+  // Fails while the pair gets no scan because its canary's result has nothing to be compared with.
+  Status check_comparison(PairId pair_id) const;
   const std::optional<std::set<PairId>>& get_checked_pairs() const { return checked_pair_ids_; }
   // The only way in which a verdict ends. It must follow from a person's decision.
   void readmit_pair(PairId pair_id);
@@ -66,7 +68,8 @@ class CanaryMonitor {
     size_t unchecked_scan_count = 0;
     bool needs_check = true;
     bool has_open_canary = false;
-    bool has_result = false;    // Of its last canary.
+    bool has_result = false;  // Of its last canary.
+    bool awaits_comparison = false;
     TimePoint next_check_time;  // After a canary without a result.
   };
   struct VersionState {
@@ -75,7 +78,6 @@ class CanaryMonitor {
     std::map<PairId, PairState> pairs;
     CanaryJudge judge;
     bool has_restored_baseline = false;
-    bool has_logged_wait = false;
     std::string baseline_key;  // Empty before the first canary.
   };
 
@@ -98,6 +100,7 @@ class CanaryMonitor {
   std::map<PairId, PairVerdict> verdicts_;
   std::optional<std::set<PairId>> checked_pair_ids_;  // After require_first_checks().
   bool needs_comparison_ = false;
+  std::set<PairId> compared_pair_ids_;
   double due_canary_count_ = 0;
   size_t extra_canary_budget_ = 0;
   TimePoint last_canary_time_;

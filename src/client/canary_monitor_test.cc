@@ -223,7 +223,31 @@ TEST(CanaryMonitorTest, AfterADowntimeAnExcludedHospitalStillGetsItsDenial) {
   EXPECT_EQ(fleet.failed_count, 1);
 }
 
-// The verdict that the backup lacks cannot be recovered.
+TEST(CanaryMonitorTest, ADeniedCanaryFailsTheWaitingScansAndAdmitsNoPair) {
+  for (const bool needs_comparison : {false, true}) {
+    for (const uint32_t pair_count : {1, 3, 12}) {
+      CanaryFleet fleet(pair_count);
+      fleet.run_scans(10);
+      const CanaryBaselines baselines = fleet.monitor->list_baselines();
+      fleet.monitor.emplace(fleet.loop, *fleet.client, CanaryMonitor::kDefaultFraction, [](PairId) {});
+      fleet.monitor->restore_baselines(baselines);
+      fleet.monitor->require_first_checks(needs_comparison);
+      fleet.corrupt_pair(*baselines.begin()->second.pair_ids.begin());
+      for (testing::FakePair& pair : fleet.pairs) {
+        *pair.refusal.emplace().mutable_error() = encode_error({ErrorCode::kPermissionDenied, "injected denial"});
+      }
+      fleet.run_scans(2, 3s);
+      EXPECT_EQ(fleet.failed_count, 2) << pair_count;
+      for (testing::FakePair& pair : fleet.pairs) {
+        pair.refusal.reset();
+      }
+      EXPECT_EQ(fleet.run_scans(30, 1ms) + fleet.run_scans(30), 0) << pair_count;
+      EXPECT_TRUE(pair_count == 1 || fleet.failed_count == 2) << pair_count;
+    }
+  }
+}
+
+// A verdict of which no copy is left cannot be recovered.
 TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
   CanaryFleet fleet(3);
   fleet.pairs[0].edit_logits = [scan_count = 0](const auto& /*input*/, Logits& logits) mutable {

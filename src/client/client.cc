@@ -364,12 +364,32 @@ void Client::retry_request(PendingRequest& pending, PairId pair_id, const Error&
   pending.last_error = error;
   close_attempt(pending, pair_id, error);
   router_.end_attempt(pending.index, pair_id, is_refused, loop_.get_time());
+  finish_if_no_pair_remains(pending, error);
+  request_routing();
+}
+
+void Client::deny_waiting_requests(ModelVersionId version_id, PairId pair_id, const Error& denial) {
+  for (auto next = requests_.begin(); next != requests_.end();) {
+    PendingRequest& pending = next++->second;
+    if (pending.request.version->id != version_id || pending.request.pair_id || !pending.attempts.empty() ||
+        std::exchange(pending.earliest_retry_times[pair_id], TimePoint::max()) == TimePoint::max()) {
+      continue;
+    }
+    pending.last_error = denial;
+    if (++pending.denial_count >= PairPool::kMinPairCount) {
+      finish_request(pending, denial);
+    } else {
+      finish_if_no_pair_remains(pending, denial);
+    }
+  }
+}
+
+void Client::finish_if_no_pair_remains(PendingRequest& pending, const Error& error) {
   const size_t excluded_pair_count = std::ranges::count_if(
       pending.earliest_retry_times, [&](const auto& retry_time) { return retry_time.second >= pending.deadline; });
-  if (pending.attempts.empty() && excluded_pair_count >= pool_.get_fleet_size()) {
+  if (pending.attempts.empty() && excluded_pair_count >= (pending.request.pair_id ? 1 : pool_.get_fleet_size())) {
     finish_request(pending, error);
   }
-  request_routing();
 }
 
 // The delay that the last pair named, if it has not passed.

@@ -99,6 +99,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   void set_excluded_pairs(std::set<PairId> pair_ids) { pool_.set_excluded_pairs(std::move(pair_ids)); }
   // From then on, a request that names no pair goes only to these.
   void set_checked_pairs(std::set<PairId> pair_ids) { checked_pair_ids_ = std::move(pair_ids); }
+  // Applies the denial of a canary to the waiting requests of its version, as if that pair had denied each of them.
+  void deny_waiting_requests(ModelVersionId version_id, PairId pair_id, const Error& denial);
   const PairPool& get_pair_pool() const { return pool_; }
 
   // Finds `version_id`, or else the active version of `name`. Call it for each request: the answer comes from a cache
@@ -189,6 +191,8 @@ class Client final : private PairChannel::Observer, private admission::Router::F
   // Ends the attempt, and excludes its pair until `earliest_retry_time`.
   void retry_request(PendingRequest& pending, PairId pair_id, const Error& error, TimePoint earliest_retry_time,
                      bool is_refused = false);
+  // Ends the request if it has no attempt, and `error` leaves it no pair.
+  void finish_if_no_pair_remains(PendingRequest& pending, const Error& error);
   std::optional<Duration> get_retry_delay(const PendingRequest& pending) const;
   void finish_request(PendingRequest& pending, Result<OutputShares> output);
 

@@ -123,6 +123,14 @@ std::vector<std::pair<PairChannel*, Party>> PairPool::list_reachable_servers() c
   return servers;
 }
 
+std::set<PairId> PairPool::list_pair_ids() const {
+  std::set<PairId> pair_ids;
+  for (const auto& [pair_id, pair] : listed_pairs_) {
+    pair_ids.insert(pair_id);
+  }
+  return pair_ids;
+}
+
 size_t PairPool::count_undrained_pairs() const {
   return std::ranges::count_if(pairs_, [](const auto& entry) { return !entry.second.is_draining; });
 }

@@ -29,8 +29,9 @@ class PairPool {
   // The pairs that are not excluded.
   size_t get_fleet_size() const { return pairs_.size(); }
   size_t count_undrained_pairs() const;
-  // Includes the excluded ones.
+  // These two include the excluded ones.
   size_t count_listed_pairs() const { return listed_pairs_.size(); }
+  std::set<PairId> list_pair_ids() const;
   // A channel to a pair that has one of these versions is not closed for its cost, since other pairs may lack it.
   void set_retained_versions(std::set<ModelVersionId> version_ids) { retained_version_ids_ = std::move(version_ids); }
 

@@ -1,5 +1,6 @@
 // Runs a gateway's canaries, and keeps their verdicts in the spool and the metrics. The spool also has the digests of
-// their results, so that a pair that changes during a restart of the gateway is found.
+// their results, so that a pair that changes during a restart of the gateway is found. A file outside the spool has a
+// copy of the verdicts, so that no restore of the spool ends one.
 #pragma once
 
 #include <prometheus/counter.h>
@@ -14,28 +15,36 @@ namespace twinfer::gateway {
 // "mismatch" or "dropped".
 const char* get_name(client::CanaryVerdict verdict);
 
+// Whether the document `value` is a verdict and `other_value` a readmission. If two spools are merged, nothing shows
+// which came first, so the verdict must stay.
+bool overrides_readmission(const std::string& value, const std::string& other_value);
+
 // These two block on the spool. Every gateway of the spool applies a readmission within a few seconds.
 Result<std::map<client::PairId, client::PairVerdict>> list_verdicts(Spool& spool);
-// Ends the pair's verdict, or else waives the check that a restore requires. kNotFound if it has neither.
-Status readmit_pair(Spool& spool, client::PairId pair_id);
+// Ends the pair's verdict, or else waives the check that a restore requires of each of `listed_pair_ids`. kNotFound if
+// it has neither.
+Status readmit_pair(Spool& spool, client::PairId pair_id, const std::set<client::PairId>& listed_pair_ids);
 
 // Used on the event loop's thread. The references outlive it.
 class CanaryService {
  public:
   CanaryService(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool,
-                prometheus::Registry& metrics, double canary_fraction);
+                prometheus::Registry& metrics, double canary_fraction, const std::filesystem::path& copy_directory);
 
   // Blocks until the stored verdicts are in force, and then follows the spool.
   Status start_synchronization();
+  Status check_comparison(client::PairId pair_id) const { return monitor_.check_comparison(pair_id); }
 
  private:
   using Documents = std::map<std::string, std::string>;
 
+  void adopt_verdict_copy(const Documents& documents);
+  void save_verdict_copy();
   void adopt_documents(const Documents& documents);
   void synchronize_verdicts();
   void save_baselines();
   // A restored spool lacks the verdicts since its backup, so each pair must pass a canary once after each restore.
-  void adopt_restore_mark(const std::string& restore_mark, const Documents& documents);
+  void adopt_restore_mark(const RestoreMark& restore_mark, const Documents& documents);
   void update_metrics();
 
   EventLoop& loop_;
@@ -44,7 +53,13 @@ class CanaryService {
   client::CanaryMonitor monitor_;
   std::set<client::PairId> unsaved_pair_ids_;
   Documents saved_baselines_;
-  std::string restore_mark_;
+  // As last read. A verdict ends only by a readmission that raises its pair's count.
+  std::map<client::PairId, uint64_t> readmission_counts_;
+  const std::filesystem::path copy_file_;
+  std::string saved_copy_;
+  bool is_saving_copy_ = false;
+  bool has_copy_failed_ = false;  // As last logged.
+  RestoreMark restore_mark_;
   std::set<client::PairId> saved_checked_pair_ids_;
   prometheus::Counter& sent_canaries_;
   prometheus::Family<prometheus::Gauge>& verdict_family_;

@@ -16,7 +16,7 @@ class CanaryServiceTest : public testing::SpoolFixture {
     service_.reset();
     client_ = *client::Client::create(loop_, *network_, random_, verifier_, {first_.get_entry(), second_.get_entry()});
     service_.emplace(loop_, disk_executor_, *client_, spool_, metrics_.emplace_back(),
-                     client::CanaryMonitor::kDefaultFraction);
+                     client::CanaryMonitor::kDefaultFraction, directory_);
     ASSERT_TRUE(service_->start_synchronization().is_ok());
   }
   bool run_scan() {
@@ -26,6 +26,31 @@ class CanaryServiceTest : public testing::SpoolFixture {
         [&](const client::Response& response) { has_succeeded = response.result.is_ok(); });
     loop_.run_for(12s);
     return has_succeeded;
+  }
+  void stop_gateway(Duration downtime) {
+    service_.reset();
+    loop_.run_for(1s);
+    database_time_ = database_time_.load() + std::chrono::duration_cast<std::chrono::seconds>(downtime);
+    reopen_spool();
+  }
+  // The first pair contradicts its earlier result once.
+  void cause_verdict() {
+    restart_gateway();
+    ASSERT_TRUE(run_scan());
+    first_.edit_logits = [](const auto& /*input*/, std::vector<int64_t>& logits) { ++logits[0]; };
+    restart_gateway();
+    run_scan();
+    first_.edit_logits = nullptr;
+    ASSERT_TRUE(list_verdicts(*spool_)->contains(0));
+  }
+  void execute_statements(std::initializer_list<const char*> statements) {
+    const auto execute_all = [&](Transaction& transaction) {
+      for (const char* statement : statements) {
+        transaction.execute_statement(statement, {});
+      }
+      return Status();
+    };
+    ASSERT_TRUE(spool_->get_database().run_write(execute_all).is_ok());
   }
 
   twinfer::testing::SimulatedEventLoop loop_;
@@ -57,15 +82,16 @@ TEST_F(CanaryServiceTest, ARestoreThatIsDeclaredAfterTheStartRequiresOneCheckOfE
 
 TEST_F(CanaryServiceTest, OnlyAPersonAdmitsAPairWithoutAComparisonAlsoAfterARestart) {
   second_.is_ready = false;
-  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+  EXPECT_FALSE(readmit_pair(*spool_, 0, {0, 1}).is_ok());
   ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
   for (size_t start_count = 0; start_count < 2; ++start_count) {
     restart_gateway();
     EXPECT_FALSE(run_scan());
   }
-  ASSERT_TRUE(readmit_pair(*spool_, 0).is_ok());
+  EXPECT_FALSE(readmit_pair(*spool_, 999, {0, 1}).is_ok());
+  ASSERT_TRUE(readmit_pair(*spool_, 0, {0, 1}).is_ok());
   EXPECT_TRUE(run_scan());
-  EXPECT_FALSE(readmit_pair(*spool_, 0).is_ok());
+  EXPECT_FALSE(readmit_pair(*spool_, 0, {0, 1}).is_ok());
 }
 
 TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
@@ -83,6 +109,19 @@ TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
   EXPECT_TRUE(run_scan());
 }
 
+TEST_F(CanaryServiceTest, ACopiedVerdictReplacesAnEarlierReadmission) {
+  cause_verdict();
+  std::filesystem::create_directories(directory_ / "target");
+  const std::shared_ptr<Spool> target = *Spool::open_spool({.data_directory = directory_ / "target"});
+  const auto is_newer = [](std::string_view /*key*/, const std::string& value, const std::string& own_value) {
+    return overrides_readmission(value, own_value);
+  };
+  for (size_t copy_count = 0; copy_count < 2; ++copy_count) {
+    ASSERT_TRUE(target->get_documents().copy_documents(spool_->get_documents(), is_newer).is_ok());
+    EXPECT_TRUE(readmit_pair(*target, 0, {0, 1}).is_ok());
+  }
+}
+
 TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
   second_.is_ready = false;
   for (const bool is_faulty : {false, false, true}) {
@@ -91,26 +130,57 @@ TEST_F(CanaryServiceTest, ASpoolThatMayBeASnapshotGivesAChangedPairNoScan) {
     }
     restart_gateway();
     EXPECT_EQ(run_scan(), !is_faulty);
-    service_.reset();
-    loop_.run_for(1s);
-    database_time_ = database_time_.load() + 1h;
-    reopen_spool();
+    stop_gateway(1h);
   }
 }
 
-// Only the first process after the downtime knows of it.
-TEST_F(CanaryServiceTest, DISABLED_TheCheckAfterALongDowntimeOutlastsARestart) {
+TEST_F(CanaryServiceTest, TheCheckAfterALongDowntimeOutlastsARestart) {
   second_.is_ready = false;
   restart_gateway();
   ASSERT_TRUE(run_scan());
   first_.edit_logits = [](const auto& /*input*/, std::vector<int64_t>& logits) { ++logits[0]; };
-  service_.reset();
-  loop_.run_for(1s);
-  database_time_ = database_time_.load() + 1h;
-  reopen_spool();
+  stop_gateway(1h);
   reopen_spool();
   restart_gateway();
   EXPECT_FALSE(run_scan());
+}
+
+TEST_F(CanaryServiceTest, ADowntimeAfterARestoreNeedsASecondPairOnlyUntilThePairHasPassedOnce) {
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test says so").is_ok());
+  for (const bool has_second_pair : {false, true}) {
+    stop_gateway(1h);
+    second_.is_ready = has_second_pair;
+    restart_gateway();
+    EXPECT_EQ(run_scan(), has_second_pair);
+    EXPECT_EQ(service_->check_comparison(0).is_ok(), has_second_pair);
+  }
+  stop_gateway(1h);
+  execute_statements({"DELETE FROM documents WHERE CAST(kind AS TEXT) = 'canary baseline'"});
+  second_.is_ready = false;
+  restart_gateway();
+  EXPECT_TRUE(run_scan());
+}
+
+TEST_F(CanaryServiceTest, NoRestoreEndsAVerdictEvenIfTheBackupHasAnEarlierReadmission) {
+  second_.is_ready = false;
+  for (size_t readmission_count = 0; readmission_count < 3; ++readmission_count) {
+    execute_statements({"CREATE TABLE backup AS SELECT * FROM documents"});
+    cause_verdict();
+    const bool keeps_running = readmission_count == 2;
+    if (!keeps_running) {
+      stop_gateway(0s);
+    }
+    execute_statements({"DELETE FROM documents", "INSERT INTO documents SELECT * FROM backup", "DROP TABLE backup"});
+    if (!keeps_running) {
+      restart_gateway();
+    }
+    EXPECT_FALSE(run_scan()) << readmission_count;
+    // As through another gateway of the spool.
+    stop_gateway(0s);
+    EXPECT_TRUE(readmit_pair(*spool_, 0, {0, 1}).is_ok()) << readmission_count;
+    restart_gateway();
+    EXPECT_TRUE(run_scan()) << readmission_count;
+  }
 }
 
 }  // namespace

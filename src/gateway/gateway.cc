@@ -63,7 +63,8 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       restore_witness_(loop, disk_executor, *client_, spool_, config.service.access_log_file),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
-      canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction),
+      canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction,
+                      get_cache_directory().empty() ? config.spool.data_directory : get_cache_directory()),
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
@@ -101,13 +102,24 @@ Status Gateway::check_readiness() const {
     return add_context(health.get_error(), "the spool fails");
   }
   const client::PairPool& pool = client_->get_pair_pool();
-  return std::ranges::any_of(pool.get_channels(), &client::PairChannel::is_ready) ? Status()
-                                                                                  : pool.describe_unavailability();
+  Status readiness = pool.describe_unavailability();
+  for (const client::PairChannel* channel : pool.get_channels()) {
+    if (channel->is_ready() && !readiness.is_ok()) {
+      readiness = check_pair_readiness(*channel);
+    }
+  }
+  return readiness;
+}
+
+Status Gateway::check_pair_readiness(const client::PairChannel& channel) const {
+  return channel.is_ready() ? canary_service_.check_comparison(channel.get_pair().id)
+                            : channel.describe_unavailability();
 }
 
 void Gateway::publish_state() {
   const client::PairPool& pool = client_->get_pair_pool();
   GatewayState state = {.readiness = check_readiness(), .fleet_size = pool.get_fleet_size(), .spool = spool_usage_};
+  state.listed_pair_ids = pool.list_pair_ids();
   state.spool_limit_bytes = spool_->get_limit_bytes();
   state.is_spool_healthy = spool_->get_database().get_health().is_ok();
   state.is_spool_damaged = spool_->get_database().is_damaged();
@@ -116,8 +128,7 @@ void Gateway::publish_state() {
     state.pending_counts[size_t(priority)] = service_.get_dispatcher().get_pending_count(priority);
   }
   for (const client::PairChannel* channel : pool.get_channels()) {
-    state.pairs.push_back({channel->get_pair().id, channel->is_ready() ? Status() : channel->describe_unavailability(),
-                           channel->get_running_scan_count()});
+    state.pairs.push_back({channel->get_pair().id, check_pair_readiness(*channel), channel->get_running_scan_count()});
     std::ranges::copy(channel->list_servable_versions(),
                       std::inserter(state.servable_version_ids, state.servable_version_ids.end()));
   }

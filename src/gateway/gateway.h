@@ -37,6 +37,7 @@ class Gateway {
           config::ClusterOwner& cluster_owner, std::shared_ptr<Spool> spool, std::unique_ptr<client::Client> client);
 
   Status start_interfaces();
+  Status check_pair_readiness(const client::PairChannel& channel) const;
   void run_periodic_checks();
   void maintain_spool_periodically();
 

@@ -11,11 +11,16 @@ constexpr size_t kMaxCachedUpdateBytes = size_t{1} << 20;
 
 // Empty without a directory.
 std::filesystem::path get_cached_update_path() {
-  const char* directory = std::getenv("CACHE_DIRECTORY");
-  return directory == nullptr || *directory == '\0' ? "" : std::filesystem::path(directory) / "pairs.update";
+  const std::filesystem::path directory = get_cache_directory();
+  return directory.empty() ? "" : directory / "pairs.update";
 }
 
 }  // namespace
+
+std::filesystem::path get_cache_directory() {
+  const char* directory = std::getenv("CACHE_DIRECTORY");
+  return directory == nullptr ? "" : directory;
+}
 
 void PairUpdateCache::apply_cached_update(config::ClusterOwner& cluster_owner) {
   if (const Result<std::string> update = read_file(get_cached_update_path(), kMaxCachedUpdateBytes); update.is_ok()) {

@@ -2,10 +2,15 @@
 // update to the restored spool. The copy is in systemd's $CACHE_DIRECTORY, and there is none without that variable.
 #pragma once
 
+#include <filesystem>
+
 #include "base/event_loop.h"
 #include "config/pair_update.h"
 
 namespace twinfer::gateway {
+
+// $CACHE_DIRECTORY, which a restore of the spool leaves as it is. Empty without that variable.
+std::filesystem::path get_cache_directory();
 
 // Used on the event loop's thread. `cluster_owner` outlives it.
 class PairUpdateCache {

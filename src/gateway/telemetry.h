@@ -26,6 +26,7 @@ struct GatewayState {
   Status readiness;
   std::vector<PairHealth> pairs;  // Those to which the gateway is connected.
   size_t fleet_size = 0;
+  std::set<uint32_t> listed_pair_ids;             // Also those with a canary verdict.
   std::set<ModelVersionId> servable_version_ids;  // By any of `pairs`.
   ByPriority<size_t> pending_counts{};
   SpoolUsage spool;

@@ -20,7 +20,7 @@ Result<HttpResponse> handle_readmission(const RouteContext& context, HttpRequest
     return make_error(ErrorCode::kInvalidArgument, "the pair id is '{:.32}', expected an integer from 0",
                       request.path_groups[0]);
   }
-  TWINFER_RETURN_IF_ERROR(readmit_pair(context.spool, pair_id));
+  TWINFER_RETURN_IF_ERROR(readmit_pair(context.spool, pair_id, context.telemetry.get_state().listed_pair_ids));
   spdlog::warn("the client {} at {} readmitted pair {}", request.caller.name, request.peer_address, pair_id);
   return describe_verdicts(context, request);
 }

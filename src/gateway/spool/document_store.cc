@@ -6,6 +6,8 @@ namespace {
 constexpr const char* kDocumentTable = "documents";
 // Its one document is the restore mark of the last restored spool whose documents were copied.
 constexpr std::string_view kCopiedRestoreKind = "copied restore";
+// Its one document is RestoreMark::downtime.
+constexpr std::string_view kDowntimeKind = "downtime";
 
 // The prefix lets `key` be empty, which a parameter cannot.
 std::string encode_key(std::string_view key) { return fmt::format("/{}", key); }
@@ -66,20 +68,24 @@ Status DocumentStore::remove_document(std::string_view kind, std::string_view ke
   });
 }
 
-Result<std::string> DocumentStore::read_restore_mark() {
-  return database_.run_read([](Transaction& transaction) -> Result<std::string> {
+void DocumentStore::store_downtime_mark(Transaction& transaction) {
+  store_document(transaction, kDowntimeKind, "", std::to_string(transaction.get_state().database_time_us()));
+}
+
+Result<RestoreMark> DocumentStore::read_restore_mark() {
+  return database_.run_read([](Transaction& transaction) -> Result<RestoreMark> {
     const wire::SpoolState& state = transaction.get_state();
     std::string mark = load_document(transaction, kCopiedRestoreKind, "").value_or("");
     if (state.restore_clock_us() != 0 || state.restored_event_count() != 0) {
       mark += fmt::format("{}/{};", state.restore_clock_us(), state.restored_event_count());
     }
-    return mark;
+    return RestoreMark{mark, load_document(transaction, kDowntimeKind, "").value_or("")};
   });
 }
 
 Status DocumentStore::copy_documents(DocumentStore& source,
                                      bool (*is_newer)(std::string_view, const std::string&, const std::string&)) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string restore_mark, source.read_restore_mark());
+  TWINFER_ASSIGN_OR_RETURN(const RestoreMark mark, source.read_restore_mark());
   SqlRows documents;
   TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
     for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents")) {
@@ -97,8 +103,11 @@ Status DocumentStore::copy_documents(DocumentStore& source,
         store_document(transaction, row[0].bytes, key, row[2].bytes);
       }
     }
-    if (!restore_mark.empty()) {
-      store_document(transaction, kCopiedRestoreKind, "", restore_mark);
+    if (!mark.restore.empty()) {
+      store_document(transaction, kCopiedRestoreKind, "", mark.restore);
+    }
+    if (!mark.downtime.empty()) {
+      store_document(transaction, kDowntimeKind, "", mark.downtime);
     }
     return Status();
   });

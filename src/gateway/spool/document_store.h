@@ -7,6 +7,15 @@
 
 namespace twinfer::gateway {
 
+// The events after which a spool may lack documents, in this spool or in one whose documents it has copied. Each field
+// is empty before the first such event, and differs for each.
+struct RestoreMark {
+  std::string restore;
+  std::string downtime;  // Above `max_spool_downtime_s`, which may be the age of a snapshot.
+
+  bool operator==(const RestoreMark&) const = default;
+};
+
 // Thread-safe. Every method blocks on the database. The last write of a key wins. Values are encrypted, and `kind` and
 // `key` are not.
 class DocumentStore {
@@ -23,14 +32,14 @@ class DocumentStore {
   // Adds the documents of `source` whose keys are absent here, or for which `is_newer(key, value, own_value)` holds.
   Status copy_documents(DocumentStore& source,
                         bool (*is_newer)(std::string_view, const std::string&, const std::string&));
-  // Differs for each restore of this spool, or of one whose documents it has copied. Empty before the first.
-  Result<std::string> read_restore_mark();
+  Result<RestoreMark> read_restore_mark();
 
   // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
   static std::optional<std::string> load_document(Transaction& transaction, std::string_view kind,
                                                   std::string_view key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);
+  static void store_downtime_mark(Transaction& transaction);
 
  private:
   SpoolDatabase& database_;

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/document_store.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/spool_format.h"
@@ -163,7 +164,7 @@ void SpoolDatabase::prepare_tables(Duration max_downtime, const Status& creation
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
                  idle_time_us_ / 1'000'000, to_seconds(max_downtime));
-    may_be_snapshot_ = true;
+    DocumentStore::store_downtime_mark(transaction_);
     hold_all_reports();
   }
   if (!connection.is_shared()) {  // Every lease belongs to a process that has ended.

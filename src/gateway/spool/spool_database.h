@@ -106,8 +106,6 @@ class SpoolDatabase {
   // Holds the reports if the spool is a restored copy, or if its last write is more than `max_downtime` ago.
   // If there is no spool yet, and `creation_permission` is an error, returns that.
   Status initialize_tables(Duration max_downtime, const Status& creation_permission);
-  // Whether initialize_tables() has held the reports for the downtime alone.
-  bool may_be_snapshot() const { return may_be_snapshot_; }
   // Treats the spool as a restored copy, which abandons its move. `evidence` completes "since" in the log.
   Status declare_restored(std::string_view evidence);
   // Treats the spool as having been a restored copy when it was opened. Later requests are not affected.
@@ -200,7 +198,6 @@ class SpoolDatabase {
   std::timed_mutex transaction_mutex_;
   Transaction transaction_;
   Status state_status_;
-  bool may_be_snapshot_ = false;
   int64_t idle_time_us_ = 0;  // Between the last write and load_state(), by the database's clock.
   TimePoint next_verification_time_;
   const std::filesystem::path data_directory_;

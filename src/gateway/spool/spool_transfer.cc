@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "fleet.pb.h"
+#include "gateway/canary_service.h"
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
@@ -291,7 +292,8 @@ uint64_t parse_pair_serial_number(const std::string& document) {
 
 // The servers repeat every other signed document, but only the pair update finds the servers.
 bool is_newer_document(std::string_view key, const std::string& value, const std::string& target_value) {
-  return key == "pairs.update" && parse_pair_serial_number(value) > parse_pair_serial_number(target_value);
+  return key == "pairs.update" ? parse_pair_serial_number(value) > parse_pair_serial_number(target_value)
+                               : overrides_readmission(value, target_value);
 }
 
 }  // namespace
