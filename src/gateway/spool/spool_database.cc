@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/spool/document_store.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/request_rows.h"
@@ -173,7 +174,7 @@ void SpoolDatabase::prepare_tables(const SpoolOptions& options, const Status& cr
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
                  idle_time_us_ / 1'000'000, to_seconds(options.max_downtime));
-    may_be_snapshot_ = true;
+    DocumentStore::store_downtime_mark(transaction_);
     hold_all_reports();
   }
   if (!connection.is_shared()) {  // Every lease belongs to a process that has ended.
