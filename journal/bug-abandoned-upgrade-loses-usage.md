@@ -13,4 +13,5 @@ servers may be the ones that do not start.
 **Cost.** Only the new release reads those counts. The tester's script has its own copy of the former steps. With the new step and
 `--archive`, it finds all 10 scans.
 
-**Test.** `test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record`, which runs the runbook's own block.
+**Test.** `test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record`, which runs the runbook's own block. It replaces the
+script. An independent reviewer (a model) agreed, on the condition, now met, that it compares both totals and the exit code.

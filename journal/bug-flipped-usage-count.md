@@ -8,10 +8,12 @@
 
 **Fix.** Each row has a checksum. Its first form left out the vendor's name, as a second tester (a model) noticed, so damage there
 hid a count from its vendor. A server with a damaged row gives an error, so `usage` exits with 1 and the archive keeps only
-intact copies. A query checks the rows of all days, since the day itself may be damaged.
+intact copies. A query checks the rows of all days, since the day itself may be damaged. A third tester (a model) flipped a page's
+cell count, which hid whole rows. So opening the file also checks its pages, and a server with such a file does not start.
 
 **Cost.** Usage format 2, which 0.2.0 cannot open. The conversion trusts the rows that it finds. A query for a few days takes
 one round trip per 2,000 stored rows.
 
-**Test.** `CounterStoreTest.ADamagedRowFailsEveryQuery`, `test_a_damaged_count_is_reported_and_never_archived`, and
+**Test.** `CounterStoreTest.ADamagedRowFailsEveryQuery`, `CounterStoreTest.AFileWhosePageHasLostARowIsRefused`,
+`test_a_damaged_count_is_reported_and_never_archived`, and
 `test_the_usage_files_of_the_previous_release_open_whole`.

@@ -56,3 +56,8 @@ def test_a_label_file_may_come_from_windows(compile_with_labels, tmp_path):
         assert "UTF-8" in compile_with_labels("--labels-file", path)
     path.write_text("\n")
     assert "is empty" in compile_with_labels("--labels-file", path)
+
+
+def test_nan_is_outside_every_range(run_twinfer):
+    for command, flag in (("audit", "--max-unmatched-fraction"), ("plan", "--peak-rate")):
+        assert f"{flag}: Value nan not in range" in run_twinfer(command, "file", flag, "nan", check=False).stderr

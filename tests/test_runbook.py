@@ -561,9 +561,16 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
         assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
     flags = ["--archive", fleet.root / name / f"abandoned-{name}/usage.sqlite", *fleet.get_client_flags("status")]
+
+    def query_totals():
+        result = run_twinfer("usage", "--json", *flags, check=False)
+        rows = json.loads(result.stdout)["usage"]
+        return result.returncode, *(sum(row[key] for row in rows) for key in ("request_count", "attempt_count"))
+
     fleet.stop_nodes(name, "pair0-party1")  # The partner's copy must not be needed.
-    rows = json.loads(run_twinfer("usage", "--json", *flags, check=False).stdout)["usage"]
-    assert sum(row["attempt_count"] for row in rows) == 5
+    assert query_totals() == (1, 5, 5)
+    fleet.start_nodes(name, "pair0-party1")
+    assert query_totals() == (0, 10, 10)
 
 
 @pytest.mark.parametrize("variable", ["TWINFER_RELEASED_BINARY", "TWINFER_PREVIOUS_BINARY"])

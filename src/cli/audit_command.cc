@@ -107,7 +107,7 @@ void add_audit_command(CLI::App& parent) {
                   fmt::format("The records that may be in only one export, such as those between the two exports' "
                               "times. Default: {}, and no whole session",
                               kDefaultUnmatchedFraction))
-      ->check(CLI::Range(0.0, 1.0));
+      ->check(create_range_validator(0.0, 1.0));
   set_action(audit, [options] { return run_audit(*options); });
 
   const char* example = "Example:\n  twinfer ledger export /var/lib/twinfer/server --output pair0-party0.export";

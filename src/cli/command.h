@@ -16,6 +16,9 @@ struct CommandFailure {
 // Runs `action` if `command` is selected.
 void set_action(CLI::App& command, std::function<Status()> action);
 
+// As CLI::Range, but refuses NaN.
+CLI::Validator create_range_validator(double minimum, double maximum);
+
 // Each function adds its subcommands to `parent`.
 // twinfer model ...
 void add_inspect_command(CLI::App& parent);

@@ -2,6 +2,7 @@
 
 #include "base/file.h"
 #include "cli/client_credentials.h"
+#include "cli/command.h"
 #include "cli/scan_output.h"
 
 namespace twinfer::cli {
@@ -72,7 +73,7 @@ void add_hospital_options(CLI::App& command, HospitalOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
   add_credential_options(command, options.credentials, identity::Role::kHospital);
   command.add_option("--deadline-s", options.deadline_s, "How long a scan may wait for capacity")
-      ->check(CLI::Range(0.001, 600.0))
+      ->check(create_range_validator(0.001, 600.0))
       ->capture_default_str();
   command.add_flag("--json", options.prints_json, "Print JSON");
 }

@@ -133,9 +133,9 @@ void add_load_command(CLI::App& parent) {
   command.add_option("--gateway-url", options->gateway_urls, "Hospital i submits through the i-th of these gateways");
   CLI::Option* model = command.add_option("--model", options->model_name, "The model's name");
   CLI::Option* rate = command.add_option("--rate", options->rate_scans_per_s, "Mean scans per second")
-                          ->check(CLI::Range(0.001, 100'000.0));
+                          ->check(create_range_validator(0.001, 100'000.0));
   CLI::Option* duration = command.add_option("--duration-s", options->duration_s, "The period of the arrivals")
-                              ->check(CLI::Range(0.001, kMaxLoadDurationS));
+                              ->check(create_range_validator(0.001, kMaxLoadDurationS));
   CLI::Option* seed = command.add_option("--seed", options->seed, "Seeds the arrivals")->capture_default_str();
   model->needs(rate, duration);
   command.add_option("--trace", options->trace_path, "JSON Lines with time_s, hospital, scan_index and model")

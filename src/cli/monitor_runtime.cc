@@ -2,6 +2,7 @@
 
 #include "base/system_event_loop.h"
 #include "cli/client_credentials.h"
+#include "cli/command.h"
 #include "transport/tls_network.h"
 #include "wire/error_codec.h"
 
@@ -42,7 +43,7 @@ void add_monitor_options(CLI::App& command, MonitorOptions& options) {
   command.add_option("--cluster", options.cluster_path, "The cluster file")->required();
   add_credential_options(command, options.credentials, identity::Role::kMonitor);
   command.add_option("--timeout-s", options.timeout_s, "For all answers")
-      ->check(CLI::Range(0.01, 600.0))
+      ->check(create_range_validator(0.01, 600.0))
       ->capture_default_str();
   command.add_flag("--json", options.prints_json, "Print one JSON object");
 }

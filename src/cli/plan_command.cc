@@ -156,11 +156,11 @@ void add_plan_command(CLI::App& parent) {
       *parent.add_subcommand("plan", "Size a fleet for a model, a link and a peak rate, with and without dealers");
   command.add_option("model", options->model_path, "The compiled model (.twm)")->required();
   const auto add_number = [&](const char* name, double& value, double minimum, const char* help) {
-    return command.add_option(name, value, help)->check(CLI::Range(minimum, 1e9).description(""));
+    return command.add_option(name, value, help)->check(create_range_validator(minimum, 1e9).description(""));
   };
   add_number("--peak-rate", options->peak_scans_per_s, 0.001, "Scans per second at the peak")->required();
   command.add_option("--pairs", options->pair_count, "Plan for this many pairs, instead of the minimum and its spares")
-      ->check(CLI::Range(1.0, kMaxPairCount).description(""));
+      ->check(create_range_validator(1.0, kMaxPairCount).description(""));
   add_number("--scans-per-day", options->scans_per_day, 0, "For the daily traffic")->capture_default_str();
   add_number("--price-per-gb", options->transfer_price_per_gb, 0, "Between the regions, in any currency")
       ->capture_default_str();

@@ -67,8 +67,9 @@ wire::UsageCounter read_counter(const storage::SqliteDatabase::Row& row) {
 Result<std::shared_ptr<CounterStore>> CounterStore::open_file(const std::filesystem::path& path,
                                                               size_t max_daily_counter_count) {
   const std::string schema = fmt::format("{}{}", kVersion1Schema, kVersion2Additions);
-  auto database = storage::open_durable_database(std::filesystem::absolute(path),
-                                                 {"usage file", 0x54575553 /* TWUS */, 2, schema, kVersion2Additions});
+  auto database = storage::open_durable_database(
+      std::filesystem::absolute(path),
+      {"usage file", 0x54575553 /* TWUS */, 2, schema, kVersion2Additions, 1, /*checks_pages=*/true});
   if (!database.is_ok()) {
     return add_context(database.get_error(), path.string());
   }

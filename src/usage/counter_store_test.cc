@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/testing/error_matcher.h"
 #include "storage/sqlite_database.h"
 
@@ -91,6 +93,15 @@ TEST_F(CounterStoreTest, ADamagedRowFailsEveryQuery) {
     query.set_last_day(key_.day);
     EXPECT_THAT(open_store()->read_page(query), IsError(ErrorCode::kDataLoss, "checksum")) << assignment;
   }
+}
+
+TEST_F(CounterStoreTest, AFileWhosePageHasLostARowIsRefused) {
+  LocalCounters client(UsageCounter::SOURCE_CLIENT);
+  ASSERT_TRUE(open_store()->merge_counters({increment_counter(client, key_)}).is_ok());
+  const std::filesystem::path path = directory_ / "usage.sqlite";
+  constexpr int kCellCountOffset = 4096 + 4;  // Its low byte, in the page of the table `counters`.
+  std::fstream(path, std::ios::in | std::ios::out | std::ios::binary).seekp(kCellCountOffset).put(0);
+  EXPECT_THAT(CounterStore::open_file(path), IsError(ErrorCode::kDataLoss, "usage.sqlite"));
 }
 
 TEST_F(CounterStoreTest, ACounterNamesAVendorOnlyIfAllOfItsCountsAreFromThatVendorsTime) {
