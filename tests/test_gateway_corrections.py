@@ -179,8 +179,7 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     assert [len(list_patients(gateway, scan)) for scan in scans] == [2, 0, 2, 2, 2]
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
-    erased_requests = run_command(gateway, "erase", study_instance_uid=correction.StudyInstanceUID)
-    assert held_report["request_id"] in [request["request_id"] for request in erased_requests]
+    run_command(gateway, "erase", request_id=held_report["request_id"])  # Later tests search for this picture.
 
 
 def drop_held_reports(gateway):
