@@ -28,8 +28,10 @@ target_link_libraries(simulated_load_test PRIVATE twinfer_simulation GTest::gmoc
 add_executable(simulated_routing_test simulated_routing_test.cc)
 target_link_libraries(simulated_routing_test PRIVATE twinfer_simulation GTest::gmock_main)
 
-add_executable(simulated_lifecycle_test simulated_lifecycle_test.cc)
-target_link_libraries(simulated_lifecycle_test PRIVATE twinfer_simulation GTest::gmock_main)
+add_library(simulated_lifecycle_test_objects OBJECT simulated_lifecycle_test.cc)
+target_link_libraries(simulated_lifecycle_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
+add_executable(simulated_lifecycle_test)
+target_link_libraries(simulated_lifecycle_test PRIVATE simulated_lifecycle_test_objects)
 
 add_executable(fleet_model_test fleet_model_test.cc)
 target_link_libraries(fleet_model_test PRIVATE twinfer_admission_testing GTest::gmock_main)
@@ -46,9 +48,8 @@ add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filt
 foreach(seed 0 1 2)
   add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
-add_test(NAME known_failure_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
+add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
-set_tests_properties(known_failure_backlog_near_capacity PROPERTIES WILL_FAIL TRUE)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
 twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
 twinfer_add_expected_failure(simulation_test AFlippedBitInAScansMessagesGivesNoWrongResult)
@@ -56,15 +57,15 @@ twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFaili
 twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithinTenSeconds)
 twinfer_add_expected_failure(simulation_test LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool)
 twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
-twinfer_add_expected_failure(simulation_test FloodOfALimitedSupplyMakesNoOtherScanLate)
-twinfer_add_expected_failure(simulation_test WatermarksOfPastSessionsAreBounded)
+twinfer_add_expected_failure(simulation_test StoredVersionsStayWithinALoweredMemoryLimit)
 add_test(NAME fleet_model_test COMMAND fleet_model_test)
+twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
-# `test_name` (a test of simulation_test.cc, or "seeds") to report a violation of `promise`. The product's sources have
-# no switch for this. CTest builds the mutants.
+# `test_name` (a test of simulation_test.cc, "seeds" or "lifecycle") to report a violation of `promise`. The product's
+# sources have no switch for this. CTest builds the mutants.
 add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
 set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
@@ -78,6 +79,9 @@ function(add_mutant name test_name promise source original replacement)
   if(test_name STREQUAL "seeds")
     target_link_libraries(mutant_${name} PRIVATE simulate_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --seed-count 300 --threads 1 --max-violations 3)
+  elseif(test_name STREQUAL "lifecycle")
+    target_link_libraries(mutant_${name} PRIVATE simulated_lifecycle_test_objects)
+    add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.StaleServers*)
   else()
     target_link_libraries(mutant_${name} PRIVATE simulation_test_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.${test_name}*)
@@ -114,7 +118,7 @@ add_mutant(no_wait_for_sync CrashAtEveryStep "recorded first" server/session/rec
            "lifetime_.bind_callback(std::move(on_done))"
            "(server_.loop.post(lifetime_.bind_callback(std::bind_front(std::move(on_done), Status()))), [](Status) {})")
 add_mutant(no_catch_up CrashAtEveryStep "caught up" server/session/ledger_catch_up.cc
-           "partner_count < own.record_count" "false")
+           "partner_count < record_count" "false")
 add_mutant(mask_seed_survives CrashAtEveryStep "single use" server/session/session_model.cc
            "session.server.random.generate_seed()" "Seed{{session.server.is_leader()}}")
 
@@ -142,6 +146,10 @@ add_mutant(plaintext_share seeds "private" client/attempt.cc "std::minus()" "[](
 add_mutant(swapped_result seeds "exact" server/session/batch_runner.cc "outputs[index]" "outputs[outputs.size() - 1 - index]")
 add_mutant(dropped_request seeds "answered" server/attempt.cc
            "if (acceptance_time_)" "if (acceptance_time_ && (is_answered_ = true))")
+add_mutant(last_activation_wins lifecycle "one version" model/record_set.cc
+           "get_precedence(record) > get_precedence(entry->second)"
+           "get_precedence(record) > get_precedence(entry->second) || (record.kind == RecordKind::kActivation && \
+!record.signer.is_revoked && record.sequence != entry->second.sequence)")
 # Uses the other version's weights under this version's plan, since the plans' widths may differ.
 add_mutant(mixed_version ActivationUnderLoad "exact" server/session/session_model.cc
            "[served = std::move(served),"

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "fleet.pb.h"
+#include "gateway/canary_service.h"
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
@@ -82,6 +83,11 @@ bool convert_format1_batch(Transaction& transaction) {
     }
     transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[format1::kNumber].integer});
     transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {id});
+  }
+  // The marks of a restore were set before these requests had their numbers.
+  if (wire::SpoolState& state = transaction.get_state(); state.holds_format1_reports()) {
+    state.set_uncertain_event_count(state.event_count());
+    state.set_restored_event_count(state.restore_clock_us() != 0 ? state.event_count() : 0);
   }
   if (rows.empty()) {
     for (const char* table : {"versions", "requests", "inputs", "contexts"}) {
@@ -291,7 +297,8 @@ uint64_t parse_pair_serial_number(const std::string& document) {
 
 // The servers repeat every other signed document, but only the pair update finds the servers.
 bool is_newer_document(std::string_view key, const std::string& value, const std::string& target_value) {
-  return key == "pairs.update" && parse_pair_serial_number(value) > parse_pair_serial_number(target_value);
+  return key == "pairs.update" ? parse_pair_serial_number(value) > parse_pair_serial_number(target_value)
+                               : overrides_readmission(value, target_value);
 }
 
 }  // namespace
@@ -380,6 +387,18 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
+  TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
+    wire::SpoolState& target_state = transaction.get_state();
+    wire::MovedSpool& moved = (*target_state.mutable_moved_spools())[source.get_gateway_name()];
+    moved.set_origin(state.origin());
+    moved.set_witness_secret(std::string(source.get_database().get_key().get_witness_secret()));
+    moved.set_spool_id(state.spool_id());
+    moved.set_timeline_id(state.timeline_id());
+    moved.set_commit_count(source.get_database().get_initial_state().commit_count());
+    target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  }));
   TransferSummary summary;
   MoveConflictDetector detector(state.move_id());
   for (bool has_more = true; has_more;) {
