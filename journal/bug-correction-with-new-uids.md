@@ -8,8 +8,8 @@
 
 **Fix.** A PACS keeps an image's picture. An image with the picture of another patient's undelivered report holds that report, under
 any model. It does not withdraw it, since the gateway cannot know which patient is right. Nothing is held for a copy with Patient
-Identity Removed, or if the two images state different acquisition times: Acquisition DateTime, or else Acquisition Time or Content
-Time with its date. Study Time does not count, since a move to another study changes it.
+Identity Removed, or if the two images state different acquisition times: Acquisition Date and Time, or else Acquisition DateTime, to the
+second. Study Time and Content Time do not count, since a correction may change them.
 
 A report of an earlier release has no sketch. It is held for an equal input, or for a study time that no other patient's such report has.
 
@@ -29,6 +29,12 @@ the original still swaps the hold: it is the documented way to confirm a patient
 A second tester (a model) found that delivered reports then counted towards the 64, so they now have their own index key. It also found that
 a move compared only one orientation of a stored sketch: see `ResendRuleTest.StoredSketchRecognisesAMirroredPicture`.
 
+A third tester (a model) found three more misses:
+
+- The time was compared as text, so an added fraction, a DateTime without a time or a rewritten Content Time hid the correction.
+- A narrow window left too few signs. Pictures that cannot be compared now hold the report if only that patient's has the same second.
+- A move compared the inputs of two versions. It now holds both reports for an equal time that is no placeholder.
+
 **Open.** A report of an earlier release, if the correction keeps no distinctive study time, and either changes the pixels or the
 release is 0.1.0. That release kept nothing of a scored picture that another file can be compared with, and 0.2.0 only a checksum and, with
 overlays, a reduced copy in another geometry. Holding every such report at an upgrade would need a person for ordinary traffic. Two separate spools
@@ -40,5 +46,6 @@ under several patients gets holds.
 
 **Test.** `test_gateway_corrections.py` and `test_former_requests.py`: `test_correction_with_new_uids_*`.
 `ResendRuleTest.SlowCopyUndoesNoCorrectionWithNewUids` and `CorrectionWithNewUidsIsFoundInABacklogWithOneTimeOrNone`, which replaces
-`PlaceholderAcquisitionTimeOfABacklogCostsNoComparison`: that test asserted the bug. The script
+`PlaceholderAcquisitionTimeOfABacklogCostsNoComparison`: that test asserted the bug. `test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second`
+and `test_move_holds_a_report_whose_copy_with_new_uids_has_another_version`. The script
 `correction_with_new_uids_recreates_wrong_patient`. `test_correction_without_a_study_time_holds_the_report_of_0_1_0` shows the open part.

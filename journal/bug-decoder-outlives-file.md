@@ -10,6 +10,9 @@
 kills the worker after the response. The worker never has the gateway's socket, on which it could wait for the next file. If a worker
 dies, its parent ends in the same way, so the pool's protocol and errors are unchanged.
 
+**Corrected after a review.** A reviewer (a model) saw that the pool would blame a file for the timeout of a suspended worker. Its parent now
+ends with SIGKILL, which is a temporary error: see `test_suspended_worker_does_not_condemn_a_file`.
+
 **Rejected.** Wiping the decoder's buffers, since an exploited one simply keeps the next files.
 
 **Cost.** A fork, a seccomp filter, a copy of the file and fresh pages for each request, of which a DICOM file has at least two. Twice the processes.

@@ -90,10 +90,10 @@ def compile_chest_model(run_twinfer, directory, scan_count, labels=LABELS):
     return model, sorted((directory / "scans").iterdir())
 
 
-def create_certificate(directory, name, address="127.0.0.1", issuer=None):
+def create_certificate(directory, name, address="127.0.0.1", issuer=None, key_options=("rsa:2048",)):
     """Returns the key and the certificate, which can be the `issuer` of others. It is self-signed without one."""
     key, certificate = directory / f"{name}.key", directory / f"{name}.crt"
-    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", key, "-out", certificate]
+    command = ["openssl", "req", "-x509", "-newkey", *key_options, "-nodes", "-keyout", key, "-out", certificate]
     command += ["-CAkey", issuer[0], "-CA", issuer[1]] if issuer else []
     subprocess.run([*command, "-subj", f"/CN={name}", "-addext", f"subjectAltName=IP:{address}"], check=True)
     return key, certificate

@@ -3,12 +3,14 @@
 import contextlib
 import signal
 import socket
+import ssl
 import threading
 import time
 
 import pynetdicom
 import pytest
 from conftest import edit_file, wait_until
+from gateway_client import create_certificate
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, request_association, start_reporting_gateway
 from pydicom import uid
 from pynetdicom.dimse_messages import C_STORE_RSP
@@ -155,3 +157,17 @@ def test_many_unanswered_reports_delay_no_other(gateway):
     wait_until(lambda: len(gateway.pacs.offered_reports) >= 14)
     gateway.store_scans([scan := create_scan()])
     gateway.pacs.wait_for_report(scan, timeout_s=3)
+
+
+def test_ecdsa_certificate_serves_tls_1_2(start_cluster, tmp_path):
+    key, certificate = create_certificate(tmp_path, "own", key_options=("ec", "-pkeyopt", "ec_paramgen_curve:P-256"))
+    context = ssl.create_default_context(cafile=certificate)
+    context.maximum_version = ssl.TLSVersion.TLSv1_2
+    with (
+        start_cluster(
+            gateways=1, gateway_set=[f"dicom.private_key={key}", f"dicom.certificate={certificate}"]
+        ) as cluster,
+        socket.create_connection(("127.0.0.1", cluster.get_node("gateway0")["dicom_port"]), 60) as connection,
+        context.wrap_socket(connection, server_hostname="127.0.0.1") as tls_connection,
+    ):
+        assert "ECDSA" in tls_connection.cipher()[0]

@@ -199,8 +199,9 @@ def create_noise(seed):
     [
         ({"StudyTime": ""}, {"StudyTime": ""}),
         ({"StudyTime": "0101"}, {"StudyTime": "0202"}),
-        ({"AcquisitionTime": "0101"}, {"StudyTime": ""}),
-        ({"StudyTime": ""}, {"ContentTime": "0202"}),
+        ({"AcquisitionDateTime": "20260101010101"}, {"StudyTime": ""}),
+        ({"ContentDate": "20260101", "ContentTime": "010101"}, {"AcquisitionDateTime": "20260101020202"}),
+        ({"AcquisitionDate": "20260101", "AcquisitionTime": "030303"}, {"AcquisitionDateTime": "20260101030303.000"}),
     ],
 )
 def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway, original_time, corrected_time):
@@ -211,6 +212,24 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
         gateway.store_scans(scans)
     assert [list_patients(gateway, scan) for scan in scans] == [["OTHER"] * 2, [], ["RIGHT"] * 2]
     assert len(drop_held_reports(gateway)) == 1
+
+
+def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway):
+    wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))
+    time = {"AcquisitionDateTime": wrong.AcquisitionDateTime}
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([wrong])
+        send_scan(gateway, create_scan(PatientID="RIGHT", PixelData=wrong.PixelData, WindowWidth=2, **time))
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report is indexed by its time or its input")
+def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_time(gateway):
+    gateway.store_scans([wrong := create_scan(PatientID="FORMER", PixelData=create_noise(5), StudyTime="")])
+    list_patients(gateway, wrong)
+    gateway.store_scans([right := create_scan(PatientID="LATER", PixelData=compress_lossily(wrong, 75), StudyTime="")])
+    list_patients(gateway, right)
+    assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
 
 
 def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
@@ -473,3 +492,15 @@ def test_real_scans_return_to_orthanc_from_a_pair_without_dealers(
             reference = run_twinfer("reference", model, write_dataset(scan, tmp_path / "scan.dcm"), "--json")
             assert parse_report(pacs.wait_for_report(scan))[1]["scores"] == json.loads(reference.stdout)["scores"]
         assert len(json.loads(pacs.send_request("/studies"))) == len(scans)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an odd margin shifts the input by half a sketch's cell")
+def test_mirrored_correction_holds_the_report_of_a_small_cropping_model(run_twinfer, start_cluster, compile_model):
+    model = compile_model("--crop-fraction", "0.875")
+    with (
+        start_reporting_gateway(run_twinfer, start_cluster, model.parent, model=model) as gateway,
+        reject_associations(gateway.pacs),
+    ):
+        scan = create_scan(PatientID="WRONG", PixelData=create_noise(6))
+        gateway.store_scans([scan, change_scan(scan, PatientID="RIGHT", PixelData=scan.pixel_array[:, ::-1].tobytes())])
+        assert list_reports(gateway, "/held")

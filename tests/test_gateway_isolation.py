@@ -1,6 +1,8 @@
 """A gateway's isolation of files, associations and results from each other."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import timeit
 
@@ -77,3 +79,10 @@ def test_drawing_time_does_not_depend_on_the_findings(gateway):
         return min(timeit.repeat(lambda: gateway.send_request(path, contents), number=1, repeat=15))
 
     assert measure_drawing_s(SPOT, (0.7, 0.3)) == pytest.approx(measure_drawing_s(), rel=0.02)
+
+
+def test_suspended_worker_does_not_condemn_a_file(gateway):
+    for process_id in list_sandboxed_processes(gateway):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(int(process_id), signal.SIGSTOP)
+    assert gateway.send_request("/v1/models/chest/infer", encode_dataset(create_scan())).status in (200, 503)

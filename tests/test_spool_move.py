@@ -123,6 +123,19 @@ def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_ui
     assert list_hold_causes(moving) == ["possible_correction"]
 
 
+def test_move_holds_a_report_whose_copy_with_new_uids_has_another_version(gateways, run_twinfer, tmp_path):
+    moving, shared = gateways
+    moving.store_scans([wrong := create_scan(PatientID="WRONG")])
+    moving.cluster.kill_node("gateway0")
+    model = compile_linear_model(run_twinfer, tmp_path, "chest", seed=1, flags=["--crop-fraction", "0.75"])
+    version = moving.cluster.publish_model(model)
+    wait_until(lambda: version.encode() in shared.send_request("/v2/models/chest").body)
+    assert store_scan(shared, create_scan(PatientID="RIGHT", AcquisitionDateTime=wrong.AcquisitionDateTime)) == 200
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    assert list_hold_causes(shared) == ["possible_correction"] * 2
+
+
 def test_moved_notes_and_final_refusals_hold_the_reports_of_the_database(gateways):
     moving, shared = gateways
     rejected, lateral, repeated = (

@@ -42,10 +42,20 @@ bool forward_bytes(int source, int destination, size_t byte_count) {
   _exit(WEXITSTATUS(wait_status));
 }
 
+// The pool sees only this process, and would blame the file for the timeout of a suspended worker.
+void exit_if_worker_is_suspended(int /*signal_number*/) {
+  const int error_number = errno;
+  if (siginfo_t information{}; waitid(P_ALL, 0, &information, WSTOPPED | WNOHANG) == 0 && information.si_pid != 0) {
+    kill(getpid(), SIGKILL);
+  }
+  errno = error_number;
+}
+
 }  // namespace
 
 char DecoderWorker::restart_worker() {
   stop_worker();
+  std::ignore = std::signal(SIGCHLD, exit_if_worker_is_suspended);
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM, 0, sockets.data()) != 0) {
     return 0;

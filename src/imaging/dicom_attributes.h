@@ -46,7 +46,7 @@ struct DicomAttributes {
   std::string referring_physician_name;
   std::string timezone_offset;
   std::string document_title;    // The code sequence that tells a rejection note from other key object selections.
-  std::string acquisition_time;  // With its date. Without an acquisition time, the content's.
+  std::string acquisition_time;  // YYYYMMDDHHMMSS, or empty.
   std::string patient_identity_removed;
 
   bool operator==(const DicomAttributes&) const = default;

@@ -55,8 +55,8 @@ def create_image_dataset(samples: np.ndarray, bits_stored: int, **attributes: An
     for keyword, value in (defaults | attributes).items():
         setattr(dataset, keyword, value)
     if not any(keyword.endswith("Time") for keyword in attributes):
-        offset = datetime.timedelta(milliseconds=zlib.crc32(str(dataset.SOPInstanceUID).encode()))
-        dataset.AcquisitionDateTime = f"{datetime.datetime(2026, 1, 1, tzinfo=datetime.UTC) + offset:%Y%m%d%H%M%S.%f}"
+        offset = datetime.timedelta(seconds=zlib.crc32(str(dataset.SOPInstanceUID).encode()))
+        dataset.AcquisitionDateTime = f"{datetime.datetime(1890, 1, 1, tzinfo=datetime.UTC) + offset:%Y%m%d%H%M%S.%f}"
     return dataset
 
 

@@ -61,7 +61,12 @@ Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFil
     return std::shared_ptr<DcmTLSTransportLayer>();
   }
   auto layer = std::make_shared<DcmTLSTransportLayer>(role, nullptr, /*initializeOpenSSL=*/OFFalse);
-  TWINFER_CHECK(layer->setTLSProfile(TSP_Profile_BCP195_ND).good() && layer->activateCipherSuites().good());
+  TWINFER_CHECK(layer->setTLSProfile(TSP_Profile_BCP195_ND).good());
+  // That profile's suites of TLS 1.2 need an RSA certificate.
+  for (const char* name : {"TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256", "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384"}) {
+    TWINFER_CHECK(layer->addCipherSuite(name).good());
+  }
+  TWINFER_CHECK(layer->activateCipherSuites().good());
   if (files.credentials) {
     const auto& [certificate, key] = *files.credentials;
     layer->setPrivateKeyPasswd("");

@@ -210,9 +210,18 @@ bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
       ids.insert((--end)->second);
     }
   }
+  // The inputs of two versions cannot be compared, so a time that is no placeholder decides.
+  const wire::ImageIdentifiers& image = moved.origin().identifiers();
+  const auto may_be_copy_under_other_version = [&](const wire::SpooledRequest& stored) {
+    const wire::ImageIdentifiers& other = stored.origin().identifiers();
+    return ids.size() < kMaxComparedCopyCount && stored.version_id() != moved.version_id() &&
+           !image.acquisition_time().empty() && other.acquisition_time() == image.acquisition_time() &&
+           !are_in_same_study(image, other);
+  };
   for (const std::string& id : ids) {
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
-    if (stored.is_ok() && stored->superseding_id().empty() && is_other_patients_copy(transaction, moved, *stored)) {
+    if (stored.is_ok() && stored->superseding_id().empty() &&
+        (is_other_patients_copy(transaction, moved, *stored) || may_be_copy_under_other_version(*stored))) {
       has_copy = true;
       ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
     }

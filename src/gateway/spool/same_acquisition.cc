@@ -139,6 +139,16 @@ Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(con
                                                                              const AcquiredImage& image) {
   std::map<uint64_t, std::string, std::greater<>> ids;
   std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
+  // A time that only one other patient has also links pictures that cannot be compared, as after a narrow window.
+  const auto has_same_time = [&](const auto& stored) {
+    return !stored->acquisition_time.empty() && stored->acquisition_time == image.identifiers.acquisition_time();
+  };
+  std::set<std::string_view> simultaneous_patient_tags;
+  for (const auto& stored : candidates) {
+    if (has_same_time(stored) && simultaneous_patient_tags.size() < 2) {
+      simultaneous_patient_tags.insert(stored->patient_tag);
+    }
+  }
   for (const auto& stored : candidates) {
     const model::Manifest& manifest = stored->version->manifest;
     const auto [position, is_new] = pictures.try_emplace(stored->version->id);
@@ -151,7 +161,9 @@ Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(con
         return input.get_error();
       }
     }
-    if (picture && picture->is_nearly_equal(stored->input_checksum, stored->sketch)) {
+    if (picture && (picture->is_nearly_equal(stored->input_checksum, stored->sketch) ||
+                    (simultaneous_patient_tags.size() == 1 && has_same_time(stored) && !picture->sketch.is_empty() &&
+                     picture->sketch.compare_signs(stored->sketch) == PictureRelation::kUnknown))) {
       ids[stored->event_number] = stored->id;
     }
   }

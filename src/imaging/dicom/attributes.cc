@@ -24,15 +24,17 @@ std::string read_codes(DcmItem& dataset, const DcmTagKey& sequence) {
   return fmt::to_string(fmt::join(values, "\\"));
 }
 
+// YYYYMMDDHHMMSS, since an archive may rewrite a fraction or a separator. Empty if the image states less.
 std::string read_acquisition_time(DcmItem& dataset) {
-  std::string value = get_string(dataset, DCM_AcquisitionDateTime);
-  for (const auto& [date_tag, time_tag] :
-       {std::pair(DCM_AcquisitionDate, DCM_AcquisitionTime), {DCM_ContentDate, DCM_ContentTime}}) {
-    if (const std::string time = get_string(dataset, time_tag); value.empty() && !time.empty()) {
-      value = get_string(dataset, date_tag) + time;
+  constexpr size_t kDigitCount = 14;
+  for (std::string value : {get_string(dataset, DCM_AcquisitionDate) + get_string(dataset, DCM_AcquisitionTime),
+                            get_string(dataset, DCM_AcquisitionDateTime)}) {
+    std::erase_if(value, [](char character) { return character == '.' || character == ':'; });
+    if (value.size() >= kDigitCount && value.find_first_not_of("0123456789") >= kDigitCount) {
+      return value.substr(0, kDigitCount);
     }
   }
-  return value.substr(0, kMaxValueByteCount);
+  return "";
 }
 
 std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
