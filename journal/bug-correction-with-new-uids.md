@@ -40,7 +40,9 @@ release is 0.1.0. That release kept nothing of a scored picture that another fil
 overlays, a reduced copy in another geometry. Holding every such report at an upgrade would need a person for ordinary traffic. Two separate spools
 cannot compare their images. A move compares each with the newest 16 of its time and of its input.
 
-**Cost.** One more transaction for each image, and a second decoding if another patient's undelivered report has a compatible time. An
+A correction that cannot be decoded holds nothing. The time alone would hold reports for each unreadable image of the same second.
+
+**Cost.** Another patient's mostly saturated image of the same second holds a report. One more transaction for each image, and a second decoding if another patient's undelivered report has a compatible time. An
 image without a time is compared with every undelivered report. The cache takes under 1 KiB for each. A load test that replays one file
 under several patients gets holds.
 

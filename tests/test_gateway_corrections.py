@@ -214,12 +214,16 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
     assert len(drop_held_reports(gateway)) == 1
 
 
-def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway):
+UNDECODED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with that window is not decoded")
+
+
+@pytest.mark.parametrize("center", [95, pytest.param(250, marks=UNDECODED)])
+def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway, center):
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))
-    time = {"AcquisitionDateTime": wrong.AcquisitionDateTime}
+    attributes = {"AcquisitionDateTime": wrong.AcquisitionDateTime, "WindowCenter": center, "WindowWidth": 4}
     with reject_associations(gateway.pacs):
         gateway.store_scans([wrong])
-        send_scan(gateway, create_scan(PatientID="RIGHT", PixelData=wrong.PixelData, WindowWidth=2, **time))
+        send_scan(gateway, create_scan(PatientID="RIGHT", PixelData=wrong.PixelData, **attributes))
     assert len(drop_held_reports(gateway)) == 1
 
 
