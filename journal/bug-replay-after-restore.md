@@ -20,7 +20,8 @@ The state starts with evidence of lost commits: the command, the watermark, a wi
 | Exempt images that were acquired after the restore | A device's clock and time zone are unknown |
 | Pause the queue, without a cause | Neither the list of held reports nor a release by id would work |
 
-**Cost.** No report leaves between such a restore and the release, except by its id. `TwinferReportsHeld` fires after a minute.
+**Cost.** No report leaves between such a restore and the release, except by its id. `TwinferReportsHeld` fires after a minute. A move
+extends that to every gateway of its target.
 
 **Still open, and why no fix exists.** The identifiers of an erased patient are back, with a held report, until the erasure is repeated.
 If no access log has the erasure, the gateway's files equal those of a history without it. If the image is sent again, the bytes equal those
