@@ -43,6 +43,8 @@ bool OfferAllocator::must_yield(ModelVersionId version_id, bool has_only_backfil
 }
 
 bool OfferAllocator::update_widespread_expiry(ModelVersionId version_id, TimePoint now) {
+  std::erase_if(widespread_expiries_,
+                [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
   std::set<std::string_view> expiring_hospital_names;
   Duration min_age = Duration::max();
   for (const auto& [key, client] : clients_) {
@@ -58,8 +60,6 @@ bool OfferAllocator::update_widespread_expiry(ModelVersionId version_id, TimePoi
       widespread_expiries_.at(version_id).update_time = now;
     }
   }
-  std::erase_if(widespread_expiries_,
-                [now](const auto& entry) { return now - entry.second.update_time > kBlockedVersionTimeout; });
   if (expiring_hospital_names.size() < kWidespreadExpiryHospitalCount) {
     return false;
   }

@@ -99,7 +99,7 @@ TEST_F(OfferAllocatorTest, ExpiryIsWidespreadOnlyWithThreeHospitalsAndOncePerBac
   };
   EXPECT_EQ(count_widespread_reports(2, 10s), 0);
   EXPECT_EQ(count_widespread_reports(3, 100s), 64s / kReportInterval);
-  count_offers({}, 50);
+  now_ += 5s;
   EXPECT_EQ(count_widespread_reports(3, 10s), 10s / kReportInterval);
 }
 
