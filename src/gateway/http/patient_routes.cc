@@ -24,6 +24,8 @@ Result<SearchResult> find_matches_to_change(const RouteContext& context, const H
   TWINFER_ASSIGN_OR_RETURN(SearchResult matches, find_matches(context, request));
   TWINFER_RETURN_IF_ERROR(matches.check_command_order(request.receipt));
   TWINFER_RETURN_IF_ERROR(matches.check_single_patient());
+  TWINFER_ASSIGN_OR_RETURN(const RequestSelector selector, parse_selector(request.body.get_contents()));
+  TWINFER_RETURN_IF_ERROR(record_selector_change(context.spool.get_database(), selector));
   return matches;
 }
 
@@ -39,6 +41,11 @@ Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest
   AccessEvent event = {action, matches.list_request_ids(), "ok", /*is_synced=*/true};
   for (const auto& [id, exclusion] : matches.exclusions) {
     event.exclusion_ids.push_back(id);
+  }
+  for (size_t index = 0; action == "cancel" && index < matches.requests.size(); ++index) {
+    if (!matches.requests[index].is_pending()) {
+      std::swap(event.request_ids[index], event.request_ids[event.ended_count++]);
+    }
   }
   access_log.record_event(request.caller, event);
   const Result<SearchResult> changed_matches = change_spool();

@@ -3,6 +3,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/log_origin.h"
+#include "gateway/spool/move_conflicts.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/spool_transfer.h"
 
@@ -19,7 +20,7 @@ Status check_creation_permission(const SpoolOptions& options) {
                       "start with an empty spool",
                       (options.data_directory / kWatermarkFileName).string());
   }
-  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, "it is missing or empty"} : Status();
+  return options.must_exist ? Error{ErrorCode::kFailedPrecondition, kMissingSpoolMessage} : Status();
 }
 
 Result<SpoolKey> load_or_create_key(const SpoolOptions& options, storage::SqlConnection& connection) {
@@ -49,7 +50,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(auto connection, open_spool_connection(options));
   TWINFER_ASSIGN_OR_RETURN(SpoolKey key, load_or_create_key(options, *connection));
   auto spool = std::make_shared<Spool>(options, std::move(connection), std::move(key));
-  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options.max_downtime, creation_permission));
+  TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
   return spool;
@@ -152,6 +153,9 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
+    TWINFER_RETURN_IF_ERROR(check_exclusion_order(transaction, contents, request.receipt));
+    TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_concurrent_copies(transaction, contents.stored, request.receipt,
+                                                                         request.compared_event_count));
     inherit_priority(transaction, match, contents.stored);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
@@ -160,6 +164,8 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
+    hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
+    ReportQueue::hold_possible_replay(transaction, contents.id);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});
   };
@@ -327,6 +333,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
     return delete_expired_requests(transaction);
   });
   database_.update_watermark_file();
+  picture_cache_.evict_unused_pictures(database_.get_position().clock_us);
   return usage;
 }
 

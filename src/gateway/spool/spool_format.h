@@ -16,6 +16,7 @@ constexpr const char* kSpoolFileName = "spool.sqlite";
 constexpr const char* kDefaultKeyFileName = "spool.key";
 constexpr const char* kWatermarkFileName = "spool.watermark";
 constexpr const char* kRecoveryDirectoryName = "recovery";
+constexpr const char* kMissingSpoolMessage = "it is missing or empty";
 constexpr const char* kWrongKeyMessage = "spool_key_file holds another key than the spool's";
 
 struct SpoolOptions {
@@ -29,6 +30,7 @@ struct SpoolOptions {
   Duration max_downtime = std::chrono::minutes(10);
   storage::UnixClock sqlite_clock;  // Empty: the system's clock.
   bool must_exist = false;
+  std::string gateway_name;
 };
 
 std::span<const char* const> get_format2_schema();
