@@ -23,7 +23,8 @@ Three more gaps had the same effect. The check after a downtime was known only t
 second gateway skipped it (the latter found by an independent tester of the core, a model). The spool now stores the downtime, and each pass. A denied canary
 counted as a pass for all models. It now fails that version's waiting requests as if the pair had denied them, which also ends their wait until
 the timeout after a recognised restore. A gateway whose scans waited for a second pair stayed ready. It is now unready, with the reason, and the
-waiver of a pair that the cluster lacks gets 404.
+waiver of a pair that the cluster lacks gets 404. A restore that 0.2.0 had recognised, however long ago, demanded a second pair after the upgrade (found by
+an independent tester of the operator's tools, a model). It now counts as a downtime.
 
 One canary cannot find an intermittent fault, or judge a single pair without a baseline. So each gateway also keeps the verdicts in a file in its
 cache directory, which the restore's steps keep. A backup may hold an earlier readmission of the same pair, and another gateway may readmit it while this

@@ -11,6 +11,9 @@ version that exceeded a lowered `memory_limit_mib`.
 **Fix.** The command keeps asking a pair that serves nothing until some pair has bundles, and keeps its last other answer. A version above the limit
 ends the preparation like one that cannot be loaded.
 
+**Failed attempt.** At first the command also kept asking a leader that had [given up the load](bug-activation-waits-for-lost-share.md), so the simulator's seeds 63 and 705
+missed the promise of recovery. That answer is now final, and counts as a lack of bundles even if the pair serves nothing.
+
 **Cost.** While no pair serves any version, an activation that replaces one takes 30 s.
 
 **Test.** `AShortOutageOfEveryPairConfirmsNoActivation` in `tests/model_lifecycle_test.cc`, and `AVersionAboveALoweredMemoryLimitIsNotActivated` in

@@ -109,6 +109,18 @@ TEST_F(CanaryServiceTest, TheDocumentsOfARestoredSpoolBringItsChecksAlong) {
   EXPECT_TRUE(run_scan());
 }
 
+TEST_F(CanaryServiceTest, ARestoreUnderAnEarlierReleaseNeedsNoSecondPair) {
+  second_.is_ready = false;
+  const auto mark_restored = [](Transaction& transaction) {
+    transaction.get_state().set_restored_event_count(transaction.allocate_event_number());
+    transaction.renew_leases();
+    return Status();
+  };
+  ASSERT_TRUE(spool_->get_database().run_write(mark_restored).is_ok());
+  restart_gateway();
+  EXPECT_TRUE(run_scan());
+}
+
 TEST_F(CanaryServiceTest, ACopiedVerdictReplacesAnEarlierReadmission) {
   cause_verdict();
   std::filesystem::create_directories(directory_ / "target");

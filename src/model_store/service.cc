@@ -142,10 +142,13 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   } else if (request.has_version_id_to_prepare()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
-    response.set_serves_no_version(serves_no_version_());
-    response.set_is_prepared(!store_.is_owner(peer.organisation, version_id) || prepare_activation_(version_id));
-    response.set_lacks_bundles(!response.is_prepared() && lacks_bundles_(version_id));
-    response.set_is_prepared(response.is_prepared() || abandon_preparation_(version_id));
+    const bool is_available = store_.is_owner(peer.organisation, version_id);
+    const bool is_prepared = is_available && prepare_activation_(version_id);
+    // Final, even if the pair serves nothing.
+    const bool is_abandoned = !is_prepared && (!is_available || abandon_preparation_(version_id));
+    response.set_is_prepared(is_prepared || is_abandoned);
+    response.set_lacks_bundles(is_abandoned || (!is_prepared && lacks_bundles_(version_id)));
+    response.set_serves_no_version(!is_abandoned && serves_no_version_());
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,

@@ -76,10 +76,12 @@ Result<RestoreMark> DocumentStore::read_restore_mark() {
   return database_.run_read([](Transaction& transaction) -> Result<RestoreMark> {
     const wire::SpoolState& state = transaction.get_state();
     std::string mark = load_document(transaction, kCopiedRestoreKind, "").value_or("");
-    if (state.restore_clock_us() != 0 || state.restored_event_count() != 0) {
+    if (state.restore_clock_us() != 0) {
       mark += fmt::format("{}/{};", state.restore_clock_us(), state.restored_event_count());
     }
-    return RestoreMark{mark, load_document(transaction, kDowntimeKind, "").value_or("")};
+    // Release 0.2.0 stored neither the clock of a restore nor the canaries that followed it.
+    const bool has_earlier_restore = state.restore_clock_us() == 0 && state.restored_event_count() != 0;
+    return RestoreMark{mark, load_document(transaction, kDowntimeKind, "").value_or(has_earlier_restore ? "0" : "")};
   });
 }
 
