@@ -11,7 +11,7 @@
 expands the mask again, and a server ends its session. Each chunk of a bundle gets a checksum at its arrival or completion, and is checked
 after its last use, before the output share leaves. No checksum leaves its process, and no message changes.
 
-**Left.** A flip in an activation, in a message outside TLS, in a seed or during a bundle's generation still gives one wrong result.
+**Left**, and [partly fixed later](bug-flipped-tensor-bit.md). A flip in an activation, in a message outside TLS, in a seed or during a bundle's generation still gave one wrong result.
 Every share and message is uniformly random, so the changed value is a valid one of another scan, and only redundancy can show it.
 
 | Redundancy | Why it was not built |

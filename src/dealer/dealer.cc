@@ -327,6 +327,9 @@ void Dealer::run_job(Job& job) {
     }
     protocol::BundleGenerator& generator = *generation->generator;
     Buffer chunk = generator.generate_next_chunk();
+    if (!generator.has_intact_tensors()) {
+      return make_error(ErrorCode::kUnavailable, "a tensor has changed in memory, which may be faulty");
+    }
     if (!generator.has_next_chunk() && !generator.get_weight_mask().has_intact_layers()) {
       cache->erase_mask(generation->key);
       return make_error(ErrorCode::kUnavailable, "a weight mask has changed in memory, which may be faulty");

@@ -124,6 +124,18 @@ class Engine::State {
     }
   }
 
+  // Stops all work. May destroy `flow`.
+  void fail_flow(ScheduledFlow& flow, const Error& error) {
+    failure_ = add_context(error, format_flow_id(flow.id));
+    runner_.cancel_tasks();
+    if (flow.job) {
+      jobs_.finish_job(flow, failure_);
+    } else if (failure_hook_) {
+      loop_.post(lifetime_.bind_callback(
+          [hook = std::exchange(failure_hook_, nullptr), failure = failure_.get_error()]() mutable { hook(failure); }));
+    }
+  }
+
   // May destroy `flow`.
   void retire_flow_if_complete(ScheduledFlow& flow) {
     if (!flow.progress.is_complete()) {
@@ -145,6 +157,10 @@ class Engine::State {
     const ScanId id = std::get<ScanId>(flow.id);
     Batch& batch = batches_.at(id.batch);
     batch.output_shares[id.scan_index] = flow.evaluation->get_output_share();
+    if (const Status status = check_tensors(*flow.evaluation); !status.is_ok()) {
+      fail_flow(flow, status.get_error());
+      return;
+    }
     destroy_on_worker(std::move(flow.evaluation));
     if (--batch.incomplete_scan_count == 0) {
       loop_.post(lifetime_.bind_callback(
@@ -180,9 +196,7 @@ class Engine::State {
       const TileNode& node = *result.node;
       const size_t payload_bytes = result.outgoing_message.size();
       if (!result.status.is_ok()) {
-        failure_ = add_context(result.status.get_error(), format_flow_id(flow.id));
-        runner_.cancel_tasks();
-        jobs_.finish_job(flow, failure_);
+        fail_flow(flow, result.status.get_error());
         return;
       }
       if (flow.job) {
@@ -204,7 +218,8 @@ class Engine::State {
                         result.end_time,
                         result.worker},
                        flow, node.stage_index);
-      flow.progress.complete_task(node, {std::move(result.outgoing_message), result.end_time});
+      flow.progress.complete_task(node,
+                                  {std::move(result.outgoing_message), result.end_time, 0, result.outgoing_checksum});
       while (const std::optional<uint32_t> grant_index = flow.progress.take_grant()) {
         empty_frames_.push_back(
             {.session = session_, .flow = flow.id, .kind = FrameKind::kCredit, .tile_index = *grant_index});
@@ -233,7 +248,7 @@ class Engine::State {
         flow, message.stage_index);
     send_frame(traffic_class,
                {session_, flow.id, FrameKind::kMessage, message.gate_index, message.flight_index, message.tile_index,
-                static_cast<uint32_t>(outgoing.offset / kFragmentBytes)},
+                static_cast<uint32_t>(outgoing.offset / kFragmentBytes), outgoing.checksum},
                std::move(outgoing.payload));
     retire_flow_if_complete(flow);
     return byte_count;
@@ -285,9 +300,10 @@ class Engine::State {
     ScheduledFlow& flow = *selection->flow;
     // A queued task cannot be promoted, so one that is not urgent yet also gets its flow's priority, and a weight mask
     // without a batch goes first. Otherwise a busy executor would still hold the task when a scan needs it.
-    runner_.submit_task(flow.priority == kIdlePriority ? 0 : flow.priority, &flow,
-                        {flow.graph, selection->node, flow.evaluation, flow.weights, nullptr,
-                         flow.progress.take_task(*selection->node)});
+    runner_.submit_task(
+        flow.priority == kIdlePriority ? 0 : flow.priority, &flow,
+        {flow.graph, selection->node, flow.evaluation, flow.weights, nullptr, flow.progress.take_task(*selection->node),
+         flow.progress.get_incoming_checksum(*selection->node)});
     return true;
   }
 
@@ -306,7 +322,8 @@ class Engine::State {
       ScheduledFlow& flow = *selection->flow;
       runner_.submit_task(
           Executor::kBackgroundPriority, &flow,
-          {flow.graph, selection->node, nullptr, nullptr, flow.job, flow.progress.take_task(*selection->node)});
+          {flow.graph, selection->node, nullptr, nullptr, flow.job, flow.progress.take_task(*selection->node),
+           flow.progress.get_incoming_checksum(*selection->node)});
     }
     return selection.has_value();
   }
@@ -373,6 +390,7 @@ class Engine::State {
   WakeupTimer pacing_timer_;
   Counters counters_;
   Callback<void(const TraceEvent&)> trace_hook_;
+  Callback<void(const Error&)> failure_hook_;
   Status failure_;
   TaskRunner runner_;
   Lifetime lifetime_;
@@ -531,6 +549,8 @@ std::optional<MemoryBound> Engine::get_memory_bound(const ScanId& id) const {
   const uint32_t complete_count = scan->graph->required_stage_counts[scan->progress.get_exchanged_stage_index()];
   return state_->get_weight_mask(*scan->weight_mask).model->scan_memory_bounds[complete_count];
 }
+
+void Engine::set_failure_hook(Callback<void(const Error&)> hook) { state_->failure_hook_ = std::move(hook); }
 
 void Engine::set_trace_hook(Callback<void(const TraceEvent&)> hook) { state_->trace_hook_ = std::move(hook); }
 

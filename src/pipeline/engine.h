@@ -154,6 +154,9 @@ class Engine {
   std::optional<MemoryBound> get_memory_bound(const ScanId& id) const;
   // `hook` runs on the loop's thread and must not call the engine.
   void set_trace_hook(Callback<void(const TraceEvent&)> hook);
+  // `hook` is posted if a message or a tensor of a scan or a weight mask has changed in memory. That is fatal like an
+  // error of receive_frame(), and the batch does not complete.
+  void set_failure_hook(Callback<void(const Error&)> hook);
 
  private:
   class State;

@@ -21,6 +21,7 @@ Flow::Flow(const TileGraph& graph)
       incomplete_node_count_(graph.nodes.size()),
       outgoing_(graph.outgoing.messages.size()),
       incoming_(graph.incoming.messages.size()),
+      incoming_checksums_(graph.incoming.messages.size()),
       is_message_received_(graph.incoming.messages.size()),
       is_grant_received_(graph.outgoing.credit.grant_count) {}
 
@@ -110,7 +111,7 @@ Flow::OutgoingMessage Flow::take_send(size_t max_byte_count) {
   OutgoingMessage fragment{byte_count == message_bytes
                                ? std::move(message.payload)
                                : Buffer::copy_from(Bytes(message.payload).subspan(message.offset, byte_count)),
-                           message.ready_time, message.offset};
+                           message.ready_time, message.offset, std::exchange(message.checksum, 0)};
   message.offset += byte_count;
   sent_bytes_ += byte_count;
   if (message.offset < message_bytes) {
@@ -148,6 +149,7 @@ Result<const TileMessage*> Flow::receive_message(const FrameHeader& header, Buff
     return make_error(ErrorCode::kProtocolViolation, "frame exceeds the granted credit");
   }
   received_bytes_ += payload.size();
+  incoming_checksums_[index] += header.checksum;
   if (payload.size() < message.byte_count) {
     PartialMessage& assembled = partial_messages_[index];
     if (is_first_frame) {

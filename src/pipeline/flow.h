@@ -21,6 +21,7 @@ class Flow {
     Buffer payload;
     TimePoint ready_time;
     size_t offset = 0;  // Of the first unsent byte, or of a fragment's payload.
+    uint64_t checksum = 0;
   };
 
   // `graph` outlives the flow.
@@ -43,6 +44,10 @@ class Flow {
   const TileNode* peek_task() const;
   const TileNode* peek_writing_task() const;  // Among the tasks with a message.
   const TileNode* peek_send() const;
+  // The sender's checksum of the message that `task` consumes, or 0.
+  uint64_t get_incoming_checksum(const TileNode& task) const {
+    return task.incoming_message == kNoMessage ? 0 : incoming_checksums_[task.incoming_message];
+  }
   // Removes the task that peek_task() returns. Returns the message that it consumes, or an empty buffer.
   Buffer take_task(const TileNode& task);
   void complete_task(const TileNode& task, OutgoingMessage message);
@@ -76,6 +81,7 @@ class Flow {
 
   std::vector<OutgoingMessage> outgoing_;
   std::vector<Buffer> incoming_;
+  std::vector<uint64_t> incoming_checksums_;
   std::map<MessageIndex, PartialMessage> partial_messages_;
   std::vector<bool> is_message_received_;
   std::vector<bool> is_grant_received_;

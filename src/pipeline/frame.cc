@@ -6,7 +6,7 @@ namespace twinfer::pipeline {
 namespace {
 
 constexpr uint8_t kMagic = 0xf7;
-constexpr uint8_t kVersion = 3;
+constexpr uint8_t kVersion = 4;
 constexpr std::array kJobKindNames{"OT bootstrap of session", "digests of weight mask", "pads of bundle",
                                    "triples of bundle", "guard bits of bundle"};
 
@@ -24,6 +24,7 @@ struct WireHeader {
   uint32_t tile_index = 0;
   std::array<uint8_t, 16> session{};
   std::array<uint64_t, 2> flow{};  // The batch and the scan index, the weight mask id, or the job's subject.
+  uint64_t checksum = 0;
 };
 static_assert(sizeof(WireHeader) == kFrameHeaderBytes && std::endian::native == std::endian::little);
 
@@ -47,7 +48,8 @@ std::array<uint8_t, kFrameHeaderBytes> encode_frame_header(const FrameHeader& he
                   .flight_index = static_cast<uint16_t>(header.flight_index),
                   .fragment_index = static_cast<uint16_t>(header.fragment_index),
                   .tile_index = header.tile_index,
-                  .session = header.session.bytes};
+                  .session = header.session.bytes,
+                  .checksum = header.checksum};
   if (const auto* scan = std::get_if<ScanId>(&header.flow)) {
     wire.flow = {static_cast<uint64_t>(scan->batch), scan->scan_index};
   } else if (const auto* job = std::get_if<JobId>(&header.flow)) {
@@ -81,7 +83,8 @@ Result<FrameHeader> parse_frame_header(Bytes bytes) {
                      .gate_index = wire.gate_index,
                      .flight_index = wire.flight_index,
                      .tile_index = wire.tile_index,
-                     .fragment_index = wire.fragment_index};
+                     .fragment_index = wire.fragment_index,
+                     .checksum = wire.checksum};
 }
 
 std::string format_flow_id(const FlowId& flow) {

@@ -12,7 +12,7 @@
 
 namespace twinfer::pipeline {
 
-inline constexpr size_t kFrameHeaderBytes = 48;
+inline constexpr size_t kFrameHeaderBytes = 56;
 inline constexpr size_t kMaxFramePayloadBytes = size_t{1} << 20;
 // A message may be sent as several frames, which start at multiples of this size.
 inline constexpr size_t kFragmentBytes = 1024;
@@ -53,6 +53,8 @@ struct FrameHeader {
   uint32_t flight_index = 0;
   uint32_t tile_index = 0;  // The index of the grant in a kCredit frame, and milliseconds from now in a kDueTime frame.
   uint32_t fragment_index = 0;  // The payload's offset in its message, in units of kFragmentBytes.
+  // The values of a message's frames add up to the ring::compute_array_checksum() that it had after its task.
+  uint64_t checksum = 0;
 };
 
 std::array<uint8_t, kFrameHeaderBytes> encode_frame_header(const FrameHeader& header);

@@ -2,11 +2,12 @@
 
 #include <mutex>
 
+#include "ring/elementwise.h"
+
 namespace twinfer::pipeline {
 namespace {
 
-// Destroys `task`, so that its incoming message is wiped on the worker.
-Status run_task(TileTask task, Buffer& message) {
+Status run_task(const TileTask& task, Buffer& message) {
   const TileNode& node = *task.node;
   if (node.outgoing_message != kNoMessage) {
     message = Buffer(task.graph->outgoing.messages[node.outgoing_message].byte_count);
@@ -14,7 +15,7 @@ Status run_task(TileTask task, Buffer& message) {
   switch (node.kind) {
     case NodeKind::kRunStage:
       task.evaluation->run_stage(node.stage_index, node.units, task.incoming_message, message);
-      break;
+      return check_tensors(*task.evaluation);
     case NodeKind::kWriteWeights:
       task.weights->write_message(node.stage_index, node.units, message);
       break;
@@ -30,7 +31,26 @@ Status run_task(TileTask task, Buffer& message) {
   return {};
 }
 
+// Destroys `task`, so that its incoming message is wiped on the worker.
+Status run_checked_task(TileTask&& queued_task, TaskResult& result) {
+  const TileTask task = std::move(queued_task);
+  TWINFER_RETURN_IF_ERROR(run_task(task, result.outgoing_message));
+  result.outgoing_checksum = ring::compute_array_checksum(result.outgoing_message);
+  if (ring::compute_array_checksum(task.incoming_message) != task.incoming_checksum) {
+    return make_error(ErrorCode::kUnavailable,
+                      "a message has changed since its task; one of the pair's servers may have faulty memory");
+  }
+  return {};
+}
+
 }  // namespace
+
+Status check_tensors(const protocol::ScanEvaluation& evaluation) {
+  if (!evaluation.has_intact_tensors()) {
+    return make_error(ErrorCode::kUnavailable, "a tensor has changed in memory, which may be faulty");
+  }
+  return {};
+}
 
 struct TaskRunner::Mailbox {
   std::mutex mutex;
@@ -56,7 +76,7 @@ void TaskRunner::submit_task(uint64_t priority, ScheduledFlow* flow, TileTask ta
     }
     result.begin_time = mailbox->loop->get_time();
     lock.unlock();
-    result.status = run_task(std::move(task), result.outgoing_message);
+    result.status = run_checked_task(std::move(task), result);
     lock.lock();
     if (mailbox->runner == nullptr) {
       return;

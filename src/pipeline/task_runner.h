@@ -21,17 +21,22 @@ struct TileTask {
   std::shared_ptr<protocol::OpenedWeights> weights;      // In a weight mask's flow.
   std::shared_ptr<Job> job;                              // In a job's flow.
   Buffer incoming_message;
+  uint64_t incoming_checksum = 0;
 };
 
 struct TaskResult {
   ScheduledFlow* flow = nullptr;
   const TileNode* node = nullptr;
   Buffer outgoing_message;
+  uint64_t outgoing_checksum = 0;
   TimePoint begin_time;
   TimePoint end_time;
   std::thread::id worker;
-  Status status;  // Only a job's task can fail.
+  Status status;
 };
+
+// Fails unless evaluation.has_intact_tensors().
+Status check_tensors(const protocol::ScanEvaluation& evaluation);
 
 class TaskRunner {
  public:

@@ -65,6 +65,8 @@ bool BundleGenerator::has_next_chunk() const {
 
 const DealerWeightMask& BundleGenerator::get_weight_mask() const { return *state_->weight_mask; }
 
+bool BundleGenerator::has_intact_tensors() const { return !state_->dealer.tensors.has_mismatch(); }
+
 Buffer BundleGenerator::generate_next_chunk() {
   TWINFER_CHECK(has_next_chunk());
   ++state_->chunk_index;

@@ -60,6 +60,8 @@ class BundleGenerator {
   bool has_next_chunk() const;
   Buffer generate_next_chunk();
   const DealerWeightMask& get_weight_mask() const;
+  // False once a tensor has changed between its write and its last use.
+  bool has_intact_tensors() const;
 
  private:
   struct State;

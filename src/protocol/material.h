@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <numeric>
 #include <vector>
 
 #include "base/buffer.h"
@@ -50,6 +51,7 @@ class ChunkChecksums {
   // Thread-safe.
   void check_chunk(size_t chunk_index, const Buffer& chunk);
   bool has_mismatch() const { return has_mismatch_; }
+  uint64_t compute_sum() const { return std::reduce(checksums_.begin(), checksums_.end()); }
 
  private:
   std::vector<uint64_t> checksums_;

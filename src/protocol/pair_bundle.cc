@@ -20,7 +20,7 @@ ChunkStore allocate_chunks(Role role, const std::vector<size_t>& byte_counts) {
 
 // Packs `values`, which start at the material's block `first_block_index`. The last block is padded with zeros.
 void pack_values(std::span<const uint32_t> values, unsigned bit_count, ChunkStore& chunks, const Material& material,
-                 size_t first_block_index) {
+                 size_t first_block_index, ring::ChecksumBalance& checksum) {
   const ring::Range blocks{first_block_index, first_block_index + count_blocks(values.size())};
   TWINFER_CHECK(values.size() % ring::kBlockElementCount == 0 || blocks.end == material.block_count);
   visit_pieces(blocks, [&](ring::Range piece, ring::Range relative_piece) {
@@ -29,6 +29,7 @@ void pack_values(std::span<const uint32_t> values, unsigned bit_count, ChunkStor
     const std::span<const uint32_t> rest = values.subspan(get_block_elements(relative_piece).begin);
     std::fill(std::copy_n(rest.begin(), std::min(rest.size(), padded.size()), padded.begin()), padded.end(), 0);
     ring::pack_bits(padded, bit_count, chunks.get_piece(material, piece));
+    checksum.add_values(chunks.get_piece(material, piece));
   });
 }
 
@@ -112,8 +113,10 @@ struct BundleDraft::State {
     const std::vector<size_t>& slot_indexes = record.gate->get_slot_indexes(record.get_side(receiver_role));
     const size_t index = ot_block_index + count_record_ot_blocks(record, receiver_role) - range.end_index;
     const size_t block_index = index / slot_indexes.size();
-    store(record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]],
-          range.chunks->get_piece(record.pads, {block_index, block_index + 1}));
+    const OtSlot& slot = record.gate->get_slots(record.get_side(role))[slot_indexes[index % slot_indexes.size()]];
+    const MutableBytes planes = range.chunks->get_piece(record.pads, {block_index, block_index + 1});
+    store(slot, planes);
+    checksum.add_checksum(slot.compute_checksum(receiver_role == role, planes));
   }
 
   void add_to_product(const ProductRecord& product, size_t first_block_index, std::span<uint32_t> addend) {
@@ -122,8 +125,10 @@ struct BundleDraft::State {
                    PieceWords words;
                    const std::span<uint32_t> share = words.get_blocks(piece);
                    ring::unpack_bits(chunks.get_piece(product.share, piece), product.ring_bits, share);
+                   checksum.subtract_values(chunks.get_piece(product.share, piece));
                    ring::multiply_add(select_units(addend, relative_piece, ring::kBlockElementCount), 1, share);
                    ring::pack_bits(share, product.ring_bits, chunks.get_piece(product.share, piece));
+                   checksum.add_values(chunks.get_piece(product.share, piece));
                  });
   }
 
@@ -131,7 +136,8 @@ struct BundleDraft::State {
   Role role;
   ChunkStore chunks;
   ChunkStore guard_chunks;
-  ByRole<Direction> directions;  // By receiver.
+  ring::ChecksumBalance checksum;  // Of both stores.
+  ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
   std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
   std::atomic<bool> has_checked_pads = false;
@@ -168,7 +174,8 @@ void BundleDraft::accept_pads() {
 
 void BundleDraft::store_mask(size_t opening_index, size_t first_element_index, std::span<const uint32_t> mask) {
   const OpeningRecord& opening = get_layout().openings[opening_index];
-  pack_values(mask, opening.ring_bits, state_->chunks, opening.mask, get_block_index(first_element_index));
+  pack_values(mask, opening.ring_bits, state_->chunks, opening.mask, get_block_index(first_element_index),
+              state_->checksum);
   state_->missing_block_count -= count_blocks(mask.size());
 }
 
@@ -177,9 +184,11 @@ void BundleDraft::store_product(uint32_t weight_layer, size_t first_element_inde
   TWINFER_CHECK(share.size() == guard_bits.size());
   const ProductRecord& product = get_layout().products[weight_layer];
   TWINFER_CHECK(!product.sum_layer);
-  pack_values(share, product.ring_bits, state_->chunks, product.share, get_block_index(first_element_index));
+  pack_values(share, product.ring_bits, state_->chunks, product.share, get_block_index(first_element_index),
+              state_->checksum);
   if (product.guard_bits) {
-    pack_values(guard_bits, 1, state_->chunks, *product.guard_bits, get_block_index(first_element_index));
+    pack_values(guard_bits, 1, state_->chunks, *product.guard_bits, get_block_index(first_element_index),
+                state_->checksum);
   }
   const std::vector<GuardRecord>& guards = get_layout().guards;
   for (const GuardRecord& guard :
@@ -191,7 +200,7 @@ void BundleDraft::store_product(uint32_t weight_layer, size_t first_element_inde
     const size_t end = std::min(elements.end, first_element_index + guard_bits.size());
     if (begin < end) {
       pack_values(guard_bits.subspan(begin - first_element_index, end - begin), 1, state_->guard_chunks,
-                  guard.guard_bits, get_block_index(begin - elements.begin));
+                  guard.guard_bits, get_block_index(begin - elements.begin), state_->checksum);
     }
   }
   state_->missing_block_count -= count_blocks(share.size());
@@ -220,6 +229,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
     tile.pads = guard_chunks.get_piece(record.ots.pads, piece);
     if (round_index == side) {
       ring::unpack_bits(guard_chunks.get_piece(record.guard_bits, piece), 1, guard_bits.get_blocks(piece));
+      state_->checksum.subtract_values(guard_chunks.get_piece(record.guard_bits, piece));
       guard_chunks.consume_piece(record.guard_bits, piece);
       tile.input = guard_bits.get_blocks(piece);
     }
@@ -228,6 +238,7 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
     }
     gate.evaluate_round(side, round_index, tile);
     if (!tile.output.empty()) {
+      state_->checksum.subtract_values(tile.pads);
       guard_chunks.consume_piece(record.ots.pads, piece);
       state_->add_to_product(get_layout().products[record.weight_layer], record.first_block_index + piece.begin,
                              tile.output);
@@ -238,6 +249,10 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
 
 void BundleDraft::compute_checksums(ChunkChecksums& checksums) const {
   checksums.add_chunks(state_->chunks.get_chunks());
+}
+
+bool BundleDraft::matches_checksums(const ChunkChecksums& checksums) const {
+  return checksums.compute_sum() == state_->checksum.get_balance();
 }
 
 std::vector<Buffer> BundleDraft::release_chunks() && {

@@ -114,6 +114,8 @@ class BundleDraft {
 
   // Requires that no job writes to the draft any more.
   void compute_checksums(ChunkChecksums& checksums) const;
+  // Whether the result of compute_checksums() shows the values as they were stored.
+  bool matches_checksums(const ChunkChecksums& checksums) const;
   // BundleHalf::chunks. Requires that every block is stored and that every guard bit is removed.
   std::vector<Buffer> release_chunks() &&;
 

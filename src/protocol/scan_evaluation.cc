@@ -24,6 +24,7 @@ ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::sha
                           ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
                           TensorStore(plan.layout->party_buffers)}});
   std::ranges::copy(input_share, state_->party.tensors.get_buffer(plan.layout->input_buffer).begin());
+  state_->party.tensors.get_tensor_checksum(plan.layout->input_buffer).add_values(input_share);
 }
 
 ScanEvaluation::~ScanEvaluation() = default;
@@ -56,8 +57,11 @@ RingArray ScanEvaluation::get_output_share() const {
     for (const uint32_t value : values.first(plan.program.nodes[output.tensor].shape.get_element_count())) {
       *position++ = value & ring_mask;
     }
+    state_->party.tensors.check_buffer(plan.layout->output_buffers[index]);
   }
   return share;
 }
+
+bool ScanEvaluation::has_intact_tensors() const { return !state_->party.tensors.has_mismatch(); }
 
 }  // namespace twinfer::protocol

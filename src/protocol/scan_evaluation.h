@@ -23,6 +23,8 @@ class ScanEvaluation {
 
   // This party's shares of all outputs, in order, each reduced to its output's ring. Requires that every stage has run.
   RingArray get_output_share() const;
+  // False once a tensor has changed between its write and its last use. That of an output is get_output_share().
+  bool has_intact_tensors() const;
 
  private:
   struct State;

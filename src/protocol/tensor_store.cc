@@ -28,7 +28,15 @@ void TensorStore::finish_uses(BufferIndex index, size_t use_count) {
   const size_t previous_count = slot.remaining_use_count.fetch_sub(use_count);
   TWINFER_CHECK(previous_count >= use_count);
   if (previous_count == use_count) {
+    check_buffer(index);
     slot.words = {};
+  }
+}
+
+void TensorStore::check_buffer(BufferIndex index) {
+  const Slot& slot = slots_[index];
+  if (slot.checksum.get_balance() != (slot.is_tensor ? ring::compute_checksum(slot.words) : 0)) {
+    has_mismatch_ = true;
   }
 }
 

@@ -11,6 +11,7 @@
 #include "base/buffer.h"
 #include "protocol/material.h"
 #include "ring/bit_packing.h"
+#include "ring/checksum_balance.h"
 #include "ring/range.h"
 
 namespace twinfer::protocol {
@@ -56,15 +57,43 @@ class TensorStore {
   }
   void finish_uses(BufferIndex index, size_t use_count);
 
+  // A tensor's writer adds the values that it has written, and first subtracts those that it overwrites. The whole
+  // buffer is subtracted after its last use.
+  ring::ChecksumBalance& get_tensor_checksum(BufferIndex index) {
+    slots_[index].is_tensor = true;
+    return slots_[index].checksum;
+  }
+  // Calls `run_round`, which reads and writes `state`, a part of the buffer `index`.
+  template <typename Round>
+  void update_gate_state(BufferIndex index, MutableBytes state, bool is_first_round, bool is_last_round,
+                         const Round& run_round) {
+    if (is_first_round) {
+      std::ranges::fill(state, 0);
+    } else {
+      slots_[index].checksum.subtract_values(state);
+    }
+    run_round();
+    if (!is_last_round) {
+      slots_[index].checksum.add_values(state);
+    }
+  }
+  // Requires that the buffer is complete. finish_uses() calls it after the last use.
+  void check_buffer(BufferIndex index);
+  // Whether a checked buffer had changed since its write.
+  bool has_mismatch() const { return has_mismatch_; }
+
  private:
   struct Slot {
     size_t word_count = 0;
     std::atomic<size_t> remaining_use_count = 0;
     std::once_flag allocation;
     RingArray words;
+    ring::ChecksumBalance checksum;
+    std::atomic<bool> is_tensor = false;
   };
 
   std::vector<Slot> slots_;
+  std::atomic<bool> has_mismatch_ = false;
 };
 
 }  // namespace twinfer::protocol

@@ -11,6 +11,7 @@
 #include "dealer.pb.h"
 #include "model/digest.h"
 #include "pipeline/frame.h"
+#include "pipeline/testing/frame_edit.h"
 #include "transport/tls_network.h"
 #include "wire_recorder.h"
 
@@ -38,7 +39,7 @@ void flip_masked_weight_bit(transport::Message& message) {
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage &&
       std::holds_alternative<WeightMaskId>(frame->flow) && frame->gate_index == 0 && frame->tile_index == 0 &&
       frame->fragment_index == 0) {
-    message.payload[0] ^= 1;
+    pipeline::testing::edit_frame_payload(message.header, message.payload, [&] { message.payload[0] ^= 1; });
   }
 }
 
@@ -48,7 +49,7 @@ void flip_scan_bit(transport::Message& message) {
   if (frame.is_ok() && frame->kind == pipeline::FrameKind::kMessage && !message.payload.empty() &&
       std::holds_alternative<pipeline::ScanId>(frame->flow) && frame->gate_index == 0 && frame->flight_index == 0 &&
       frame->tile_index == 0 && frame->fragment_index == 0) {
-    message.payload[0] ^= 1;
+    pipeline::testing::edit_frame_payload(message.header, message.payload, [&] { message.payload[0] ^= 1; });
   }
 }
 

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
 
 namespace twinfer::simulation {
 
@@ -21,6 +24,9 @@ class AccountScope {
  private:
   MemoryAccount* previous_account_;
 };
+
+// In the order of their allocation.
+std::vector<std::span<uint8_t>> list_arrays(const MemoryAccount& account);
 
 // Must precede the destruction of `account`.
 void close_account(const MemoryAccount& account);

@@ -1,5 +1,7 @@
 #include "simulation/process.h"
 
+#include "pipeline/testing/frame_edit.h"
+
 namespace twinfer::simulation {
 
 void RandomizedExecutor::submit(uint64_t priority, Task task) {
@@ -50,7 +52,8 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
       const AccountScope scope(nullptr);  // The network's copy stands for the kernel's buffers.
       if (network_.environment_.edit_payload) {
         Buffer edited = Buffer::copy_from(payload.get_bytes());
-        network_.environment_.edit_payload(network_.identity_.name, header, edited);
+        pipeline::testing::edit_frame_payload(
+            header, edited, [&] { network_.environment_.edit_payload(network_.identity_.name, header, edited); });
         payload = std::move(edited);
       }
       network_.checker_.observe_sent_message(*state_, header, payload.get_bytes());

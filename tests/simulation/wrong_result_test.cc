@@ -144,8 +144,52 @@ TEST_F(SimulationTest, AFlippedBitInAPooledBundleCostsOnlyASession) {
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
-// Needs authenticated shares.
-TEST_F(SimulationTest, DISABLED_AFlippedBitInAScansMessagesGivesNoWrongResult) {
+TEST_F(SimulationTest, AFlippedBitInAScansMessagesGivesNoWrongResult) {
+  start_simulation();
+  for (const size_t index : {0, 1}) {
+    get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+  }
+  transport::testing::SimulatedInternet& internet = simulation_->get_environment().internet;
+  internet.set_message_observer([](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(message.header));
+    if (sender.name == "pair0-party1" && frame.is_ok() && std::holds_alternative<pipeline::ScanId>(frame->flow) &&
+        !message.payload.empty()) {
+      message.payload[0] ^= 1;
+    }
+  });
+  offer_load(5, 2s, 20s);
+  internet.set_message_observer(nullptr);
+  simulation_->run_for(10s);
+  EXPECT_EQ(count_successes(), 10);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+}
+
+// Each run flips one bit, between two tasks, of one of a server's latest arrays: a tensor, a gate's state or a message.
+TEST_F(SimulationTest, AFlippedBitInAScansTensorsGivesNoWrongResult) {
+  scenario_.model_kind = ModelKind::kResidual;
+  scenario_.server.pool_bundle_count = 1;
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    scenario_.seed = seed;
+    scenario_.dealer_count = 1;
+    start_simulation();
+    for (const size_t index : {0, 1}) {
+      get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+    }
+    Generator& generator = simulation_->get_environment().generator;
+    const MemoryAccount& memory = get_node(seed % 2).process->loop.memory;
+    simulation_->get_hospital(0).submit_scan(20s);
+    ASSERT_TRUE(simulation_->run_until([&] { return get_load(0).running_scan_count() > 0; }, 5s));
+    simulation_->run_for(50ms + generator.draw_duration(300ms));
+    const std::vector<std::span<uint8_t>> arrays = list_arrays(memory);
+    const std::span<uint8_t> array = arrays[arrays.size() - 1 - generator.draw_index(4)];
+    array[generator.draw_index(std::min<size_t>(array.size(), 64))] ^= 1 << generator.draw_index(8);
+    EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 1; }, 20s)) << "seed " << seed;
+    EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
+  }
+}
+
+// Needs authenticated shares, or every task to run twice.
+TEST_F(SimulationTest, DISABLED_ABitThatFlipsDuringATaskGivesNoWrongResult) {
   start_simulation();
   simulation_->get_environment().edit_payload = [](const std::string& sender, const std::string& header,
                                                    MutableBytes payload) {

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "protocol/tensor_store.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::protocol {
 namespace {
@@ -27,6 +28,19 @@ void OtSlot::store_sender_pads(OtBlockWords pads_0, OtBlockWords pads_1, Mutable
 void OtSlot::store_receiver_pads(OtBlockWords choices, OtBlockWords pads, MutableBytes planes) const {
   scatter_planes(choices, {&choice_plane, 1}, planes);
   store_pad(*this, 0, pads, planes);
+}
+
+uint64_t OtSlot::compute_checksum(bool is_receiver, Bytes planes) const {
+  const auto sum_planes = [planes](size_t first_plane, size_t plane_count) {
+    return ring::compute_array_checksum(planes.subspan(first_plane * kPlaneBytes, plane_count * kPlaneBytes));
+  };
+  uint64_t checksum = is_receiver ? sum_planes(choice_plane, 1) : 0;
+  for (const std::vector<uint16_t>& first_planes : pad_planes) {
+    for (const uint16_t first_plane : first_planes) {
+      checksum += sum_planes(first_plane, is_word ? pad_bits : 1);
+    }
+  }
+  return checksum;
 }
 
 unsigned OtGateCost::count_message_bits() const { return std::reduce(bits_per_flight.begin(), bits_per_flight.end()); }

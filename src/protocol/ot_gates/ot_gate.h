@@ -47,6 +47,8 @@ struct OtSlot {
   // `planes` is one block of the side's pads.
   void store_sender_pads(OtBlockWords pads_0, OtBlockWords pads_1, MutableBytes planes) const;
   void store_receiver_pads(OtBlockWords choices, OtBlockWords pads, MutableBytes planes) const;
+  // Of the planes that one of those two has written.
+  uint64_t compute_checksum(bool is_receiver, Bytes planes) const;
 };
 
 // One word or bit per element, within a flight.

@@ -44,6 +44,7 @@ BufferIndex deal_mask_difference(PlanBuilder& builder, ring::StreamId stream, si
                                  state.get_prg(Party::kFollower).fill_words(stream, word_offset, difference);
                                  state.get_prg(Party::kLeader).fill_words(stream, word_offset, share.get_blocks(piece));
                                  ring::multiply_add(share.get_blocks(piece), ring::kMinusOne, difference);
+                                 state.tensors.get_tensor_checksum(mask).add_values(difference);
                                });
                              }});
   return mask;
@@ -57,6 +58,7 @@ BufferIndex deal_product(PlanBuilder& builder, const ring::Shape& shape, uint32_
                                state.weight_mask.load_layer(layer_index)
                                    ->accumulate_region(state.tensors.get_buffer(mask), output,
                                                        {{0, shape.height}, {0, shape.channel_count}});
+                               state.tensors.get_tensor_checksum(product).add_values(output);
                              }});
   return product;
 }
@@ -113,9 +115,12 @@ void compute_region(const ProductStep& step, PartyState& state, const ring::Outp
     state.weights.get_factors(step.layer_index)[index].accumulate_region(state.tensors.get_buffer(step.operands[index]),
                                                                          share, region);
   }
-  visit_pixels(share, step.output_shape, region, [=](std::span<uint32_t> values) {
+  uint64_t checksum = 0;
+  visit_pixels(share, step.output_shape, region, [&](std::span<uint32_t> values) {
     std::ranges::transform(values, values.begin(), [=](uint32_t value) { return value >> shift; });
+    checksum += ring::compute_checksum(values);
   });
+  state.tensors.get_tensor_checksum(step.output).add_checksum(checksum);
 }
 
 // Adds C_i to the tensor's own buffer.
@@ -124,7 +129,10 @@ Tensor add_product_share(PlanBuilder& builder, const Tensor& tensor, const Mater
     visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
       PieceWords share;
       take_words(state, product, piece, ring_bits, share.get_blocks(piece));
-      ring::multiply_add(share.get_blocks(piece), 1, state.tensors.get_blocks(tensor.share_buffer, piece));
+      const std::span<uint32_t> sum = state.tensors.get_blocks(tensor.share_buffer, piece);
+      state.tensors.get_tensor_checksum(tensor.share_buffer).subtract_values(sum);
+      ring::multiply_add(share.get_blocks(piece), 1, sum);
+      state.tensors.get_tensor_checksum(tensor.share_buffer).add_values(sum);
     });
   };
   const StageIndex stage = builder.add_stage({.name = "add C",
@@ -167,6 +175,9 @@ OpenedInput open_input(PlanBuilder& builder, const Expression& expression, unsig
         ring::multiply_add(operand, state.role == kRole1, second_operand);
       }
       ring::multiply_add(mask_share, 2, operand);
+      for (const BufferIndex buffer : operands) {
+        state.tensors.get_tensor_checksum(buffer).add_values(state.tensors.get_blocks(buffer, piece));
+      }
     });
   };
   const StageIndex mask_stage = builder.add_stage({.name = "send E",
@@ -181,10 +192,16 @@ OpenedInput open_input(PlanBuilder& builder, const Expression& expression, unsig
       PieceWords partner_share;
       ring::unpack_bits(select_units(received, relative_piece, bytes_per_block), ring_bits,
                         partner_share.get_blocks(piece));
+      for (const BufferIndex buffer : operands) {
+        state.tensors.get_tensor_checksum(buffer).subtract_values(state.tensors.get_blocks(buffer, piece));
+      }
       ring::multiply_add(partner_share.get_blocks(piece), 1, state.tensors.get_blocks(operands[0], piece));
       if (operands.size() > 1) {
         ring::multiply_add(partner_share.get_blocks(piece), state.role == kRole1,
                            state.tensors.get_blocks(operands[1], piece));
+      }
+      for (const BufferIndex buffer : operands) {
+        state.tensors.get_tensor_checksum(buffer).add_values(state.tensors.get_blocks(buffer, piece));
       }
     });
   };

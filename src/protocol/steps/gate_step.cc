@@ -148,6 +148,9 @@ Material deal_gate(PlanBuilder& builder, const GateStep& step, const std::shared
       tile.output_offset = state.tensors.get_blocks(*output_offset_buffer, piece);
     }
     gate->deal_tile(tile);
+    if (output_offset_buffer) {
+      state.tensors.get_tensor_checksum(*output_offset_buffer).add_values(tile.output_offset);
+    }
   };
   if (output_offset_buffer) {
     buffers.push_back(*output_offset_buffer);
@@ -181,9 +184,11 @@ void run_round(const GateStep& step, const Gate& gate, size_t round_index, Party
     } else {
       tile.message = select_units(message, relative_piece, get_message_bytes_per_block(gate, round_index));
     }
-    gate.evaluate_round(round_index, tile);
+    state.tensors.update_gate_state(step.state_buffer, tile.state, round_index == 0, is_last_round,
+                                    [&] { gate.evaluate_round(round_index, tile); });
     if (is_last_round) {
       state.chunks.consume_piece(step.material, piece);
+      state.tensors.get_tensor_checksum(step.output_buffer).add_values(tile.output);
     }
   });
 }
@@ -206,9 +211,11 @@ void run_round(const GateStep& step, const PadRecord& record, size_t round_index
     if (round_index == gate.get_last_round_index(side)) {
       tile.output = state.tensors.get_blocks(step.output_buffer, piece);
     }
-    gate.evaluate_round(side, round_index, tile);
+    state.tensors.update_gate_state(step.state_buffer, tile.state, round_index == side, !tile.output.empty(),
+                                    [&] { gate.evaluate_round(side, round_index, tile); });
     if (!tile.output.empty()) {
       state.chunks.consume_piece(record.pads, piece);
+      state.tensors.get_tensor_checksum(step.output_buffer).add_values(tile.output);
     }
   });
 }

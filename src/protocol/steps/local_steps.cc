@@ -10,21 +10,23 @@ Tensor copy_expression(PlanBuilder& builder, const Expression& expression) {
   const size_t word_count = get_padded_element_count(expression.shape);
   const size_t block_count = count_blocks(word_count);
   const BufferIndex output = builder.add_party_buffer(word_count);
-  const StageIndex stage =
-      builder.add_stage({.name = "sum", .unit_count = block_count, .dependencies = list_dependencies(expression)},
-                        {append_items(list_share_buffers(expression), {output}),
-                         [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
-                           visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
-                             evaluate_share(expression, state.tensors, state.role == kRole1, piece,
-                                            state.tensors.get_blocks(output, piece));
-                           });
-                         }});
+  const StageIndex stage = builder.add_stage(
+      {.name = "sum", .unit_count = block_count, .dependencies = list_dependencies(expression)},
+      {append_items(list_share_buffers(expression), {output}),
+       [=](PartyState& state, ring::Range blocks, Bytes, MutableBytes) {
+         visit_pieces(blocks, [&](ring::Range piece, ring::Range) {
+           evaluate_share(expression, state.tensors, state.role == kRole1, piece,
+                          state.tensors.get_blocks(output, piece));
+           state.tensors.get_tensor_checksum(output).add_values(state.tensors.get_blocks(output, piece));
+         });
+       }});
   Tensor tensor = create_block_tensor(expression.shape, output, stage);
   if (has_offset(expression)) {
     const BufferIndex offset = builder.add_dealer_buffer(word_count);
     builder.add_dealer_action(
         {append_items(list_offset_buffers(expression), {offset}), 0, [=](DealerState& state, MutableBytes) {
            evaluate_offset(expression, state.tensors, {0, block_count}, state.tensors.get_buffer(offset));
+           state.tensors.get_tensor_checksum(offset).add_values(state.tensors.get_buffer(offset));
          }});
     tensor.offset_buffer = offset;
   }
@@ -69,6 +71,7 @@ Tensor share_offset(PlanBuilder& builder, const Expression& expression, unsigned
       const std::span<uint32_t> share = state.tensors.get_blocks(output, piece);
       evaluate_share(expression, state.tensors, state.role == kRole1, piece, share);
       ring::multiply_add(offset_share.get_blocks(piece), 1, share);
+      state.tensors.get_tensor_checksum(output).add_values(share);
     });
   };
   const StageIndex stage = builder.add_stage(
@@ -87,6 +90,7 @@ Tensor load_constant(PlanBuilder& builder, model::TensorIndex node_index) {
     for (size_t index = elements.begin; index < elements.end; ++index) {
       share[index] = values[index % values.size()];
     }
+    state.tensors.get_tensor_checksum(output).add_values(state.tensors.get_blocks(output, blocks));
   };
   const StageIndex stage = builder.add_stage(
       {.name = "constant", .unit_count = count_blocks(shape.get_element_count())}, {{output}, run_blocks});

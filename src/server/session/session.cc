@@ -54,6 +54,10 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
   } else {
     role_ = std::make_unique<Follower>(std::move(context));
   }
+  engine_.set_failure_hook([this](const Error& error) {
+    spdlog::error("{}", error.message);
+    end_session(error);
+  });
   engine_.set_trace_hook([&server](const pipeline::TraceEvent& event) {
     if (const auto trace = server.trace.lock()) {
       trace->add_event(event);

@@ -216,7 +216,10 @@ class TwoPartySource final : public BundleSource {
     Order order = std::move(*entry);
     orders_.erase(entry);
     destroy_on_worker(std::move(order.mask));
-    if (order.on_done) {
+    if (!order.draft->matches_checksums(*checksums)) {
+      context_.on_failure(make_error(ErrorCode::kUnavailable, "bundle {} has changed in memory, which may be faulty",
+                                     order.id.to_hex()));
+    } else if (order.on_done) {
       order.on_done(protocol::BundleHalf{context_.random.generate_seed(), order.role,
                                          std::move(*order.draft).release_chunks(), std::move(checksums)});
     }

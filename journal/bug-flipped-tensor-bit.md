@@ -1,0 +1,26 @@
+# A flipped bit in a tensor, a message or an unfinished bundle gave a wrong result
+
+**Found by.** A review of the documents' stated limits (by a model).
+
+**Symptom.** One scan got wrong scores, without an error.
+
+**Cause.** [The earlier checks](bug-flipped-bundle-bit.md) covered weights, masks and finished bundles. A scan's tensors, gate states and messages wait in memory for
+each round trip, and a pair's bundle for seconds before it is finished.
+
+**Fix.** Each writer adds the words that it has written to its array's checksum, and first subtracts those that it overwrites. The sum does not depend on
+tiles or their order, and is compared after the last use. That covers the tensors of servers and dealers, the gates' states, and the chunks of a bundle's draft.
+A message's checksum travels in its frame's header, from the task that wrote it to the task that consumes it. A difference ends the session before the output
+share leaves, or fails the dealer's bundle, and the client repeats the scan. Only the checksums of messages leave a process, and their receiver could compute them itself.
+
+**Rejected.** One sum for all messages of a scan: a lasting fault at one bit position would often cancel out. Running every task twice would double the time
+and the tensors' memory, so a fleet that is sized for its peak would need twice the cores.
+
+**Left.** No checksum of a stored value shows a flip that precedes it, in a register or in a task's temporary values: the result is a valid share of another
+scan. That needs the repeated tasks, or authenticated shares. The same checksums could still be added for the triple generator's working arrays, the guard
+gates' states, a dealer's chunks before their arrival, and the input and output shares outside the evaluation.
+
+**Cost.** 8 bytes per frame, and two passes over each tensor, message and stored part. The time was not measured.
+
+**Test.** `AFlippedBitInAScansMessagesGivesNoWrongResult` and `AFlippedBitInAScansTensorsGivesNoWrongResult` in `tests/simulation/wrong_result_test.cc`. The former was an
+expected failure. Hooks that edit a frame now correct its checksum, as a deviating sender would, so the tests of canaries, of `F` and of the OT checks keep their faults,
+and `DISABLED_ABitThatFlipsDuringATaskGivesNoWrongResult` shows the rest.
