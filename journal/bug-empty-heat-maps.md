@@ -16,6 +16,10 @@ The first version refused a graph that cannot have this precision. The fine-tune
 compiled before, then failed with a predicted miss rate of 0.08, although the compiler could add weight residuals to every layer. So the compiler
 now repeats its search with the earlier rule, which doubles the compile time, and says so. This part is open: it needs rings above 32 bits.
 
+We also built a refusal instead of the repeated search, and removed it. It refused an ordinary graph of a tester, with a Resize before its
+Sigmoid. The fine-tuned ResNet-18 with a 7x7 Sigmoid map per class only just compiled, at a predicted miss rate of 2.7e-4 of the allowed 3e-4.
+The vendor's remedy, a map of logits, is stretched between its extremes in an overlay, so an empty map would tint the image.
+
 ## A ReLU map has no fix
 
 Let one of N cells be e, and the others 0. The tolerance is then about 0.15 e / sqrt(N). A program's outputs are multiples of a step q > 0,
