@@ -13,11 +13,45 @@ std::string get_witness_row_key(const SpoolDatabase& database) {
   return std::to_string(database.get_initial_state().spool_id());
 }
 
+// Null unless this is the gateway's first start after `spool move`.
+const wire::MovedSpool* find_moved_spool(Spool& spool) {
+  const auto& moved_spools = spool.get_database().get_initial_state().moved_spools();
+  const auto position = moved_spools.find(spool.get_gateway_name());
+  return position != moved_spools.end() ? &position->second : nullptr;
+}
+
+std::optional<wire::SpoolWitness> open_witness(const SpoolKey& key, uint64_t spool_id, std::string_view ciphertext) {
+  const auto serialized = key.open_value(kWitnessTable, std::to_string(spool_id), ciphertext);
+  wire::SpoolWitness witness;
+  return serialized && witness.ParseFromString(*serialized) ? std::optional(witness) : std::nullopt;
+}
+
+bool has_timeline(const wire::SpoolWitness& witness, uint64_t timeline_id) {
+  return witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id;
+}
+
+bool shows_loss_before_move(Spool& spool, std::string_view ciphertext) {
+  const wire::MovedSpool* moved = find_moved_spool(spool);
+  if (moved == nullptr) {
+    return false;
+  }
+  const auto witness =
+      open_witness(SpoolKey::create_witness_key(moved->witness_secret()), moved->spool_id(), ciphertext);
+  return witness && has_timeline(*witness, moved->timeline_id()) && witness->commit_count() >= moved->commit_count();
+}
+
+std::string add_origin_tag(Spool& spool, std::string_view ciphertext) {
+  const wire::MovedSpool* moved = find_moved_spool(spool);
+  const std::string& origin = moved != nullptr ? moved->origin() : spool.get_database().get_initial_state().origin();
+  return std::string(ciphertext) + SpoolKey::compute_keyed_digest(model::view_as_bytes(origin), ciphertext);
+}
+
 }  // namespace
 
-std::string seal_witness(const SpoolDatabase& database, const wire::SpoolWitness& witness) {
-  return database.get_key().create_witness_key().seal_value(kWitnessTable, get_witness_row_key(database),
-                                                            witness.SerializeAsString());
+std::string seal_witness(Spool& spool, const wire::SpoolWitness& witness) {
+  const SpoolDatabase& database = spool.get_database();
+  return add_origin_tag(spool, database.get_key().create_witness_key().seal_value(
+                                   kWitnessTable, get_witness_row_key(database), witness.SerializeAsString()));
 }
 
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id) {
@@ -34,19 +68,33 @@ wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t proces
 
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id) {
   const SpoolDatabase& database = spool.get_database();
-  const auto serialized =
-      database.get_key().create_witness_key().open_value(kWitnessTable, get_witness_row_key(database), sealed);
-  wire::SpoolWitness witness;
-  if (!serialized || !witness.ParseFromString(*serialized)) {
+  if (sealed.size() <= SpoolKey::kKeyedDigestBytes) {
     return std::nullopt;
   }
+  const std::string_view ciphertext = sealed.substr(0, sealed.size() - SpoolKey::kKeyedDigestBytes);
   const wire::SpoolState& initial = database.get_initial_state();
   const uint64_t timeline_id = database.get_committed_state().timeline_id();
-  const bool follows_opening = witness.process_id() == process_id ||
-                               (spool.is_shared() && witness.database_time_us() >= initial.database_time_us());
-  const bool is_lost = witness.commit_count() >= initial.commit_count() && !follows_opening &&
-                       (witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id);
-  return is_lost ? std::optional(witness) : std::nullopt;
+  const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id();
+  const bool shows_other_run =
+      !is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) || shows_loss_before_move(spool, ciphertext));
+  const auto witness = open_witness(database.get_key().create_witness_key(), initial.spool_id(), ciphertext);
+  if (!witness) {
+    return shows_other_run ? std::optional(wire::SpoolWitness()) : std::nullopt;
+  }
+  const bool follows_opening = witness->process_id() == process_id ||
+                               (spool.is_shared() && witness->database_time_us() >= initial.database_time_us());
+  const bool is_lost =
+      has_timeline(*witness, timeline_id) ? witness->commit_count() >= initial.commit_count() : shows_other_run;
+  return is_lost && !follows_opening ? witness : std::nullopt;
+}
+
+Status clear_origin(Spool& spool) {
+  return spool.get_database().run_write([&](Transaction& transaction) {
+    transaction.get_state().clear_origin();
+    transaction.get_state().mutable_moved_spools()->erase(spool.get_gateway_name());
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  });
 }
 
 void RestoreWitness::start_exchange() {
@@ -74,8 +122,7 @@ void RestoreWitness::handle_witness(client::PairChannel& channel, const wire::Wi
 }
 
 std::string RestoreWitness::seal_present_witness() const {
-  const SpoolDatabase& database = spool_->get_database();
-  return seal_witness(database, create_witness(database, process_id_));
+  return seal_witness(*spool_, create_witness(spool_->get_database(), process_id_));
 }
 
 void RestoreWitness::send_witnesses_periodically() {

@@ -71,6 +71,9 @@ struct ReportStatus {
 };
 
 ReportStatus explain_undelivered_report(const UndeliveredReport& report, bool is_pending, const std::string& outage) {
+  if (report.hold_cause == HoldCause::kPossibleReplay) {
+    return {"held", fmt::format("{}; finish the restore with /v1/reports/release", get_name(*report.hold_cause))};
+  }
   if (report.hold_cause) {
     return {"held", fmt::format("{}; send the image again, or see /v1/reports/held", get_name(*report.hold_cause))};
   }
@@ -181,9 +184,12 @@ Json explain_matches(const SearchResult& matches, const Status& readiness) {
   for (const FoundRequest& request : requests.last(std::min(requests.size(), kMaxListedCount))) {
     explanations.push_back(explain_request(request, matches.report_outage, readiness));
   }
+  std::vector<std::string> kept_copy_ids;
+  std::ranges::transform(matches.kept_copy_ids, std::back_inserter(kept_copy_ids), &RequestId::to_hex);
   return {{"request_count", requests.size()},
           {"exclusion_count", matches.exclusions.size()},
           {"has_unindexed_requests", matches.has_unindexed_requests},
+          {"other_patient_request_ids", kept_copy_ids},
           {"requests", std::move(explanations)},
           {"exclusions", explain_exclusions(matches)}};
 }

@@ -84,6 +84,11 @@ bool convert_format1_batch(Transaction& transaction) {
     transaction.execute_statement("DELETE FROM format1_requests WHERE number = ?1", {row[format1::kNumber].integer});
     transaction.execute_statement("DELETE FROM format1_inputs WHERE request_id = ?1", {id});
   }
+  // The marks of a restore were set before these requests had their numbers.
+  if (wire::SpoolState& state = transaction.get_state(); state.holds_format1_reports()) {
+    state.set_uncertain_event_count(state.event_count());
+    state.set_restored_event_count(state.restore_clock_us() != 0 ? state.event_count() : 0);
+  }
   if (rows.empty()) {
     for (const char* table : {"versions", "requests", "inputs", "contexts"}) {
       transaction.execute_statement(fmt::format("DROP TABLE format1_{}", table));
@@ -382,6 +387,18 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
+  TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
+    wire::SpoolState& target_state = transaction.get_state();
+    wire::MovedSpool& moved = (*target_state.mutable_moved_spools())[source.get_gateway_name()];
+    moved.set_origin(state.origin());
+    moved.set_witness_secret(std::string(source.get_database().get_key().get_witness_secret()));
+    moved.set_spool_id(state.spool_id());
+    moved.set_timeline_id(state.timeline_id());
+    moved.set_commit_count(source.get_database().get_initial_state().commit_count());
+    target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
+    transaction.renew_leases();  // Stores the state.
+    return Status();
+  }));
   TransferSummary summary;
   MoveConflictDetector detector(state.move_id());
   for (bool has_more = true; has_more;) {
