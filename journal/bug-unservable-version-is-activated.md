@@ -12,7 +12,8 @@ version that exceeded a lowered `memory_limit_mib`.
 ends the preparation like one that cannot be loaded.
 
 **Failed attempt.** At first the command also kept asking a leader that had [given up the load](bug-activation-waits-for-lost-share.md), so the simulator's seeds 63 and 705
-missed the promise of recovery. That answer is now final, and counts as a lack of bundles even if the pair serves nothing.
+missed the promise of recovery. That answer is now final, and counts as a lack of bundles even if the pair serves nothing. Seed 1511 then still took over 10 s, so a fleet's
+only pair, which can copy no share, gives up after 2 s instead of 5.
 
 **Cost.** While no pair serves any version, an activation that replaces one takes 30 s.
 

@@ -161,6 +161,7 @@ Duration LoadTracker::advance_scan(Scan& scan, const ScanProgress& progress, Tim
   }
   if (progress.frame_fraction > previous.frame_fraction) {
     confirmed_penalty_ = penalty_;
+    confirmed_bytes_per_s_ = bytes_per_s_;
   }
   return now - std::max(update_time_, scan.start_time) - interpolate_time(idle_times, progress.frame_fraction) +
          interpolate_time(idle_times, previous.frame_fraction);
@@ -236,6 +237,8 @@ void LoadTracker::record_interruption() {
   }
   sample_ = {};
   penalty_ = confirmed_penalty_;
+  // The last complete sample may include the start of the interruption.
+  bytes_per_s_ = std::max(bytes_per_s_, confirmed_bytes_per_s_);
 }
 
 }  // namespace twinfer::admission

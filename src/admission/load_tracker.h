@@ -120,7 +120,8 @@ class LoadTracker {
   RateSample sample_;
   TimePoint update_time_;
   Penalty penalty_;
-  Penalty confirmed_penalty_;  // At the last progress of any scan.
+  Penalty confirmed_penalty_;         // At the last progress of any scan.
+  double confirmed_bytes_per_s_ = 0;  // Likewise.
 };
 
 }  // namespace twinfer::admission

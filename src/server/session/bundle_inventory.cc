@@ -18,6 +18,8 @@ constexpr Duration kActivationTimeout = 1min;
 constexpr Duration kLoadRetryDelay = 200ms;
 // It exceeds the interval at which a server copies missing shares from its operator's other servers.
 constexpr Duration kPreparationLoadTimeout = 5s;
+// The only pair has no server to copy from, so this need only outlast an error from before the preparation.
+constexpr Duration kSinglePairLoadTimeout = 2s;
 constexpr Duration kPrefillDelayAfterEviction = 1min;
 // From the time at which the version can start a scan. It exceeds a client's longest backoff.
 constexpr Duration kClaimDuration = 3 * admission::kProbeInterval;
@@ -119,7 +121,9 @@ bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
     return false;
   }
   Version& version = entry->second;
-  if (!version.load_error || session_.server.loop.get_time() - version.preparation_time < kPreparationLoadTimeout) {
+  const Duration timeout =
+      session_.server.config.node.cluster.pairs.size() > 1 ? kPreparationLoadTimeout : kSinglePairLoadTimeout;
+  if (!version.load_error || session_.server.loop.get_time() - version.preparation_time < timeout) {
     return false;
   }
   version.state = VersionState::kStandby;
