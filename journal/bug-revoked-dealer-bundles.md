@@ -10,6 +10,9 @@ for any time. Whoever controlled that dealer knew those masks, and could have ma
 **Fix.** A bundle survives a reload only if its connection does. That also covers a dealer that was stopped before its revocation. The follower drops
 its half and reports a failed order, so one honest server suffices.
 
+The first form counted the follower's report as a second end of the order, so the leader never ordered from that dealer again in the session. An
+independent reviewer (a model) found that.
+
 **Rejected.** Ending the session would fail running attempts whenever a drained dealer is removed.
 
 **Cost.** A reload also drops good bundles whose connection has closed. If the leader proposes a bundle while the follower drops it, the session ends,

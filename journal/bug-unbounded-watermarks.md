@@ -14,4 +14,5 @@ the previous one. The messages are the same. That pair then peaked at 107 MiB, a
 session during its copy.
 
 **Test.** `SessionTest.WatermarksOfPastSessionsAreBounded`. It replaces an expected failure of that name, which counted the rows on the disk. Those
-index the records, which the audit and the catch-up of an old disk need.
+index the records, which the audit and the catch-up of an old disk need. An independent reviewer (a model) agreed, on the condition that the test
+fails if the servers send all pages at once, which it does.

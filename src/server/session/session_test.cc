@@ -139,8 +139,11 @@ TEST_P(SessionTest, ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate) 
     harness_->get_server(GetParam()).set_cluster(cluster);
     run_for(200ms);
     EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count / 2);
-    harness_->get_dealer(0).loop.set_paused(false);
+    // Only the dealer whose bundles were dropped can refill the pool.
+    harness_->start_dealer(1);
+    harness_->get_server(GetParam()).set_cluster(harness_->get_cluster());
     run_for(8s);
+    EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count);
     expect_service();
     EXPECT_EQ(count_sessions(), 1);
   }

@@ -125,7 +125,7 @@ bool VersionPool::handle_partner_outcome(BundleId bundle_id, const Status& outco
   if (slot == slots_.end() || (slot->has_partner_half && outcome.is_ok())) {
     return false;
   }
-  slot->has_partner_half = outcome.is_ok();
+  slot->has_partner_half |= outcome.is_ok();
   handle_half(slot, outcome);
   return true;
 }
