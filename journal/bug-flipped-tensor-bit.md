@@ -21,6 +21,6 @@ gates' states, a dealer's chunks before their arrival, and the input and output 
 
 **Cost.** 8 bytes per frame, and two passes over each tensor, message and stored part. The time was not measured.
 
-**Test.** `AFlippedBitInAScansMessagesGivesNoWrongResult` and `AFlippedBitInAScansTensorsGivesNoWrongResult` in `tests/simulation/wrong_result_test.cc`. The former was an
+**Test.** `AFlippedBitInAScansMessagesGivesNoWrongResult`, `AFlippedBitInAScansTensors…` and `AFlippedBitInAnUnfinishedBundle…` in `tests/simulation/wrong_result_test.cc`. The first was an
 expected failure. Hooks that edit a frame now correct its checksum, as a deviating sender would, so the tests of canaries, of `F` and of the OT checks keep their faults,
 and `DISABLED_ABitThatFlipsDuringATaskGivesNoWrongResult` shows the rest.

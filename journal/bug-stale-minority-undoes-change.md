@@ -12,7 +12,8 @@ effect on a minority, so it takes the sequence directly after the record that it
 the name's claim, and that sequence is at least 1,000 above all known ones. Every later majority thus exceeds it, even if the change itself reaches one server.
 A claim changes nothing, and servers of 0.2.0 store it too.
 
-**Failed attempt.** Without the claim, a command that lost its majority between its listing and its record still used the clock unseen.
+**Failed attempt.** Without the claim, a command that lost its majority between its listing and its record still used the clock unseen. A reviewer (a model)
+then found that a change without a reservation was confirmed if the majority returned in time. It no longer is.
 
 **Cost.** One more round trip and sync per activation and restriction. An unconfirmed change now yields to an earlier confirmed one that its servers had
 missed, once they learn of it. Over 1,000 unconfirmed commands in a row would end the guarantee.

@@ -758,6 +758,17 @@ TEST_F(ModelLifecycleTest, AMinoritysChangesUndoNoLaterConfirmedOneWhateverTheCl
   EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
 }
 
+TEST_F(ModelLifecycleTest, AChangeThatHasSeenOnlyAMinoritysRecordsIsNotConfirmed) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  const client::ModelListing listing = list_models();
+  set_isolated({0, 1, 2, 3}, false);
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny"}, on_done);
+  });
+  EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
+}
+
 TEST_F(ModelLifecycleTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
   publish_versions();
   const client::ModelListing listing = list_models();

@@ -437,9 +437,9 @@ Status Publisher::check_announced_change(const model::LifecycleRecord& record, S
   return {};
 }
 
-void Publisher::reserve_sequence(const model::LifecycleRecord& record, Callback<void(uint64_t)> on_done) {
-  if (!record.is_replaceable() || !can_reserve_sequence_) {
-    on_done(record.is_replaceable() ? unreserved_sequence_ : record.sequence);
+void Publisher::reserve_sequence(const model::LifecycleRecord& record, Callback<void(bool)> on_done) {
+  if (!can_reserve_sequence_) {
+    on_done(false);
     return;
   }
   wire::VendorRequest request;
@@ -453,18 +453,31 @@ void Publisher::reserve_sequence(const model::LifecycleRecord& record, Callback<
       }
     });
   };
-  run_on_servers(send_claim, [this, sequence = record.sequence,
-                              on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
-    on_done(has_majority() ? sequence : unreserved_sequence_);
+  run_on_servers(send_claim, [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
+    on_done(has_majority());
   });
 }
 
 void Publisher::send_change(const model::LifecycleRecord& change, bool keeps_active_version, ReportCallback on_done) {
-  reserve_sequence(
-      change, [this, record = change, keeps_active_version, on_done = std::move(on_done)](uint64_t sequence) mutable {
-        record.sequence = sequence;
-        distribute_change(record, keeps_active_version, std::move(on_done));
-      });
+  if (!change.is_replaceable()) {
+    distribute_change(change, keeps_active_version, std::move(on_done));
+    return;
+  }
+  auto on_reserved = [this, record = change, keeps_active_version,
+                      on_done = std::move(on_done)](bool is_reserved) mutable {
+    record.sequence = is_reserved ? record.sequence : unreserved_sequence_;
+    auto on_sent = [is_reserved, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
+      if (report.is_ok() && !is_reserved) {
+        report = describe_failures(
+            "not confirmed: no majority of the servers stored the change's sequence number before it; the change is in "
+            "force where it is stored, so repeat the command",
+            *report);
+      }
+      on_done(std::move(report));
+    };
+    distribute_change(record, keeps_active_version, std::move(on_sent));
+  };
+  reserve_sequence(change, std::move(on_reserved));
 }
 
 void Publisher::distribute_change(const model::LifecycleRecord& record, bool keeps_active_version,

@@ -82,9 +82,9 @@ class Publisher {
   // one server, the later sees the other's announcement or its record. Then calls send_change().
   void announce_change(const model::LifecycleRecord& record, ReportCallback on_done);
   Status check_announced_change(const model::LifecycleRecord& record, ServerReport report) const;
-  // Stores the sequence of a replaceable `record` on a majority, in a claim, so that every later confirmed change
-  // exceeds it even if `record` reaches only one server. Passes it on, or `unreserved_sequence_` without a majority.
-  void reserve_sequence(const model::LifecycleRecord& record, Callback<void(uint64_t)> on_done);
+  // Stores the sequence of `record` in a claim, so that every later confirmed change exceeds it even if `record`
+  // reaches only one server. Passes on whether a majority has it.
+  void reserve_sequence(const model::LifecycleRecord& record, Callback<void(bool)> on_done);
   // With `keeps_active_version`, it fails if the record's version is afterwards both activated and retired.
   void send_change(const model::LifecycleRecord& change, bool keeps_active_version, ReportCallback on_done);
   void distribute_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);

@@ -5,6 +5,7 @@
 #include "model/testing/test_models.h"
 #include "pipeline/testing/engine_pair.h"
 #include "pipeline/testing/uniformity.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::pipeline::testing {
 namespace {
@@ -49,9 +50,12 @@ class PairPrivacyTest : public ::testing::TestWithParam<size_t> {
     change_scans(scans);
     std::vector<SentFrame> frames;
     pair.get_outgoing_link(GetParam()).set_frame_observer([&](const Frame& frame) {
-      frames.push_back({pair.get_loop().get_time(),
-                        {frame.header.begin(), frame.header.end()},
-                        {frame.payload.begin(), frame.payload.end()}});
+      // The checksum shows nothing but the payload.
+      FrameHeader fields = *parse_frame_header(frame.header);
+      EXPECT_EQ(std::exchange(fields.checksum, 0), ring::compute_array_checksum(frame.payload));
+      const auto header = encode_frame_header(fields);
+      frames.push_back(
+          {pair.get_loop().get_time(), {header.begin(), header.end()}, {frame.payload.begin(), frame.payload.end()}});
     });
     pair.submit_batch(std::move(scans));
     EXPECT_TRUE(pair.run_until_idle());

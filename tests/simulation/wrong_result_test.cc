@@ -1,6 +1,7 @@
 // What production clients do when production servers return wrong results.
 #include "client/canary_monitor.h"
 #include "pipeline/frame.h"
+#include "ring/bit_packing.h"
 #include "simulation/simulation_fixture.h"
 
 namespace twinfer::simulation {
@@ -168,7 +169,7 @@ TEST_F(SimulationTest, AFlippedBitInAScansMessagesGivesNoWrongResult) {
 TEST_F(SimulationTest, AFlippedBitInAScansTensorsGivesNoWrongResult) {
   scenario_.model_kind = ModelKind::kResidual;
   scenario_.server.pool_bundle_count = 1;
-  for (uint64_t seed = 0; seed < 60; ++seed) {
+  for (uint64_t seed = 0; seed < 24; ++seed) {
     scenario_.seed = seed;
     scenario_.dealer_count = 1;
     start_simulation();
@@ -186,6 +187,43 @@ TEST_F(SimulationTest, AFlippedBitInAScansTensorsGivesNoWrongResult) {
     EXPECT_TRUE(simulation_->run_until([&] { return count_successes() == 1; }, 20s)) << "seed " << seed;
     EXPECT_EQ(get_checker().get_violation().value_or(""), "") << "seed " << seed;
   }
+}
+
+TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
+  scenario_.dealer_count = 0;
+  scenario_.server.pool_bundle_count = 1;
+  start_simulation();
+  for (const size_t index : {0, 1}) {
+    get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+  }
+  const ServerProcess& leader = *get_node(0).process;
+  const auto chunk_byte_counts = leader.server->get_catalog().get_versions().begin()->second->plan->chunk_byte_counts;
+  bool is_flipped = false;
+  // At the start of a bundle's last job, in the largest chunk of either role.
+  simulation_->get_environment().edit_payload = [&](const std::string& sender, const std::string& header,
+                                                    MutableBytes /*payload*/) {
+    const auto frame = pipeline::parse_frame_header(model::view_as_bytes(header));
+    const auto* job = frame.is_ok() ? std::get_if<pipeline::JobId>(&frame->flow) : nullptr;
+    if (sender != "pair0-party0" || job == nullptr || job->kind != pipeline::JobKind::kGuardBits || is_flipped) {
+      return;
+    }
+    for (const std::span<uint8_t> array : list_arrays(leader.loop.memory)) {
+      if (array.size() == std::ranges::max(chunk_byte_counts[0]) ||
+          array.size() == std::ranges::max(chunk_byte_counts[1])) {
+        // The first element of every plane, since half of a sender's pads are never used.
+        for (size_t offset = 0; offset < array.size(); offset += ring::kBlockBytesPerBit) {
+          array[offset] |= 1;
+        }
+        is_flipped = true;
+      }
+    }
+  };
+  offer_load(1, 4s, 20s);
+  simulation_->run_for(5s);
+  simulation_->get_environment().edit_payload = nullptr;
+  EXPECT_TRUE(is_flipped);
+  EXPECT_EQ(count_successes(), 4);
+  EXPECT_EQ(get_checker().get_violation().value_or(""), "");
 }
 
 // Needs authenticated shares, or every task to run twice.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <algorithm>
-#include <string>
 
 #include "pipeline/frame.h"
 #include "ring/elementwise.h"
@@ -10,8 +9,8 @@
 namespace twinfer::pipeline::testing {
 
 // Calls `edit`, which may change `payload`. If `header` starts with a frame's, its checksum follows the change.
-template <typename Edit>
-void edit_frame_payload(std::string& header, Bytes payload, const Edit& edit) {
+template <typename Header, typename Edit>
+void edit_frame_payload(Header& header, Bytes payload, const Edit& edit) {
   const uint64_t original_checksum = ring::compute_array_checksum(payload);
   edit();
   Result<FrameHeader> frame = parse_frame_header(

@@ -8,6 +8,7 @@
 #include "model/testing/test_models.h"
 #include "ot/testing/parameters.h"
 #include "pipeline/testing/engine_pair.h"
+#include "pipeline/testing/frame_edit.h"
 #include "supply/two_party_source/ot_bootstrap_job.h"
 
 namespace twinfer::supply {
@@ -44,7 +45,9 @@ class SourcePair {
     engines.get_outgoing_link(0).set_frame_observer([kind, visit = std::move(visit)](const pipeline::Frame& frame) {
       const pipeline::FrameHeader header = *pipeline::parse_frame_header(frame.header);
       if (header.kind == pipeline::FrameKind::kMessage && std::get<pipeline::JobId>(header.flow).kind == kind) {
-        visit(header.gate_index, const_cast<Buffer&>(frame.payload));
+        auto& edited = const_cast<pipeline::Frame&>(frame);
+        pipeline::testing::edit_frame_payload(edited.header, edited.payload,
+                                              [&] { visit(header.gate_index, edited.payload); });
       }
     });
   }
