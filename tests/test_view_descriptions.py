@@ -28,6 +28,8 @@ OTHER_VIEWS = [
             "Chest and lateral ribs",
             "Chest lateral + grid",
             "CHEST,AP,LAT,DECUB + GRID",
+            "Chest AP left lateral with horizontal beam decubitus",
+            "CHEST AP LAT W GRID DECUB",
         )
     ],
     *[{"ViewPosition": "", "SeriesDescription": text} for text in ("CHEST LTLAT", "CXRLAT", "CHEST LLATERAL")],

@@ -84,15 +84,13 @@ Result<std::string> format_file_digest(const Result<std::string>& contents) {
   return std::string();
 }
 
-// The absolute path of a value of the column "scan". Follows no symlink.
+// `name` is a value of the column "scan".
 std::filesystem::path normalize_scan_name(const std::string& name) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::absolute(name, error);
-  return (error ? std::filesystem::path(name) : path).lexically_normal();
+  return std::filesystem::path(name).lexically_normal();
 }
 
-// The same for every spelling of one path. A symlink may have changed since a row was written,
-// so an equal result for a row's path with a symlink means the same file only together with an equal SOP Instance UID.
+// The same for every spelling of one path. Symlinks and the working directory may have changed since a row was written,
+// so an equal result that depends on them means the same file only together with an equal SOP Instance UID.
 std::filesystem::path resolve_scan_name(const std::string& name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);

@@ -238,7 +238,12 @@ std::vector<TermSet> list_enumerated_views(std::string_view text, std::string_vi
     if (contains_qualified_view(item)) {
       break;
     }
-    std::ranges::move(list_views(item), std::back_inserter(views));
+    std::vector<TermSet> item_views = list_views(item);
+    // "AP left lateral" may begin the name of one decubitus view.
+    if (item_views.size() > 1 && contains_phrase(words, {"DECUB", "DECUBITUS"})) {
+      break;
+    }
+    std::ranges::move(item_views, std::back_inserter(views));
   }
   const auto has_view = [&](const char* term) {
     return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
