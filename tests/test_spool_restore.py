@@ -130,6 +130,22 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has another timeline and origin")
+def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path):
+    gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
+    time.sleep(0.5)
+    backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
+    gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
+    gateway.store_scans([wrong := create_scan(PatientID="WRONG"), change_scan(wrong, PatientID="RIGHT")])
+    time.sleep(2)  # For a witness.
+    stop_gateway(gateway)
+    shutil.rmtree(gateway.data_directory)
+    backup_directory.rename(gateway.data_directory)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans([wrong])
+    assert deliver_reports(gateway) == []
+
+
 def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
     backup_directory = back_up_spool(gateway)
     shutil.rmtree(gateway.data_directory)
