@@ -16,6 +16,9 @@ A scan counts as at least 1 s long, since a few fast scans may be a burst from t
 | No reserve of memory | 3.01 |
 | **Both reserves follow the pair's rate** | 2.2 |
 
+With checksums in the frames, the p99 rose to 3.3 s: the pool still ordered the three bundles of the reserve, which took the memory of running scans. With
+8, 5, 3, 2, 1 and 0 of them, it was 6.7, 3.9, 3.3, 3.0, 2.7 and 2.6 s. Those orders now follow the pair's rate too.
+
 **Cost.** On such a pair a live scan can wait for one more report during a flood.
 
 **Test.** `FastLinkIsUsedFromAColdStartWithScaledMemory`, which replaces its copy with 1/48 of the memory.

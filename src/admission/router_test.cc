@@ -139,6 +139,26 @@ TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
   EXPECT_THAT(keys_, ElementsAre(1));
 }
 
+// A known failure. The pair admits one scan per 200 ms, and each result causes a new request, as in a closed loop.
+TEST_F(RouterTest, DISABLED_LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes) {
+  loads_ = {kIdleLoad};
+  loads_[0].slot_count = loads_[0].spare_slot_count = 1;
+  add_request(0, Priority::kLive, 4s);
+  for (RequestKey key = 1; key <= 300; ++key) {
+    keys_.clear();
+    add_request(key);
+    route_after(200ms);
+    if (keys_.at(0) == 0) {
+      return;
+    }
+    if (keys_.size() > 1) {  // A probe.
+      router_.end_attempt(0, 0, /*is_refused=*/true, now_);
+    }
+    router_.remove_request(key);
+  }
+  FAIL() << "300 newer requests started first";
+}
+
 TEST_F(RouterTest, BulkWaitsWhileOnlyLiveScansFit) {
   loads_ = {kIdleLoad};
   loads_[0].backlog = 1500ms;

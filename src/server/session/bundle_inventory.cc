@@ -509,7 +509,12 @@ bool BundleInventory::must_defer_order(const Version& version) const {
   // More bundles would only take the memory in which the ready ones could run.
   const VersionPool& pool = *version.pool;
   const size_t fitting_count = memory_.get_free_bytes() / pool.get_model().tiled->scan_memory_bytes;
-  if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + admission::kStudyScanCount) {
+  // As in PairLoad::set_resources(), a fast pair needs less reserve.
+  const auto turnover_count = static_cast<size_t>(session_.batch_runner.get_scan_count() * admission::kReportInterval /
+                                                  admission::kBufferedTime);
+  const size_t reserve_count =
+      admission::kStudyScanCount - std::min<size_t>(admission::kStudyScanCount, turnover_count);
+  if (pool.has_running_scan() && pool.get_slot_count() > fitting_count + reserve_count) {
     return true;
   }
   // Backfill waits while live scans need the supply at its full speed. A pair generates its orders in sequence and
