@@ -15,6 +15,7 @@ function(twinfer_add_expected_failure executable name)
   set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
 endfunction()
 twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
+twinfer_add_expected_failure(model_lifecycle_test AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService)
 twinfer_add_expected_failure(client_test ARestoreReadmitsNoPairWithAnIntermittentFault)
 
 add_executable(render_image render_image.cc)

@@ -769,6 +769,18 @@ TEST_F(ModelLifecycleTest, AChangeThatHasSeenOnlyAMinoritysRecordsIsNotConfirmed
   EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
 }
 
+// An activation replaces the previous one, so nothing is left to return to.
+TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  ASSERT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
 TEST_F(ModelLifecycleTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
   publish_versions();
   const client::ModelListing listing = list_models();

@@ -207,7 +207,9 @@ TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
     if (sender != "pair0-party0" || job == nullptr || job->kind != pipeline::JobKind::kGuardBits || is_flipped) {
       return;
     }
-    for (const std::span<uint8_t> array : list_arrays(leader.loop.memory)) {
+    std::vector<std::span<uint8_t>> arrays = list_arrays(leader.loop.memory);
+    std::ranges::reverse(arrays);  // The older chunks belong to finished bundles.
+    for (const std::span<uint8_t> array : arrays) {
       if (array.size() == std::ranges::max(chunk_byte_counts[0]) ||
           array.size() == std::ranges::max(chunk_byte_counts[1])) {
         // The first element of every plane, since half of a sender's pads are never used.
@@ -215,6 +217,7 @@ TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
           array[offset] |= 1;
         }
         is_flipped = true;
+        return;
       }
     }
   };
