@@ -151,6 +151,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [What the fixes cost](fix-costs.md)
 - [An abandoned command acted on later scans](bug-abandoned-command.md)
 - [An abandoned copy undid an erasure](bug-abandoned-copy-undoes-erasure.md)
+- [An abandoned upgrade lost a pair's usage](bug-abandoned-upgrade-loses-usage.md)
 - [An upgrade could not be abandoned as documented](bug-abandoned-upgrade.md)
 - [An activation and a retirement of one version both succeeded](bug-activation-of-retired-version.md)
 - [An activation waits 30 s for a share that the follower has lost](bug-activation-waits-for-lost-share.md)
@@ -165,6 +166,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An overloaded model's claim delays the other models](bug-claim-delays-small-models.md)
 - [A gateway served cleartext DICOM that `config check` refused](bug-cleartext-dicom.md)
 - [A client never found the pairs that held a version](bug-client-misses-pairs-with-share.md)
+- [A correction with new UIDs missed an original that was being decoded](bug-concurrent-correction.md)
 - [Concurrent publications lost a sharing or evicted each other](bug-concurrent-publications.md)
 - [A low connection limit left an upgraded pair without a session](bug-connection-limit-excludes-partner.md)
 - [Further files whose attributes contradict their pixels were scored](bug-contradicted-pixel-attributes.md)
@@ -184,19 +186,24 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A damaged write-ahead log undid confirmed commits](bug-damaged-write-ahead-log.md)
 - [A model that the dealers refuse stops all supply](bug-dealer-refusal-starves-other-models.md)
 - [Declared 15-bit data was read half as bright](bug-declared-15-bits.md)
+- [A decoder outlived its file](bug-decoder-outlives-file.md)
 - [A suspended process blamed a valid file](bug-decoder-timeout.md)
 - [A deleted vendor's model blocked every upgrade](bug-deleted-vendor-blocks-upgrade.md)
 - [Disabled overlays were still sent](bug-disabled-overlays.md)
 - [A drain failed an attempt whose other share was in transit](bug-drain-fails-accepted-attempt.md)
 - [One drained pair confirmed a version that no pair could serve](bug-drained-pair-counts-as-prepared.md)
+- [An overlay's drawing time depended on the findings](bug-drawing-time.md)
 - [Requests that failed before a gateway's first scrape raised no alert](bug-early-failures-raise-no-alert.md)
+- [An ECDSA certificate served no DICOM peer with TLS 1.2](bug-ecdsa-certificate.md)
 - [A study deleted an edited last line](bug-edited-study-line.md)
 - [Empty and nearly empty heat maps missed their tolerance](bug-empty-heat-maps.md)
 - [A success with empty UIDs counted as a refusal](bug-empty-response-uids.md)
 - [An empty spool replaced a lost one silently](bug-empty-spool.md)
+- [An erasure missed the original of a correction with new UIDs](bug-erasure-misses-original-with-other-uids.md)
 - [An erasure missed the image under its former patient](bug-erasure-misses-similar-request.md)
 - [An erasure deleted a second patient](bug-erasure-of-second-patient.md)
 - [An erasure did not list a report that had just left](bug-erasure-omits-sent-report.md)
+- [One gateway's reconnections evicted the witness of another](bug-evicted-witness.md)
 - [A rejection note blocked the erasure of its study](bug-exclusion-counts-as-patient.md)
 - [A title row hid the header of the expected scores](bug-expected-scores-header.md)
 - [An expired CA's certificates kept their open connections](bug-expired-authority-keeps-connections.md)
@@ -206,6 +213,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A failure in a restored spool became a 404](bug-failure-after-restore.md)
 - [Scores per zone were refused as an image](bug-flattened-scores.md)
 - [A flipped bit in a weight mask or a pooled bundle gave wrong results](bug-flipped-bundle-bit.md)
+- [A flipped bit in a tensor, a message or an unfinished bundle gave a wrong result](bug-flipped-tensor-bit.md)
 - [A flipped bit raised a usage count for good](bug-flipped-usage-count.md)
 - [One flipped bit in the weights made every later result of a pair wrong](bug-flipped-weight-bit.md)
 - [After an outage, a flood keeps other hospitals late for good](bug-flood-holds-other-hospitals.md)
@@ -231,8 +239,11 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The runbook made a dedicated CA's root trusted](bug-issuer-of-listed-ca-is-trusted.md)
 - [JPEG frames were read in the wrong colour space](bug-jpeg-colour-space.md)
 - [A logits output exchanged the labels of two heads](bug-label-order.md)
+- [A black label under an overlay bit refused a valid file](bug-label-under-overlay-bit.md)
 - [A resend was refused for a former version's labels](bug-labels-of-former-version.md)
 - [A gateway forwarded no record of a vendor with an RSA-4096 chain](bug-large-record-not-forwarded.md)
+- [The default LPN table is slow on AMD family 25](bug-large-table-on-family-25.md)
+- [A gateway's late request waits behind its hospital's newer ones](bug-late-gateway-request-starves.md)
 - [Late requests expire while newer ones succeed](bug-late-requests-expire.md)
 - [A right-justified Patient ID misfiled the report](bug-leading-space-in-patient-id.md)
 - [A load test fails on busy cores](bug-load-test-needs-cores.md)
@@ -241,6 +252,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A long host name blocked every report](bug-long-host-name.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
+- [`spool mark-restored` skipped a spool that awaited its move](bug-mark-skips-unmoved-spool.md)
+- [A follower's resident memory is twice its limit](bug-memory-outside-limit.md)
 - [Merged spools refused equal resends](bug-merged-idempotency-keys.md)
 - [A flipped resend kept the old overlay](bug-mirrored-resend.md)
 - [With one or two pairs, a failed canary only raised an alert](bug-mismatched-pair-stays-in-use.md)
@@ -254,11 +267,15 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool move` dropped the mark of a restore](bug-move-drops-restore-mark.md)
 - [`spool move` ignored rejection notes and some corrections, and dropped the exclusions](bug-move-ignores-notices.md)
 - [`spool move` refused the second of two cloned gateways](bug-move-of-cloned-spool.md)
+- [A move discarded a canary verdict](bug-move-readmits-pair.md)
 - [`spool move` named no remedy for a spool with its own key file](bug-move-with-own-key.md)
 - [Moved exclusions held too much and too little, and revived an erased patient](bug-moved-exclusions.md)
+- [A study kept the old row of a file that had changed and moved](bug-moved-study-file.md)
+- [`nan` passed the range checks of flags](bug-nan-passes-range.md)
 - [The nearest filter differed from Pillow](bug-nearest-filter.md)
 - [A changed pair id doubled `attempts`](bug-new-pair-id-doubles-attempts.md)
 - [A new scan excluded held reports from their release](bug-new-scan-blocks-release.md)
+- [Hospitals without a backlog keep the others' requests at their deadline](bug-new-scans-outrun-backlog.md)
 - [A model loses every race for a pair's last slot](bug-offer-lost-to-other-model.md)
 - [An old copy undid a correction](bug-old-copy-undoes-correction.md)
 - [An old disk revived a replaced restriction](bug-old-disk-revives-restriction.md)
@@ -273,6 +290,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A backlog of an overload starts too late to meet its deadline](bug-overload-backlog-expires.md)
 - [A study never excluded an oversized file on a slow link](bug-oversized-study-file.md)
 - [The status page showed an accepted scan as failed](bug-page-fails-accepted-scan.md)
+- [A partner's pause lowered the pair's estimated rate](bug-pause-lowers-rate.md)
 - [A pause of `infer` failed its scans in flight](bug-paused-infer.md)
 - [Builds with different convolutions passed the comparison](bug-plan-digest-omits-convolutions.md)
 - [`plan` promised a rate that pairs without dealers did not hold](bug-plan-without-dealers.md)
@@ -290,6 +308,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The limit on records blocked every retirement for good](bug-record-limit-is-final.md)
 - [A gateway carried a trial cluster's records to production](bug-records-of-another-cluster.md)
 - [A recovered pair gets no scan for over 30 s](bug-recovered-pair-stays-unused.md)
+- [A recovery hid the loss of the pair update](bug-recovery-hides-lost-documents.md)
 - [`spool recover` lost requests and exited with 0](bug-recovery-loses-requests.md)
 - [Padded frames and windows that are not finite were refused](bug-refused-frames.md)
 - [Long names and wide Concat nodes were refused, and JSON labels garbled](bug-refused-graphs.md)
@@ -302,9 +321,12 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The removal of a vendor's CA freed its names](bug-removed-ca-frees-name.md)
 - [A correction missed the report of a model that had left the list](bug-removed-model.md)
 - [A study stopped on a repaired file, and missed a changed one under another path](bug-repaired-study-file.md)
+- [A repeated cancellation failed a request that had succeeded](bug-repeated-cancellation-fails-result.md)
 - [A repeated `spool move` revived erased, cancelled and corrected requests](bug-repeated-move.md)
 - [A rolled-back cluster file repeated a serial number](bug-repeated-pair-serial-number.md)
 - [A report repeated an earlier UID](bug-repeated-report-uid.md)
+- [A sender's replay after a restore delivered outdated and erased images' reports](bug-replay-after-restore.md)
+- [A recent copy of a running spool holds no replayed report](bug-replay-into-recent-copy.md)
 - [A replay with another Patient-ID could not be erased](bug-replay-with-other-patient.md)
 - [A large report left long after its withdrawal](bug-report-built-after-withdrawal.md)
 - [A resend after a restore was judged by an outdated history](bug-resend-after-restore.md)
@@ -316,6 +338,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The steps of a restore sent corrected, erased and cancelled reports](bug-restore-procedure.md)
 - [A restore ended a canary's verdict](bug-restore-readmits-pair.md)
 - [A release after a restore sent erased and cancelled reports](bug-restore-revives-erased-reports.md)
+- [A restored spool of 0.1.0 repeated no logged erasure](bug-restored-format1-erasures.md)
 - [A restored spool of release 0.1.0 was never recognised](bug-restored-format1-spool.md)
 - [An expired client certificate resumed its session](bug-resumed-tls-session.md)
 - [A flipped bit expired a result early](bug-retention-column.md)
@@ -324,6 +347,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A retry never reached the overlay](bug-retry-never-reaches-overlay.md)
 - [A reverted correction gave both patients a report](bug-reverted-correction.md)
 - [A revoked restriction failed accepted requests](bug-revocation-fails-accepted-requests.md)
+- [A revoked dealer's pooled bundles still mask scans](bug-revoked-dealer-bundles.md)
 - [The revocation of a listed intermediate CA had no effect](bug-revoked-listed-ca.md)
 - [A revoked retirement could not be repeated](bug-revoked-retirement.md)
 - [A runbook block continued after a failed check](bug-runbook-continues-after-failure.md)
@@ -331,17 +355,22 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An upgrade turned scores into "not scored"](bug-scores-become-failure.md)
 - [A second replica counted as the standby](bug-second-replica.md)
 - [A sharing could reach other operators](bug-sharing-reaches-other-operators.md)
+- [A small cropping model misses a mirrored correction](bug-shifted-sketch.md)
 - [`infer` took its own load for an outage](bug-short-infer-deadline.md)
 - [A server that kept crashing raised no alert](bug-silent-crash-loop.md)
 - [A silent gateway outlasted the outage timeout of a study](bug-silent-gateway-in-study.md)
 - [A refused reload raised no alert](bug-silent-refused-reload.md)
+- [The simulator passed a server that takes the last activation to arrive](bug-simulator-misses-outdated-activation.md)
 - [An operator's only server blocked every vendor's change](bug-single-server-blocks-confirmation.md)
 - [CI skipped the tests on real scans, and two checks had wide exemptions](bug-skipped-checks.md)
 - [Slow commits discarded every result](bug-slow-commits.md)
 - [A slow copy undid a rejection note, a cancellation or an erasure](bug-slow-copy-undoes-change.md)
+- [A slow first upload undid a refused correction or a cancellation](bug-slow-first-upload.md)
 - [Slow releases of associations blocked all reports](bug-slow-release.md)
 - [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
+- [The witness missed a snapshot next to a move or a recognised restore](bug-snapshot-before-command.md)
 - [A fast pair leaves a sixth of its memory unused](bug-stacked-reserves.md)
+- [A command on a stale minority undid a confirmed change](bug-stale-minority-undoes-change.md)
 - [A failed scan kept an earlier overlay](bug-stale-overlay-file.md)
 - [A restarted pair served a replaced version or an excluded hospital](bug-stale-server-after-restart.md)
 - [A stalled access log or spool disk left requests without an answer](bug-stalled-access-log.md)
@@ -352,21 +381,27 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [systemd would kill a slow start each time](bug-start-timeout.md)
 - [A STAT order after a routine one was not urgent](bug-stat-in-second-order.md)
 - [`status` showed a pair without any share as lacking nothing](bug-status-misses-lacking-shares.md)
+- [The check for swapped Rows and Columns missed shears, and refused stripes](bug-swapped-dimensions.md)
 - [A V2 resend missed its result, or got a malformed one](bug-tensor-replay.md)
+- [Frontal images were skipped for a third view or a numbered profile](bug-three-view-description.md)
 - [TIFF files with alpha or without a polarity were misread](bug-tiff-decoding.md)
 - [A transferred name revealed its former vendor's usage](bug-transfer-reveals-usage.md)
 - [The overlay cut labels and patient IDs](bug-truncated-overlay-text.md)
 - [A description of two views overruled View Position](bug-two-view-description.md)
 - [A UID that starts with "=" aborted every gateway](bug-uid-with-equals-sign.md)
 - [A correction that was refused early left the wrong report](bug-unavailable-correction.md)
+- [Past sessions take memory at each handshake, and can end the session](bug-unbounded-watermarks.md)
+- [An unconfirmed activation of a retired version takes its model out of service](bug-unconfirmed-activation-of-retired-version.md)
 - [An upgrade or new addresses made a gateway follow a stale pair](bug-unconfirmed-records.md)
 - [Identifiers that 0.2.0 stored no longer matched](bug-unconverted-identifiers.md)
 - [Refused tensors were not counted](bug-uncounted-tensor-refusals.md)
 - [Unequal session timeouts end every session](bug-unequal-session-timeouts.md)
+- [A report in the PACS had no entry in the access log](bug-unlogged-report.md)
 - [Another message's response counted as a delivery](bug-unmatched-response.md)
 - [Scores without an activation were not ranked](bug-unranked-scores.md)
 - [Two kinds of restore were not recognised](bug-unrecognised-restores.md)
 - [15-bit data and large labels defeated the check of the white level](bug-unscaled-samples.md)
+- [A short outage or a memory limit confirmed a version that no pair could serve](bug-unservable-version-is-activated.md)
 - [A reload accepted a key that TLS 1.3 cannot use](bug-unusable-key.md)
 - [A scan unlike the calibration images gets a wrong score](bug-unusual-scans.md)
 - [The upgrade's guard never passed on a fleet of 0.1.0](bug-upgrade-guard-never-passes.md)
@@ -383,4 +418,5 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A wide padded kernel exceeds the memory limit](bug-wide-kernel-exceeds-memory.md)
 - [The high half of a 32-bit sample was dropped](bug-wide-samples.md)
 - [Models of 0.1.0 were served with misread windows](bug-windows-of-old-models.md)
+- [A gateway that reaches only removed servers keeps using them](bug-withheld-pair-update.md)
 - [A wrong clock at a start deleted a retained share](bug-wrong-clock-ends-retention.md)

@@ -26,10 +26,16 @@ None of these was timed.
 - An image gets two reports if it goes to two separate spools, or is sent again after its result has expired.
 - For 5 s after a gateway's pause or an outage of its database, a second version of an image gets 503 or `A700`.
 - With client certificates, each connection needs a full TLS handshake.
-- An image with an acquisition, content or study time costs a further transaction. One file that is replayed under several patients with new
-  UIDs gets held reports.
+- Each DICOM image costs a further transaction. One without an acquisition time is decoded twice and compared with every
+  undelivered report. One file that is replayed under several patients with new UIDs gets held reports.
+- Another patient's mostly saturated image with the same acquisition second holds an undelivered report.
+- Each decoding costs a fork and a further copy of the file.
+- Each overlay blends as many layers as its model can have, up to 5. PNG overlays are uncompressed: one of 0.18 MB now has 1.2 MB.
+- The access log has one more line for each attempt to send a report.
 - A slow upload gets 503 or `A700` once if its patient had an erasure, a cancellation, a drop or a rejection note meanwhile, or if more
   than 32 such changes have passed.
+- While the PACS is down, the acceptance of images without an acquisition time is quadratic in the backlog.
+- `spool move` holds the reports of distinct scans that the two spools have with the same acquisition second and different versions.
 
 ## The spool
 
@@ -44,10 +50,12 @@ None of these was timed.
 - On PostgreSQL, a gateway retries its own request without a result 1 s later.
 - PostgreSQL: a second pipelined statement per transaction. A gateway must reach the standby after each reconnection, and for each commit
   while another replication client is connected. Not measured.
-- Each start of a gateway connects to every pair, and delays reports until they answer, for at most 5 s. One witness of 73 bytes per
+- Each start of a gateway connects to every pair, and delays reports until they answer, for at most 5 s. One witness of 89 bytes per
   second and server.
 - A move leaves 18 bytes per request in the database. With `access_log_file`, each entry passes through a second thread.
 - A move first reads every record of its target. An equal resend of an image has one more update.
+- After a restore with lost commits, new reports wait for the operator's release, after a move on all gateways of the database.
+  An outage alone holds no new report.
 
 ## Scores and images
 
@@ -69,18 +77,24 @@ None of these was timed.
   A weight mask costs each server 57 ms (the functions alone).
 - A vendor's change exits with 1 while more than half of the servers are down. A restricted model is out of service after a
   transfer until it is restricted again.
+- `model retire` without `--force` and `renew-records` send nothing without a majority. An unconfirmed change yields to a confirmed one that its servers had
+  missed. An activation or a restriction takes one more round trip, and an activation takes 30 s while no pair serves any version.
+- The checksums of tensors, messages and unfinished bundles add 8 bytes per frame and two passes over that data. Their time was not measured.
 - A server's start takes up to 1 s longer if another server of its operator is silent. An upload needs twice its size in free
   disk space.
 
 ## Servers
 
-- While a backlog nears its deadline, its hospitals' new live scans wait. After a simulated cut of 20 s at 90% load, about 2 of
+- While a backlog nears its deadline, its hospitals' new live scans wait. After a simulated cut of 20 s at 90% load, 1.2 to 2 of
   4.5 results per second are timely.
 - Models that do not fit together pay a drain and a new weight mask per switch. Backfill is slower beside live scans. Kernels
   wider than 7x7 may be slower. These three were not measured.
 - In an overload, new scans yield to a backlog from half of its deadline. With two of three simulated pairs down, 5.3 results per second
   are timely instead of 6.1, and none of 590 requests expires instead of 7.
 - A pair that stays slow gets a scan every 20 s instead of every 30 s. A stalled dealer makes a model unready up to 5 s later.
+- While three hospitals' requests are expiring, all live scans wait. With two of three pairs of the fleet model down for 45 s, the median
+  is 18 s instead of 5, and no request expires instead of 751 in 20 seeds.
+- A reload also drops good bundles whose dealer connection has closed. At a busy follower, a revocation can end the session.
 
 ## Operations
 
@@ -89,3 +103,4 @@ None of these was timed.
 - Usage format 2 and export format 3. A vendor does not see its counts of the day on which it got a transferred name.
 - An audit fails by default if a session began between the two exports.
 - A planned fleet without dealers has about twice the pairs.
+- A server's start reads its whole usage file, and fails if a page is damaged.
