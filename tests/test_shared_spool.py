@@ -238,7 +238,9 @@ def test_promotion_of_the_standby_loses_and_changes_nothing(hospital, primary_fa
 @pytest.mark.parametrize("interruption", ["pg_cancel_backend", "pg_terminate_backend", "restart"])
 def test_commit_that_the_standby_lacks_is_neither_confirmed_nor_shown(hospital, interruption):
     """Each interruption makes a commit visible on the primary alone."""
-    primary, scan, instance = hospital.primary, hospital.scans[0], create_scan()
+    primary, scan = hospital.primary, hospital.scans[0]
+    # Any other image is refused before its insertion, by the transaction that searches for its copies.
+    instance = create_scan(PatientIdentityRemoved="YES")
     first, second = hospital.gateways
     known = first.wait_for_result(first.submit_scan(scan).json["request_id"])
     primary.standby.stop_server()
