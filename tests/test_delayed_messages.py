@@ -88,6 +88,22 @@ def test_slow_first_upload_does_not_undo_a_refused_correction(gateways):
         assert finish_uploads() == [503, 200]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request records a correction's picture")
+@pytest.mark.parametrize("is_refused", [False, True], ids=["erased", "refused"])
+def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateways, is_refused):
+    scan = create_scan(PatientID="MISFILED")
+    uids = {key: create_scan()[key].value for key in ("StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID")}
+    correction = change_scan(scan, PatientID="REFILED", **uids)
+    with contextlib.ExitStack() as stack:
+        finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
+        if is_refused:
+            correction.ViewPosition = "LL"
+        gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        if not is_refused:
+            run_command(gateways[1], "erase", patient_id="REFILED")
+        assert finish_uploads() == [503]
+
+
 def test_change_without_a_match_refuses_a_slow_first_upload(gateways):
     scans = [create_scan(PatientID=f"FIRST{index}", AccessionNumber=f"ORDER{index}") for index in range(3)]
     with contextlib.ExitStack() as stack:

@@ -136,6 +136,15 @@ def test_diagonal_stripes_are_no_swapped_dimensions(model, write_scan, shape):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tilt resembles the shear of swapped dimensions")
+def test_tilted_radiographs_have_no_swapped_dimensions(model, write_scan, shared_data):
+    for path in sorted(shared_data.glob("scans/test/*/*.png"))[::3]:
+        canvas = Image.new("L", (500, 501))
+        canvas.paste(Image.open(path).convert("L").resize((380, 380), Image.BICUBIC), (60, 60))
+        samples = np.asarray(canvas.rotate(35, Image.BILINEAR))
+        assert model.classify_scan(write_scan(samples, 8))["status"] == "succeeded", path
+
+
 def test_black_label_under_an_overlay_bit_is_no_saturation(model, write_scan):
     samples, expected = scale_brightness(0, 4095, np.uint16), GRAY.copy()
     samples[70:80:2, 60:80], expected[70:80:2, 60:80] = 1 << 12, 0
