@@ -30,4 +30,4 @@ shows the second case: it releases every report without repeating the erasure by
 
 **Tests.** `test_replayed_history_sends_no_corrected_or_erased_report`, and `resend_after_restore_delivers_withdrawn_report`, which now
 also releases and requires the right patient's report. `test_copy_that_lacks_no_commit_holds_no_new_report` guards the cost. Tests that expected a
-new report directly after a restore now release it first.
+new report directly after a restore now release it first. An independent review (a model) agreed that they are as strict.

@@ -3,7 +3,8 @@
 **Found by.** An independent tester of the spool's fixes (a model).
 
 **Symptom.** A running gateway's files are copied, and restored within `max_spool_downtime_s` without `spool mark-restored`. The copy's
-reports are held, but a [replayed image's](bug-replay-after-restore.md) outdated report leaves.
+reports are held, but a [replayed image's](bug-replay-after-restore.md) outdated report leaves. The same holds for a dump without the
+watermark, and for a snapshot on which `spool recover` runs first.
 
 **Cause.** The changed storage starts a new timeline, so no witness applies. The origin differs too, since the copy is from the middle of a run.
 

@@ -13,6 +13,8 @@ With SQLite the origin includes the certificate's name, so a clone with its own 
 
 A move also stores its source's witness key and commit count in the target, so the gateway's next start checks the source's witnesses.
 
+An independent privacy review (a model) agreed that the tag tells an operator nothing new.
+
 **Rejected.** Naming the parent timeline in the witness: it cannot cross a move's change of key, and took a clone for a restore.
 
 **Cost.** A witness has 89 bytes instead of 73, and a start has one more commit. Of two copies under one certificate, the second to start

@@ -4,6 +4,7 @@ import itertools
 import json
 import shutil
 import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -241,6 +242,19 @@ def test_backup_from_before_a_move_is_recognised_beside_the_watermark_of_the_dat
     moving.config_file.write_text(sqlite_text)
     moving.cluster.restart_node("gateway0")
     assert "WRONG" not in deliver_reports(moving)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old copy equals a restored backup")
+def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path):
+    moving, shared = gateways
+    moving.cluster.kill_node("gateway0")
+    shutil.copytree(moving.data_directory.rename(tmp_path / "old_disk"), moving.data_directory)
+    moving.config_file.write_text("max_spool_downtime_s = 3\n" + moving.config_file.read_text())
+    time.sleep(3.5)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    store_scan(shared, create_scan())
+    assert list_hold_causes(shared) == []
 
 
 def interrupt_move(moving, shared):
