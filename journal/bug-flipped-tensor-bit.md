@@ -24,3 +24,5 @@ gates' states, a dealer's chunks before their arrival, and the input and output 
 **Test.** `AFlippedBitInAScansMessagesGivesNoWrongResult`, `AFlippedBitInAScansTensors…` and `AFlippedBitInAnUnfinishedBundle…` in `tests/simulation/wrong_result_test.cc`. The first was an
 expected failure. Hooks that edit a frame now correct its checksum, as a deviating sender would, so the tests of canaries, of `F` and of the OT checks keep their faults,
 and `DISABLED_ABitThatFlipsDuringATaskGivesNoWrongResult` shows the rest.
+`PairPrivacyTest` compared whole headers, and now requires the payload's checksum in that field. An independent reviewer (a model) found these tests as strict, and agreed
+that no checksum reveals anything. No test flips a bit of a dealer's tensor.

@@ -19,4 +19,4 @@ then found that a change without a reservation was confirmed if the majority ret
 missed, once they learn of it. Over 1,000 unconfirmed commands in a row would end the guarantee.
 
 **Test.** `AStaleMinority…`, `AMinoritysChanges…` and `AnInterruptedChange…` in `tests/model_lifecycle_test.cc`. Three tests there sign a record that
-must be the latest. Its sequence is now 1,000,000 instead of 9 or 1,000.
+must be the latest. Its sequence is now 1,000,000 instead of 9 or 1,000, which an independent reviewer (a model) found as strict.

@@ -1,6 +1,9 @@
 """Servers find a flipped bit in F, and canaries find one in a scan's messages. A tap on the pair's link flips it."""
 
+import contextlib
+import re
 import signal
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -157,3 +160,28 @@ def test_a_restored_spool_gives_a_dropped_pair_no_scan(twinfer_binary, run_twinf
             assert [response.json["logits_fixed_point"] for response in responses] == [expected_logits] * 64
         verdicts = [{"pair_id": FAULTY_PAIR, "verdict": "dropped", "model_version": version}]
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a directory, the copy's path is relative")
+def test_a_gateway_takes_no_verdict_from_its_working_directory(
+    start_cluster, twinfer_binary, replicated_postgres, tmp_path, monkeypatch
+):
+    monkeypatch.delenv("CACHE_DIRECTORY", raising=False)
+    (tmp_path / "canary.verdicts").write_text(f"0 0 dropped {'1' * 32}\n")
+    database_setting = f"database_url={replicated_postgres.create_database()}"
+    with start_cluster(dealers=1, gateways=1, gateway_set=database_setting) as cluster:
+        gateway = Gateway(cluster)
+        cluster.kill_node("gateway0")
+        gateway.config_file.write_text(re.sub(r"(?m)^data_directory.*\n", "", gateway.config_file.read_text()))
+
+        def read_status():
+            with contextlib.suppress(OSError):
+                return gateway.send_request("/v1/status").json
+            return None
+
+        with subprocess.Popen([twinfer_binary, "gateway", "--config", gateway.config_file], cwd=tmp_path) as process:
+            try:
+                wait_until(read_status)
+                assert read_status()["fleet_size"] == 1
+            finally:
+                process.kill()

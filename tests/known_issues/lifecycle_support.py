@@ -16,7 +16,7 @@ import urllib.parse
 from pathlib import Path
 
 import numpy
-from harness.cluster import Cluster
+from harness.cluster import Cluster, get_server_names
 from harness.programs import Program
 from onnx import TensorProto, helper, numpy_helper
 from small_models import IMAGE_SIZE, LOGIT_COUNT, compile_graph, compile_linear_model, write_scans
@@ -209,3 +209,7 @@ def compile_wide_model(directory, hidden_count):
         ],
     )
     return compile_graph(run_twinfer, directory, graph, hidden_count)
+
+
+def get_pair_servers(*pair_ids):
+    return [name for pair_id in pair_ids for name in get_server_names(pair_id)]

@@ -1,0 +1,11 @@
+# A gateway keeps the copy of its verdicts in its working directory
+
+**Found by.** An independent tester of the spool's fixes (a model).
+
+**Symptom.** Without `data_directory` and `$CACHE_DIRECTORY`, a gateway writes `canary.verdicts` where it was started. Another such gateway that starts there adopts those verdicts.
+
+**Cause.** [The copy](bug-restore-readmits-pair.md) appends its file name to an empty directory.
+
+**Still open.** The gateway should keep no copy then, as for the pair update. That change could not be tested in time. The package always sets the variable.
+
+**Test.** `test_a_gateway_takes_no_verdict_from_its_working_directory` in `tests/faults/test_canaries.py`.
