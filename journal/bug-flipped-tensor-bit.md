@@ -19,7 +19,9 @@ and the tensors' memory, so a fleet that is sized for its peak would need twice 
 scan. That needs the repeated tasks, or authenticated shares. The same checksums could still be added for the triple generator's working arrays, the guard
 gates' states, a dealer's chunks before their arrival, and the input and output shares outside the evaluation.
 
-**Cost.** 8 bytes per frame, and two passes over each tensor, message and stored part. The time was not measured.
+**Cost.** 8 bytes per frame, and two passes over each tensor, message and stored part. With `chest_small`, in three alternating runs on a busy machine, a server's
+arithmetic with a dealer's corrections took at least 3.0 to 3.4 ms per scan instead of 2.6 to 2.7 (`measure_scan`, which omits the messages' checksums). Without dealers, a running server
+took 708 to 793 ms of CPU time per scan, and 677 to 837 before (30 scans each), so the noise hides the difference. ResNet-18 was not measured.
 
 **Test.** `AFlippedBitInAScansMessagesGivesNoWrongResult`, `AFlippedBitInAScansTensors…` and `AFlippedBitInAnUnfinishedBundle…` in `tests/simulation/wrong_result_test.cc`. The first was an
 expected failure. Hooks that edit a frame now correct its checksum, as a deviating sender would, so the tests of canaries, of `F` and of the OT checks keep their faults,
