@@ -13,6 +13,9 @@ its half and reports a failed order, so one honest server suffices.
 The first form counted the follower's report as a second end of the order, so the leader never ordered from that dealer again in the session. An
 independent reviewer (a model) found that.
 
+The mutant without the follower's acknowledgement then passed `BundleThatReachesOnlyOneServerIsNeverAdmitted`. It ended many sessions, which that
+test noticed only if an accepted attempt failed with one. The test now also requires that no session ends.
+
 **Rejected.** Ending the session would fail running attempts whenever a drained dealer is removed.
 
 **Cost.** A reload also drops good bundles whose connection has closed. If the leader proposes a bundle while the follower drops it, the session ends,

@@ -85,6 +85,9 @@ TEST_F(SimulationTest, BundleThatReachesOnlyOneServerIsNeverAdmitted) {
     simulation_->run_for(10s);
     require_promise(promise::kRecovery, count_successes(start_time) == 40,
                     fmt::format("the other dealer served {} of 40 scans", count_successes(start_time)));
+    // The follower ends the session if the leader proposes a bundle that it lacks.
+    require_promise(promise::kIsolation, get_node(0).ledger->get_watermarks()->size() == 1,
+                    "a dealer's fault ended a session");
     EXPECT_EQ(finish_simulation().wire.failed_attempt_count, 0);
   }
 }
