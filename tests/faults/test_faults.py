@@ -112,6 +112,17 @@ def test_while_the_dealers_are_down_requests_are_refused(twinfer_binary, inputs,
     assert all(refusal["retry_delay_ms"] > 0 for refusal in refusals)
 
 
+@pytest.mark.xfail(strict=False, reason="a known issue of the README")
+def test_three_expiring_backlogs_refuse_no_other_hospitals_scan(twinfer_binary, inputs, tmp_path):
+    flags = ["--dealers", 1, "--dealer-set", "supply_limit_bundles_per_s=4"]
+    with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, None) as cluster:
+        load = LoadRun(cluster, inputs, generate_trace(12, 12, seed=1, hospitals=range(3)), deadline_s=30)
+        load.deadline_s = 10
+        load.submit_trace(generate_trace(1.5, 30, seed=2, hospitals=range(3, 11)))
+        evidence = load.collect_evidence()
+    assert [line for line in evidence.history if line["hospital"] >= 3 and line["status"] != "succeeded"] == []
+
+
 def test_a_generating_pair_delays_or_refuses_excess_load_in_flat_memory(twinfer_binary, inputs, tmp_path):
     flags = ["--dealers", 0, "--server-set", "worker_thread_count=1"]
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, None) as cluster:
