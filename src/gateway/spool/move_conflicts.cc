@@ -210,13 +210,13 @@ bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
       ids.insert((--end)->second);
     }
   }
-  // The inputs of two versions cannot be compared, so a time that is no placeholder decides.
+  // The inputs of two versions cannot be compared, so a time that is no placeholder decides for other UIDs.
   const wire::ImageIdentifiers& image = moved.origin().identifiers();
   const auto may_be_copy_under_other_version = [&](const wire::SpooledRequest& stored) {
     const wire::ImageIdentifiers& other = stored.origin().identifiers();
     return ids.size() < kMaxComparedCopyCount && stored.version_id() != moved.version_id() &&
            !image.acquisition_time().empty() && other.acquisition_time() == image.acquisition_time() &&
-           !are_in_same_study(image, other);
+           other.sop_instance_uid() != image.sop_instance_uid() && !are_in_same_study(image, other);
   };
   for (const std::string& id : ids) {
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
