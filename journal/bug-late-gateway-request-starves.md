@@ -10,4 +10,5 @@ is expiring, which at a gateway is at half of the request's timeout.
 **Still open.** No fix has been tried. A fixed part of a client's attempts for its oldest request would bound the wait. That changes the policy that
 keeps new scans timely behind an outage's backlog, so it needs all load tests again.
 
-**Test.** `LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes` is an expected failure.
+**Test.** `LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes` is an expected failure. The two runbook tests that showed the bug
+now [run on free cores](test-time.md#tests-that-need-a-minimum-throughput), which avoids its trigger and does not fix it.

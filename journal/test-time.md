@@ -42,3 +42,18 @@ late ones expire at 30 s, although the whole deficit is about 25 scans.
 | A second pair without faults, on an overloaded machine, where each made 2 bundles/s | Still 3 and 4 expired requests. The pools stayed at their reserve for live scans |
 
 At 452c1e0 a run on 18 cores with a warm ccache took 10 min 41 s. The long fault tests have since [run in turn](overloaded-fault-test.md), which adds to that.
+
+## Tests that need a minimum throughput
+
+On a virtual machine whose host withheld 30 to 60% of the CPU time, five cases failed beside the other tests. They now run alone, with
+unchanged workloads, limits and assertions, and so does the forced retirement, which shares its set-up with the second row.
+
+| Test | Cause |
+|---|---|
+| A short and a long pause, without dealers | One pair must generate 118 bundles in 44 s, and served 70 scans |
+| A retirement during a backlog | The uploads were too slow to leave the 50 pending requests that the test requires |
+| Unanswered reports of a backfill | A report's timeout passed before the test's last scan had its report |
+| The runbook's pair replacement and model update | A slow supply triggers [an open bug](bug-late-gateway-request-starves.md) |
+
+The fault test with three pairs and 3 scans per mask failed there although it ran alone. Each pair served 1.5 scans/s, so even three could
+not carry its 5 scans/s, and 84 of 494 requests expired. No new scan overtook them. That test is unchanged.

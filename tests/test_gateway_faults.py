@@ -248,6 +248,7 @@ def retire_during_a_backlog(run_twinfer, cluster, directory, *retire_flags):
     return [gateway.wait_for_result(request_id) for request_id in request_ids]
 
 
+@pytest.mark.needs_free_cores
 def test_retirement_during_a_backlog_fails_no_accepted_scan(run_twinfer, start_cluster_on_each_spool, tmp_path):
     with start_cluster_on_each_spool(gateways=1, dealers=2, round_trip_ms=150) as cluster:
         outcomes = retire_during_a_backlog(run_twinfer, cluster, tmp_path)
@@ -255,6 +256,7 @@ def test_retirement_during_a_backlog_fails_no_accepted_scan(run_twinfer, start_c
     assert len({outcome["model_version"] for outcome in outcomes}) == 1
 
 
+@pytest.mark.needs_free_cores
 def test_forced_retirement_fails_accepted_scans_explicitly(run_twinfer, start_cluster_on_each_spool, tmp_path):
     with start_cluster_on_each_spool(gateways=1, dealers=2, round_trip_ms=150) as cluster:
         outcomes = retire_during_a_backlog(run_twinfer, cluster, tmp_path, "--force")

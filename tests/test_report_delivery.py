@@ -37,7 +37,10 @@ def list_reports(gateway, query=""):
     return gateway.send_request(f"/v1/reports{query}").json["reports"]
 
 
-@pytest.mark.parametrize(("ae_title", "scan_count"), [("STORESCU", 10), (BACKFILL_TITLE, BACKLOG_COUNT)])
+@pytest.mark.parametrize(
+    ("ae_title", "scan_count"),
+    [("STORESCU", 10), pytest.param(BACKFILL_TITLE, BACKLOG_COUNT, marks=pytest.mark.needs_free_cores)],
+)
 def test_unanswered_reports_delay_no_other(gateway, ae_title, scan_count):
     block_reports(gateway.pacs, "UNANSWERED")
     gateway.store_scans([create_scan(seed, PatientID="UNANSWERED") for seed in range(scan_count)], ae_title)

@@ -314,6 +314,7 @@ def test_status_shows_a_node_that_still_needs_the_previous_ca(fleet):
     assert re.findall(r"(?m)^(\S+) .*invalid certificate", result.stdout) == ["dealer0"]
 
 
+@pytest.mark.needs_free_cores
 @pytest.mark.parametrize("spool", ["sqlite", "postgres"])
 def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfer, tmp_path, request, spool):
     old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
@@ -444,6 +445,7 @@ def test_pairs_are_signed_by_a_replaced_ca_and_by_an_intermediate_ca(fleet):
     sign_pairs()
 
 
+@pytest.mark.needs_free_cores
 def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, run_twinfer, tmp_path):
     fleet.start_nodes("pair0-party0", "pair0-party1", "ward")
     clients = Clients(fleet, run_twinfer, tmp_path)

@@ -138,7 +138,7 @@ def test_a_generating_pair_delays_or_refuses_excess_load_in_flat_memory(twinfer_
     assert peaks_mib[1] <= 1.1 * peaks_mib[0]
 
 
-@pytest.mark.parametrize("dealer_count", [2, 0])
+@pytest.mark.parametrize("dealer_count", [2, pytest.param(0, marks=pytest.mark.needs_free_cores)])
 def test_a_short_pause_resumes_and_a_long_one_ends_the_session(twinfer_binary, inputs, tmp_path, dealer_count):
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, ["--dealers", dealer_count]) as cluster:
         injector = Injector(cluster, inputs)
