@@ -161,6 +161,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The audit passed although an export lacked records](bug-audit-accepts-incomplete-export.md)
 - [A replaced version's backfill blocked the rollback to it](bug-backfill-blocks-rollback.md)
 - [Backfill on a large model takes another model's supply](bug-backfill-starves-other-model.md)
+- [A version's live backlog blocks the rollback to it](bug-backlog-blocks-rollback.md)
 - [A backup was mixed with the write-ahead log of a later crash](bug-backup-beside-later-log.md)
 - [Values above Bits Stored and signed values were misread](bug-bits-stored.md)
 - [An overloaded model's claim delays the other models](bug-claim-delays-small-models.md)
@@ -250,11 +251,13 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Packets that the host drops disable the data connections](bug-local-drops-disable-connections.md)
 - [A repeated log entry undid a confirmed resend, and two restores repeated none](bug-logged-change-undoes-resend.md)
 - [A long host name blocked every report](bug-long-host-name.md)
+- [An outage of 30 s confirms a version that no pair can serve](bug-long-outage-confirms-activation.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
 - [`spool mark-restored` skipped a spool that awaited its move](bug-mark-skips-unmoved-spool.md)
 - [A follower's resident memory is twice its limit](bug-memory-outside-limit.md)
 - [Merged spools refused equal resends](bug-merged-idempotency-keys.md)
+- [An unconfirmed activation of a retired version ends the model's service](bug-minority-activates-retired-version.md)
 - [A flipped resend kept the old overlay](bug-mirrored-resend.md)
 - [With one or two pairs, a failed canary only raised an alert](bug-mismatched-pair-stays-in-use.md)
 - [A retired version had no canaries, and a restart erased their results](bug-missing-canaries.md)
@@ -269,6 +272,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool move` refused the second of two cloned gateways](bug-move-of-cloned-spool.md)
 - [A move discarded a canary verdict](bug-move-readmits-pair.md)
 - [`spool move` named no remedy for a spool with its own key file](bug-move-with-own-key.md)
+- [The move of an old copy holds the new reports of every gateway](bug-moved-copy-holds-new-reports.md)
 - [Moved exclusions held too much and too little, and revived an erased patient](bug-moved-exclusions.md)
 - [A study kept the old row of a file that had changed and moved](bug-moved-study-file.md)
 - [`nan` passed the range checks of flags](bug-nan-passes-range.md)
@@ -366,12 +370,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Slow commits discarded every result](bug-slow-commits.md)
 - [A slow copy undid a rejection note, a cancellation or an erasure](bug-slow-copy-undoes-change.md)
 - [A slow first upload undid a refused correction or a cancellation](bug-slow-first-upload.md)
+- [A slow original outlasts its erased or refused correction with new UIDs](bug-slow-original-outlasts-correction.md)
 - [Slow releases of associations blocked all reports](bug-slow-release.md)
 - [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
 - [The witness missed a snapshot next to a move or a recognised restore](bug-snapshot-before-command.md)
 - [A fast pair leaves a sixth of its memory unused](bug-stacked-reserves.md)
 - [A command on a stale minority undid a confirmed change](bug-stale-minority-undoes-change.md)
 - [A failed scan kept an earlier overlay](bug-stale-overlay-file.md)
+- [A gateway answers 404 for a version that only unreachable pairs have](bug-stale-pair-denies-version.md)
 - [A restarted pair served a replaced version or an excluded hospital](bug-stale-server-after-restart.md)
 - [A stalled access log or spool disk left requests without an answer](bug-stalled-access-log.md)
 - [A stalled DICOM peer outlasted the timeouts](bug-stalled-dicom-peer.md)
@@ -383,6 +389,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`status` showed a pair without any share as lacking nothing](bug-status-misses-lacking-shares.md)
 - [The check for swapped Rows and Columns missed shears, and refused stripes](bug-swapped-dimensions.md)
 - [A V2 resend missed its result, or got a malformed one](bug-tensor-replay.md)
+- [Three hospitals' backlogs get other hospitals' scans refused](bug-three-backlogs-refuse-short-deadlines.md)
 - [Frontal images were skipped for a third view or a numbered profile](bug-three-view-description.md)
 - [TIFF files with alpha or without a polarity were misread](bug-tiff-decoding.md)
 - [A transferred name revealed its former vendor's usage](bug-transfer-reveals-usage.md)
@@ -400,6 +407,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Another message's response counted as a delivery](bug-unmatched-response.md)
 - [Scores without an activation were not ranked](bug-unranked-scores.md)
 - [Two kinds of restore were not recognised](bug-unrecognised-restores.md)
+- [A change without a majority ties with a renewal, or with another such change](bug-unreserved-sequences-tie.md)
 - [15-bit data and large labels defeated the check of the white level](bug-unscaled-samples.md)
 - [A short outage or a memory limit confirmed a version that no pair could serve](bug-unservable-version-is-activated.md)
 - [A reload accepted a key that TLS 1.3 cannot use](bug-unusable-key.md)
@@ -411,6 +419,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A gateway reported a trial cluster's usage to production](bug-usage-moves-to-another-cluster.md)
 - [`usage` omitted added pairs silently](bug-usage-omits-added-pairs.md)
 - [`usage` omitted an added pair that was not signed](bug-usage-omits-unsigned-pair.md)
+- [A gateway keeps the copy of its verdicts in its working directory](bug-verdicts-in-working-directory.md)
 - [Descriptions named the wrong view](bug-view-words.md)
 - [An upload kept waiting after its erasure](bug-wait-after-erasure.md)
 - [A WAL archiver counted as the standby](bug-wal-archiver.md)

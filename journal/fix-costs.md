@@ -36,6 +36,8 @@ None of these was timed.
   than 32 such changes have passed.
 - While the PACS is down, the acceptance of images without an acquisition time is quadratic in the backlog.
 - `spool move` holds the reports of distinct scans that the two spools have with the same acquisition second and different versions.
+- An upload's CPU time rose 1.5 to 2.3 times, and for large images 2.8 to 4.3 times while an undelivered report lacks an acquisition time (two
+  runs on a loaded machine).
 
 ## The spool
 
@@ -79,7 +81,8 @@ None of these was timed.
   transfer until it is restricted again.
 - `model retire` without `--force` and `renew-records` send nothing without a majority. An unconfirmed change yields to a confirmed one that its servers had
   missed. An activation or a restriction takes one more round trip, and an activation takes 30 s while no pair serves any version.
-- The checksums of tensors, messages and unfinished bundles add 8 bytes per frame and two passes over that data. Their time was not measured.
+- The checksums of tensors, messages and unfinished bundles add 8 bytes per frame and two passes over that data. With `chest_small` and a dealer,
+  a server's arithmetic takes about 20% longer. Without dealers the difference was within the noise. ResNet-18 was not measured.
 - A server's start takes up to 1 s longer if another server of its operator is silent. An upload needs twice its size in free
   disk space.
 
