@@ -268,6 +268,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool move` delivered a report that had been corrected](bug-move-delivers-corrected-report.md)
 - [`spool move` discarded the newer pair update](bug-move-discards-pair-update.md)
 - [`spool move` dropped the mark of a restore](bug-move-drops-restore-mark.md)
+- [A move between models held only the moved report](bug-move-holds-one-model-only.md)
 - [`spool move` ignored rejection notes and some corrections, and dropped the exclusions](bug-move-ignores-notices.md)
 - [`spool move` refused the second of two cloned gateways](bug-move-of-cloned-spool.md)
 - [A move discarded a canary verdict](bug-move-readmits-pair.md)

@@ -23,6 +23,3 @@ is forgotten after 32 later images of its study with the same cause.
 
 **Tests.** `test_move_holds_the_reports_that_a_note_*`, `test_move_holds_a_report_whose_image_another_model_*` and
 `test_recovery_and_move_keep_the_exclusions`.
-
-The rule for equal acquisition times under two model versions at first also held the correction of an image with the same UID. It now
-applies only to other UIDs. `test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_version` showed that.

@@ -45,15 +45,18 @@ At 452c1e0 a run on 18 cores with a warm ccache took 10 min 41 s. The long fault
 
 ## Tests that need a minimum throughput
 
-On a virtual machine whose host withheld 30 to 60% of the CPU time, five cases failed beside the other tests. They now run alone, with
+On a virtual machine whose host withheld 30 to 60% of the CPU time (the steal time in samples of `vmstat` and `top`), five cases failed beside the other tests. They now run alone, with
 unchanged workloads, limits and assertions, and so does the forced retirement, which shares its set-up with the second row.
 
 | Test | Cause |
 |---|---|
 | A short and a long pause, without dealers | One pair must generate 118 bundles in 44 s, and served 70 scans |
-| A retirement during a backlog | The uploads were too slow to leave the 50 pending requests that the test requires |
+| A retirement during a backlog | 21 requests were pending, and the test requires over 50. The uploads were probably too slow |
 | Unanswered reports of a backfill | A report's timeout passed before the test's last scan had its report |
 | The runbook's pair replacement and model update | A slow supply triggers [an open bug](bug-late-gateway-request-starves.md) |
 
-The fault test with three pairs and 3 scans per mask failed there although it ran alone. Each pair served 1.5 scans/s, so even three could
-not carry its 5 scans/s, and 84 of 494 requests expired. No new scan overtook them. That test is unchanged.
+The fault test with three pairs and 3 scans per mask failed there too. By its clients' histories, each pair served 1.5 scans/s, so even three could
+not carry its 5 scans/s, and 84 of 494 requests expired. No new scan overtook them. That test is unchanged. The simulator's tests ran beside it at the
+lowest priority, which does not protect it from a host's limit, so they now start after it.
+
+An independent reviewer (a model) agreed that running the five cases alone weakens none.

@@ -1,4 +1,4 @@
-"""Expected failures of the vendor's commands and of admission, on real processes."""
+"""Expected failures of the vendor's commands, on real processes."""
 
 import json
 import signal

@@ -87,20 +87,24 @@ def test_move_holds_the_reports_that_a_note_or_any_refused_image_in_the_database
     assert list_hold_causes(moving) == ["possible_correction"] * 3
 
 
-def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_version(gateways, run_twinfer, tmp_path):
+@pytest.mark.parametrize("patient_ids", [("WRONG", "RIGHT"), ("RIGHT", "WRONG")])
+def test_move_holds_a_report_whose_image_another_model_got_in_a_corrected_version(
+    gateways, run_twinfer, tmp_path, patient_ids
+):
     moving, shared = gateways
     shared.cluster.publish_model(compile_linear_model(run_twinfer, tmp_path, "other"))
     shared.cluster.kill_node("gateway1")
     shared.config_file.write_text(shared.config_file.read_text().replace("[dicom]\n", "[dicom]\nmodels = ['other']\n"))
     shared.cluster.restart_node("gateway1")
-    moving.store_scans([wrong := create_scan(PatientID="WRONG"), copied := create_scan(1, PatientID="COPIED")])
+    moved = create_scan(PatientID=patient_ids[0], AcquisitionTime="")
+    moving.store_scans([moved, copied := create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")
-    assert [store_scan(shared, scan) for scan in (change_scan(wrong, PatientID="RIGHT"), copied)] == [200, 200]
+    assert [store_scan(shared, scan) for scan in (change_scan(moved, PatientID=patient_ids[1]), copied)] == [200, 200]
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
-    assert deliver_reports(moving) == ["COPIED", "RIGHT"]
-    assert list_hold_causes(moving) == ["possible_correction"]
+    assert deliver_reports(moving) == ["COPIED"]
+    assert list_hold_causes(moving) == ["possible_correction"] * 2
 
 
 @pytest.mark.parametrize("is_mirrored", [False, True])

@@ -61,20 +61,27 @@ bool may_correct_request(const wire::Exclusion& exclusion, const wire::SpooledRe
          (!exclusion.is_temporary() && (exclusion.model_name().empty() || exclusion.model_name() == model_name));
 }
 
-// The gateways of the target may send an image to other models than the source's gateway did.
-bool has_correction_for_other_model(Transaction& transaction, const RequestContents& request,
-                                    const std::set<std::string>& model_names) {
+// The gateways of the target may send an image to other models than the source's gateway did. Either version may be the
+// correction. Returns whether there is one.
+bool hold_other_models_versions(Transaction& transaction, const RequestContents& request,
+                                const std::set<std::string>& model_names) {
   const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
   const std::string& uid = image.sop_instance_uid();
-  return std::ranges::any_of(model_names, [&](const std::string& name) {
+  bool has_other_version = false;
+  for (const std::string& name : model_names) {
     const std::string digest = compute_instance_digest(name, uid);
-    return digest != request.stored.instance_digest() &&
-           std::ranges::any_of(load_foreign_requests(transaction, digest, request.stored.move_id()),
-                               [&](const auto& entry) {
-                                 return entry.second.contents_digest() != request.stored.contents_digest() ||
-                                        !are_in_same_study(entry.second.origin().identifiers(), image);
-                               });
-  });
+    if (digest == request.stored.instance_digest()) {
+      continue;
+    }
+    for (const auto& [id, foreign] : load_foreign_requests(transaction, digest, request.stored.move_id())) {
+      if (foreign.contents_digest() != request.stored.contents_digest() ||
+          !are_in_same_study(foreign.origin().identifiers(), image)) {
+        has_other_version = true;
+        ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+      }
+    }
+  }
+  return has_other_version;
 }
 
 // The values that a correction with new UIDs may keep.
@@ -167,8 +174,8 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
       foreign_requests[moved.instance_digest()] =
           load_foreign_requests(transaction, moved.instance_digest(), moved.move_id());
     }
-    bool has_conflict = is_excluded(*request) || (!request->delivery_context.empty() &&
-                                                  has_correction_for_other_model(transaction, *request, model_names));
+    bool has_conflict = is_excluded(*request);
+    has_conflict |= hold_other_models_versions(transaction, *request, model_names);
     has_conflict |= find_other_patients_copies(transaction, moved);
     for (const auto& [id, foreign] : foreign_requests[moved.instance_digest()]) {
       if (!are_equal_images(moved, foreign)) {
@@ -210,13 +217,13 @@ bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
       ids.insert((--end)->second);
     }
   }
-  // The inputs of two versions cannot be compared, so a time that is no placeholder decides for other UIDs.
+  // The inputs of two versions cannot be compared, so a time that is no placeholder decides.
   const wire::ImageIdentifiers& image = moved.origin().identifiers();
   const auto may_be_copy_under_other_version = [&](const wire::SpooledRequest& stored) {
     const wire::ImageIdentifiers& other = stored.origin().identifiers();
     return ids.size() < kMaxComparedCopyCount && stored.version_id() != moved.version_id() &&
            !image.acquisition_time().empty() && other.acquisition_time() == image.acquisition_time() &&
-           other.sop_instance_uid() != image.sop_instance_uid() && !are_in_same_study(image, other);
+           !are_in_same_study(image, other);
   };
   for (const std::string& id : ids) {
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
