@@ -3,7 +3,8 @@
 `bench/pair/run.py` ran ResNet-18 on one pair with 4 cores per server, over a link of 30 ms and 1 Gbit/s, on a 32-core AMD EPYC machine.
 The rows were `headline/two_party/shaper@0.4` and `headline/dealers/shaper@2`, for 40 s each. The two commits alternated three times. A cell
 has the median and the range. Other tenants of the host disturbed three runs, so the ranges overlap, and hide a cost of up to about 10%.
-In the one undisturbed round, the CPU time rose by 10% without dealers and by 5% with them.
+In the one undisturbed round, the CPU time rose by 10% without dealers and by 5% with them. The [tensors' checksums](bug-flipped-tensor-bit.md)
+came after these runs.
 
 | | 0.2.0 (c8690a8) | 0.2.1 (4e54509) |
 |---|---|---|
