@@ -88,6 +88,7 @@ def test_infer_names_an_unknown_model(run_twinfer, cluster, scans):
     assert "absent" in result.stderr
 
 
+@pytest.mark.needs_free_cores
 def test_load_verifies_distinct_inputs_and_replays_its_history(run_twinfer, cluster, model, scans, tmp_path):
     arguments = ["--verify", model, "--model", "linear", "--rate", 20, "--duration-s", 4]
     summary, history = run_load(run_twinfer, cluster, scans, tmp_path / "first.jsonl", *arguments)
@@ -103,6 +104,7 @@ def test_load_verifies_distinct_inputs_and_replays_its_history(run_twinfer, clus
     assert get_logits(replay) == get_logits(history[:10])
 
 
+@pytest.mark.needs_free_cores
 def test_load_sends_the_first_hospital_through_a_gateway(run_twinfer, start_cluster, scans, tmp_path):
     model = compile_linear_model(run_twinfer, tmp_path, "linear")
     arguments = ["--verify", model, "--model", "linear", "--rate", 20, "--duration-s", 4, "--deadline-s", 30]

@@ -53,8 +53,9 @@ class RecordedCluster:
             os.killpg(process.pid, signal.SIGKILL)
             process.wait()
 
-    def is_node_ready(self, name):
-        return any(sample["is_ready"] for sample in read_lines(self.outputs / f"{name}.samples")[-1:])
+    def is_node_ready(self, name, min_time_s=0):
+        samples = read_lines(self.outputs / f"{name}.samples")[-1:]
+        return any(sample["is_ready"] and sample["time_s"] > min_time_s for sample in samples)
 
     def collect_outputs(self, *arguments):
         for name in self.roles:
@@ -146,6 +147,7 @@ def failover_checker(twinfer_binary, start_cluster, tmp_path_factory):
         time.sleep(RECOVERY_TIMEOUT_S)
         run.start_node("gateway0")
         run.wait_for_lines("reports.jsonl", 8)
+        wait_until(lambda: run.is_node_ready("gateway0", fault_time_s))  # A gateway does not start without a primary.
         primary.stop_server()
         start_time_s = time.time()
         time.sleep(3)
@@ -154,6 +156,7 @@ def failover_checker(twinfer_binary, start_cluster, tmp_path_factory):
     return run.create_checker(gateway_fault_times_s=[fault_time_s], database_outages=[(start_time_s, end_time_s)])
 
 
+@pytest.mark.needs_free_cores
 def test_a_lost_gateway_and_a_promotion_keep_the_promises(failover_checker):
     assert failover_checker.find_violations() == {}
     summary = failover_checker.summarize_run()
@@ -161,6 +164,7 @@ def test_a_lost_gateway_and_a_promotion_keep_the_promises(failover_checker):
     assert summary["correction_count"] > 0
 
 
+@pytest.mark.needs_free_cores
 def test_crashes_and_a_rollout_keep_the_promises(clean_checker):
     assert clean_checker.find_violations() == {}
     summary = clean_checker.summarize_run()

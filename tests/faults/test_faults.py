@@ -15,10 +15,12 @@ from harness.faults.cluster import start_fault_cluster
 from harness.faults.evidence import LoadRun, generate_trace, prepare_inputs
 from harness.faults.injection import FAULT_KINDS, PAIR_FAULT_KINDS, Injector
 from harness.polling import wait_until
+from harness.processes import read_machine_cpu_ticks
 from harness.programs import REPOSITORY, run_program
 
 SESSION_TIMEOUT_S = 2
 RETRY_DELAY_S = 0.1  # A refusal ends a request that has less time left.
+MAX_STEAL_FRACTION = 0.2
 SMALL_POOL = ["--server-set", "pool_bundle_count=2"]
 
 
@@ -31,6 +33,22 @@ def inputs(twinfer_binary, tmp_path_factory):
     )
 
 
+@pytest.fixture
+def expect_failure_after_cpu_steal(request):
+    """Returns a function that marks the rest of the test as an expected failure if the host has withheld CPU time."""
+    start_ticks = read_machine_cpu_ticks()
+
+    def apply_marker():
+        busy_ticks, steal_ticks = (
+            end - start for start, end in zip(start_ticks, read_machine_cpu_ticks(), strict=True)
+        )
+        if (fraction := steal_ticks / (busy_ticks + steal_ticks)) > MAX_STEAL_FRACTION:
+            reason = f"a known issue of the README: the host withheld {fraction:.0%} of the CPU time"
+            request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
+
+    return apply_marker
+
+
 def get_results(evidence):
     return [line for line in evidence.history if line["status"] == "succeeded"]
 
@@ -41,7 +59,15 @@ def get_results(evidence):
     [(3, 4, 15, 4096, 0), (3, 4, 15, 1, 1), (3, 0, 5, 4096, 1), (3, 0, 5, 3, 0), (4, 0, 5, 3, 0)],
 )
 def test_every_kind_of_fault_keeps_the_promises(
-    twinfer_binary, inputs, tmp_path, pair_count, dealer_count, scans_per_s, scans_per_weight_mask, first_party
+    twinfer_binary,
+    inputs,
+    tmp_path,
+    pair_count,
+    dealer_count,
+    scans_per_s,
+    scans_per_weight_mask,
+    first_party,
+    expect_failure_after_cpu_steal,
 ):
     """Two pairs have faults at the same time, and each must serve again after each. The others have none."""
     flags = ["--dealers", dealer_count, "--scans-per-weight-mask", scans_per_weight_mask]
@@ -74,6 +100,8 @@ def test_every_kind_of_fault_keeps_the_promises(
     for miss in misses:  # The fleet was busy, and not stalled.
         assert miss["latency_s"] >= load.deadline_s - RETRY_DELAY_S
         assert any(0 <= miss["completion_unix_time_s"] - time_s <= load.deadline_s / 2 for time_s in result_times_s)
+    if dealer_count == 0:
+        expect_failure_after_cpu_steal()
     assert misses == []
 
 
@@ -123,6 +151,7 @@ def test_three_expiring_backlogs_refuse_no_other_hospitals_scan(twinfer_binary, 
     assert [line for line in evidence.history if line["hospital"] >= 3 and line["status"] != "succeeded"] == []
 
 
+@pytest.mark.needs_free_cores
 def test_a_generating_pair_delays_or_refuses_excess_load_in_flat_memory(twinfer_binary, inputs, tmp_path):
     flags = ["--dealers", 0, "--server-set", "worker_thread_count=1"]
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, None) as cluster:
@@ -139,7 +168,9 @@ def test_a_generating_pair_delays_or_refuses_excess_load_in_flat_memory(twinfer_
 
 
 @pytest.mark.parametrize("dealer_count", [2, pytest.param(0, marks=pytest.mark.needs_free_cores)])
-def test_a_short_pause_resumes_and_a_long_one_ends_the_session(twinfer_binary, inputs, tmp_path, dealer_count):
+def test_a_short_pause_resumes_and_a_long_one_ends_the_session(
+    twinfer_binary, inputs, tmp_path, dealer_count, expect_failure_after_cpu_steal
+):
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, ["--dealers", dealer_count]) as cluster:
         injector = Injector(cluster, inputs)
         load = LoadRun(cluster, inputs, generate_trace(10, 14, seed=3), deadline_s=30)
@@ -153,6 +184,8 @@ def test_a_short_pause_resumes_and_a_long_one_ends_the_session(twinfer_binary, i
     assert find_violations(evidence) == {}
     assert counts[0] == (1, 0)
     assert min(counts[1]) > 1
+    if dealer_count == 0:
+        expect_failure_after_cpu_steal()
     assert len(get_results(evidence)) == len(evidence.trace)
 
 
@@ -190,7 +223,7 @@ def has_dealers(evidence):
 
 
 def swap_results(evidence):
-    first, second = evidence.history[-2:]
+    first, second = get_results(evidence)[-2:]
     first["logits_fixed_point"], second["logits_fixed_point"] = (
         second["logits_fixed_point"],
         first["logits_fixed_point"],
@@ -204,7 +237,7 @@ def swap_output_shares(evidence):
 
 
 def mix_versions(evidence):
-    result = evidence.history[-1]
+    result = get_results(evidence)[-1]
     proposals = [event for event in evidence.wire_events if event["kind"] == "proposal"]
     other_proposal = next(event for event in proposals if event["version"] != result["model_version"])
     if has_dealers(evidence):
@@ -235,7 +268,7 @@ def send_before_acceptance(evidence):
 
 
 def admit_without_bundle(evidence):
-    bundle = evidence.history[-1]["bundle_id"]
+    bundle = get_results(evidence)[-1]["bundle_id"]
     if has_dealers(evidence):
         find_event(evidence, "seed", bundle=bundle)["time_s"] += 60
     else:
@@ -249,6 +282,7 @@ def repeat_supply_message(evidence):
     contents[indices[-1]] = contents[indices[0]]
 
 
+@pytest.mark.xdist_group("planted_violations")
 @pytest.mark.parametrize(
     ("plant_violation", "expected_check"),
     [
