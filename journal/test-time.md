@@ -60,3 +60,17 @@ not carry its 5 scans/s, and 84 of 494 requests expired. No new scan overtook th
 lowest priority, which does not protect it from a host's limit, so they now start after it.
 
 An independent reviewer (a model) agreed that running the five cases alone weakens none.
+
+Eight more cases then failed in the first minutes beside the simulator's tests, where a generating pair served 0.6 scans/s of the small model. The simulator's tests now run after all Python tests.
+
+| Test | Cause | Change |
+|---|---|---|
+| Two tests of `twinfer load`, and the overload in flat memory | Too few results before the deadline | They run alone |
+| The promise check with crashes | The first result after an outage took 12.8 s, and the limit is 10 s | It runs alone |
+| The promise check with a promotion | The test stopped the primary while the restarted gateway was still starting, so that gateway exited with an error | It runs alone, and waits until that gateway is ready |
+| Three planted violations | They changed the history's last lines, which were refusals | They change the last results |
+
+## The lint
+
+clang-tidy 14 took 23 to 31 CPU seconds for each of three sources, mostly in system headers. Version 22 skips those, and took 11 and 12 s for two of them. There are 589.
+Every check that version 14 ran is still on. Twelve newer ones are off: eleven object to the code's style, and `bugprone-unchecked-optional-access` was not tried.

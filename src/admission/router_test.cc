@@ -40,6 +40,7 @@ class RouterTest : public ::testing::Test, private Router::Fleet {
  private:
   std::vector<PairState> list_pairs(ModelVersionId /*version_id*/) const override {
     std::vector<PairState> pairs;
+    pairs.reserve(loads_.size());
     for (PairId id = 0; id < loads_.size(); ++id) {
       pairs.push_back({id, now_, loads_[id]});
     }

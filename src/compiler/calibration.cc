@@ -32,6 +32,7 @@ constexpr double kMinInputFraction = 0.1;
 // For each channel of each activation, its input and each output, the largest magnitude over all inputs.
 Result<std::vector<ChannelVector>> measure_peaks(const Graph& graph, const CalibrationInputs& inputs) {
   std::vector<ChannelVector> peaks;
+  peaks.reserve(graph.nodes.size());
   for (const GraphNode& node : graph.nodes) {
     peaks.emplace_back(ChannelVector::Zero(node.shape.channel_count));
   }

@@ -342,6 +342,7 @@ TEST(SecrecyTest, AUniformSampleGivesAnExactlyUniformMaskAndFraction) {
     // For any fixed low bits, the top bits take every value once.
     for (const Coefficient low_bits : {Coefficient{0}, kModulusMask >> kValueBits, Coefficient{0x123456789abcdef}}) {
       std::vector<double> limbs;
+      limbs.reserve(kLimbCount * kCount);
       for (size_t index = 0; index < kLimbCount * kCount; ++index) {
         limbs.push_back(
             get_limb(Coefficient{index % kCount} << (kModulusBits - kValueBits) | low_bits, index / kCount));

@@ -202,6 +202,7 @@ class LayoutWriter {
   // The leader opens the connections of a pair, and servers open those to dealers.
   Result<toml::table> add_pair(int pair) {
     std::vector<std::string> dealer_names;
+    dealer_names.reserve(options_.dealer_count);
     for (size_t index = 0; index < options_.dealer_count; ++index) {
       dealer_names.push_back(fmt::format("dealer{}", index));
     }

@@ -89,6 +89,7 @@ TEST(ManifestTest, GrayProgramUndoesEachChannelsNormalisation) {
   ASSERT_TRUE(validate_manifest(manifest).is_ok());
   EXPECT_THAT(get_onnx_input_shape(manifest), ElementsAre(1, 3, 8, 8));
   std::vector<float> tensor;
+  tensor.reserve(192);
   for (size_t index = 0; index < 192; ++index) {
     tensor.push_back(std::lerp(manifest.input.channel_black_values[index / 64],
                                manifest.input.channel_white_values[index / 64], 4.0 * (index % 64) / 255));

@@ -245,6 +245,7 @@ TEST(JobTest, RefusesInvalidReadyFrames) {
   EXPECT_THAT(receive_frames({kJobId}, 1), HasSubstr("malformed ready frame"));
   EXPECT_THAT(receive_frames({ScanId{}}, 0), HasSubstr("malformed ready frame"));
   std::vector<FlowId> flows;
+  flows.reserve(5000);
   for (unsigned index = 0; index < 5000; ++index) {
     flows.emplace_back(JobId{JobKind::kPads, {static_cast<uint8_t>(index), static_cast<uint8_t>(index >> 8)}});
   }

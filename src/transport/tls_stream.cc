@@ -8,6 +8,7 @@
 #include <asio/connect.hpp>
 #include <asio/post.hpp>
 #include <bit>
+#include <tuple>
 
 namespace twinfer::transport {
 namespace {
@@ -478,7 +479,7 @@ void TlsStream::close_socket(const Error& error) {
   }
   path_->release_socket();
   std::error_code ignored;
-  socket_.close(ignored);
+  std::ignore = socket_.close(ignored);
   resolver_.cancel();
   timer_.cancel();
   admit_peer_ = nullptr;

@@ -146,6 +146,8 @@ ReferenceSender::Segment ReferenceSender::expand_segment(std::vector<Block> corr
 
 Digest ReferenceSender::answer_query(const std::vector<Block>& cot_sums, std::span<const Block> choice_sums) {
   std::vector<Block> values;
+  values.reserve(cot_sums.size());
+  values.reserve(cot_sums.size());
   for (size_t index = 0; index < cot_sums.size(); ++index) {
     values.push_back(cot_sums[index] ^ multiply_bitwise(choice_sums[index], delta_));
   }

@@ -37,6 +37,7 @@ void BooleanCircuit::evaluate_and_gates(const std::vector<Node*>& gates) {
   }
   const std::vector<MaskedBit> opened = builder_.open_bits(operands);
   std::vector<Bit> mask_products;
+  mask_products.reserve(gates.size());
   for (size_t index = 0; index < gates.size(); ++index) {
     mask_products.push_back(opened[2 * index].mask & opened[2 * index + 1].mask);
   }

@@ -202,6 +202,7 @@ Operand Circuit::record_instruction(const Instruction& instruction, std::vector<
 std::vector<Bit> Circuit::record_bits(const Instruction& instruction, std::vector<Operand> operands) {
   const Operand first = record_instruction(instruction, std::move(operands));
   std::vector<Bit> bits;
+  bits.reserve(instruction.plane_count);
   for (uint16_t plane_index = 0; plane_index < instruction.plane_count; ++plane_index) {
     bits.push_back({this, {first.node_index, plane_index}});
   }

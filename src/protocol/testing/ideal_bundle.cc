@@ -28,6 +28,7 @@ class WordSource {
 std::vector<RingArray> store_masks(ByRole<BundleDraft*> drafts, Role leader_role, WordSource& source) {
   const PairBundleLayout& layout = drafts[0]->get_layout();
   std::vector<RingArray> differences;
+  differences.reserve(layout.products.size());
   for (const ProductRecord& product : layout.products) {
     differences.push_back(RingArray::create_zeroed(product.shape.input.get_element_count()));
   }

@@ -56,6 +56,7 @@ pipeline::JobDescription describe_ot_bootstrap_job(const ot::Parameters& paramet
   const JobTaskIndex nonce = add_task(kWriteNonce, 0, {}, sizeof(ot::Nonce));
   const JobTaskIndex offer = add_task(kWriteOffer, 0, {nonce}, sizeof(ot::Point), nonce);
   std::vector<JobTaskIndex> requests;
+  requests.reserve(kBaseOtUnitCount);
   for (size_t index = 0; index < kBaseOtUnitCount; ++index) {
     requests.push_back(
         add_task(kWriteRequests, index, {offer}, get_base_ots(index).get_size() * sizeof(ot::PointPair)));
@@ -77,6 +78,7 @@ pipeline::JobDescription describe_ot_bootstrap_job(const ot::Parameters& paramet
   const JobTaskIndex challenge = add_task(kWriteChallenge, 0, read_chunks, sizeof(ot::Block));
   const JobTaskIndex read_challenge = add_task(kReadChallenge, 0, written_chunks, 0, challenge);
   std::vector<JobTaskIndex> finished_chunks;
+  finished_chunks.reserve(ot::get_chunk_count(parameters));
   for (size_t index = 0; index < ot::get_chunk_count(parameters); ++index) {
     finished_chunks.push_back(add_task(kFinishChunk, index, {challenge, read_challenge}));
   }

@@ -43,6 +43,7 @@ pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
                                    get_segment_count(plan, 1, iteration_index)};
     const auto first_unit = static_cast<uint32_t>(iteration_index * plan.parameters.max_segment_count);
     std::vector<JobTaskIndex> writes;
+    writes.reserve(std::max(counts[0], counts[1]));
     for (uint32_t index = 0; index < std::max(counts[0], counts[1]); ++index) {
       writes.push_back(
           description.add_task({kWriteSegment,
@@ -52,6 +53,7 @@ pipeline::JobDescription describe_pad_job(const PadPlan& plan) {
     }
     all_written = {description.add_task({kJoinSegments, first_unit, writes})};
     std::vector<JobTaskIndex> reads;
+    reads.reserve(writes.size());
     for (uint32_t index = 0; index < writes.size(); ++index) {
       reads.push_back(description.add_task({kReadSegment, first_unit + index, all_read, {}, writes[index]}));
     }

@@ -74,6 +74,7 @@ class TriplePair {
   size_t count_wrong_products() {
     const protocol::PairBundleLayout& layout = get_layout();
     std::vector<RingArray> inputs;
+    inputs.reserve(layout.products.size());
     for (const protocol::ProductRecord& product : layout.products) {
       inputs.push_back(RingArray::create_zeroed(product.shape.input.get_element_count()));
     }
