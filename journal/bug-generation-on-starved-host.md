@@ -17,12 +17,12 @@ these rates. Each row is one run of 10 s, and the host's load varied between the
 | Without taps | 1.6 to 1.8 | 11.4 | 16.3 |
 | c8690a8, without taps | 1.5 | 10.2 | 17.3 |
 
-So the fixes since c8690a8 did not cause it, and no setting closes the gap. With two pairs out for a minute, the deficit is about 190 scans, while
-the deadline lets 150 wait. No order of requests serves them all.
+So the fixes since c8690a8 did not cause it, and no setting closes the gap. In the failed run the fleet served about 150 scans in its
+first minute, of about 300. At most 6 requests that were over 5 s younger succeeded before an expired one ended.
 
 **Still open.** It needs faster generation or other hardware.
 
 **Test.** The generating cases of that test and of `test_a_short_pause_resumes_and_a_long_one_ends_the_session` keep their workloads, limits, seeds and
 assertions. If `/proc/stat` shows that the host withheld over 20% of the CPU time during a case, its last assertion, that no request expired, is an
 expected failure. **On such a host, CI therefore cannot detect avoidable expiries in these cases.** All other assertions, the promise checker among them, always
-count, and so do the cases with dealers and the simulator's versions of this load.
+count, and so do the cases with dealers.
