@@ -26,6 +26,11 @@ void LedgerWriter::record_seed(SessionId session_id, Party party, Bytes seed) {
 }
 
 Status LedgerWriter::check_health() const {
+  if (is_damaged_) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the ledger is damaged; stop the server and move ledger.sqlite* away, and it copies its "
+                      "partner's ledger");
+  }
   if (!last_write_status_.is_ok()) {
     return make_error(ErrorCode::kUnavailable, "the ledger cannot be written");
   }
@@ -77,6 +82,8 @@ void LedgerWriter::finish_append(const Status& status) {
     return;
   }
   last_write_status_ = {};
+  // A later append may succeed only because it misses the damaged page.
+  is_damaged_ |= !status.is_ok() && status.get_error().code == ErrorCode::kDataLoss;
   Operation operation = finish_operation();
   for (auto& callback : operation.callbacks) {
     callback(status);

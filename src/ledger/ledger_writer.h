@@ -38,7 +38,8 @@ class LedgerWriter {
     start_next_operation();
   }
 
-  // Fails while the current operation has failed or has run for longer than kStallTimeout.
+  // Fails while the current operation has failed or has run for longer than kStallTimeout, and for good once an append
+  // has failed with kDataLoss.
   Status check_health() const;
   // For how long the current operation has been running, retries included.
   Duration get_busy_duration() const;
@@ -63,6 +64,7 @@ class LedgerWriter {
   std::vector<SeedUse> seed_uses_;       // Since the last append started.
   std::optional<TimePoint> start_time_;  // Of operations_.front(), if it is running.
   Status last_write_status_;
+  bool is_damaged_ = false;
   Lifetime lifetime_;
 };
 

@@ -2,10 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "base/file.h"
 #include "base/testing/error_matcher.h"
 #include "base/testing/seeded_random.h"
+#include "base/testing/simulated_event_loop.h"
 #include "ledger/audit.h"
+#include "ledger/ledger_writer.h"
 #include "storage/sqlite_database.h"
 
 namespace twinfer::ledger {
@@ -201,6 +205,30 @@ TEST_F(SqliteLedgerTest, RebuildsDamagedWatermarksAndRefusesDamagedRecords) {
   EXPECT_THAT(*(*damage_and_open("DELETE FROM sessions"))->get_watermarks(), ElementsAre(Watermark{session_id_, 3}));
   EXPECT_THAT(damage_and_open("UPDATE records SET session_id = randomblob(16) WHERE sequence_number = 2"),
               IsError(ErrorCode::kDataLoss, "move ledger.sqlite* away"));
+}
+
+TEST_F(SqliteLedgerTest, WriterStaysUnhealthyAfterAnAppendFindsADamagedPage) {
+  ledger_.reset();
+  {
+    auto database = SqliteDatabase::open_file(get_ledger_path(directory_), SQLITE_OPEN_READWRITE);
+    const uint64_t page_bytes = *database->query_integer("PRAGMA page_size");
+    const uint64_t page_number = *database->query_integer(
+        "SELECT rootpage FROM sqlite_master WHERE type = 'index' AND tbl_name = 'consumed_bundles' LIMIT 1");
+    std::fstream file(get_ledger_path(directory_));
+    file.seekp((page_number - 1) * page_bytes) << std::string(page_bytes, '\0');
+  }
+  twinfer::testing::SimulatedEventLoop loop;
+  twinfer::testing::SimulatedExecutor executor(loop);
+  LedgerWriter writer(loop, executor, *open_sqlite_ledger(directory_));
+  const auto append_records = [&](std::vector<LedgerRecord> records) {
+    std::optional<Status> result;
+    writer.append_records(std::move(records), [&](Status status) { result = status; });
+    loop.run_for(std::chrono::seconds(1));
+    return result.value();
+  };
+  EXPECT_THAT(append_records(records_), IsError(ErrorCode::kDataLoss, "malformed"));
+  EXPECT_TRUE(append_records({records_[0]}).is_ok());
+  EXPECT_THAT(writer.check_health(), IsError(ErrorCode::kUnavailable, "the ledger is damaged"));
 }
 
 TEST_F(SqliteLedgerTest, FailsAfterItsFileIsDeleted) {
