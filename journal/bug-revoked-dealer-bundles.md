@@ -18,7 +18,6 @@ test noticed only if an accepted attempt failed with one. The test now also requ
 
 **Rejected.** Ending the session would fail running attempts whenever a drained dealer is removed.
 
-**Cost.** A reload also drops good bundles whose connection has closed. If the leader proposes a bundle while the follower drops it, the session ends,
-and clients repeat its scans. The session's weight masks stay, since their `F` is already open.
+**Cost.** A reload also drops good bundles whose connection has closed. The follower's half [stays for half a second](bug-reload-ends-session.md). The session's weight masks stay, since their `F` is already open.
 
 **Test.** `test_a_revocation_at_either_server_drops_the_dealers_pooled_bundles` and `ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate`.

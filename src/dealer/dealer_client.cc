@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kMaintenanceInterval = 100ms;
 constexpr double kMeanRetryDelayS = 0.4;
+constexpr size_t kMaxUnlistedDealerCount = 256;
 
 // Where the pairs would repeat the same disjoint groups of dealers, each repetition is shifted by one, so that load can
 // move between all dealers.
@@ -42,6 +43,7 @@ DealerClient::DealerClient(EventLoop& loop, transport::Network& network, RandomS
 void DealerClient::set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers) {
   auto previous_links = std::exchange(links_, {});
   preferences_ = {};
+  unlisted_dealer_names_.clear();
   for (const config::DealerEntry& dealer : dealers) {
     const std::string& name = dealer.endpoint.identity.name;
     const auto previous = previous_links.find(name);
@@ -71,10 +73,10 @@ void DealerClient::set_dealers(config::ServerLocation location, const std::vecto
 }
 
 std::vector<std::string> DealerClient::list_failed_dealers() const {
-  std::vector<std::string> names;
-  for (const Link* link : select_links()) {
+  std::vector<std::string> names(unlisted_dealer_names_.begin(), unlisted_dealer_names_.end());
+  for (const auto& [name, link] : links_) {
     if (link->has_failed) {
-      names.push_back(link->dealer.endpoint.identity.name);
+      names.push_back(name);
     }
   }
   return names;
@@ -107,6 +109,10 @@ void DealerClient::request_bundle(BundleRequest request, Callback<void(Result<pr
   PendingBundle& bundle = position->second;
   const auto link = links_.find(bundle.request.dealer_name);
   if (link == links_.end()) {
+    if (unlisted_dealer_names_.size() < kMaxUnlistedDealerCount &&
+        identity::validate_name(bundle.request.dealer_name).is_ok()) {
+      unlisted_dealer_names_.insert(bundle.request.dealer_name);
+    }
     post_failure(
         bundle, make_error(ErrorCode::kNotFound, "dealer '{}' is not in the cluster file", bundle.request.dealer_name));
   } else if (link->second->is_usable()) {
@@ -160,8 +166,10 @@ std::vector<DealerClient::Link*> DealerClient::select_links() const {
 }
 
 void DealerClient::maintain_links() {
-  for (Link* link : select_links()) {
-    if (!link->connection && !link->is_connecting && loop_.get_time() >= link->retry_time) {
+  const std::vector<Link*> selected_links = select_links();
+  for (const auto& [name, link] : links_) {
+    if ((link->has_failed || std::ranges::count(selected_links, link.get()) > 0) && !link->connection &&
+        !link->is_connecting && loop_.get_time() >= link->retry_time) {
       connect_link(*link);
     }
   }

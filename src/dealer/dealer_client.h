@@ -27,7 +27,8 @@ class DealerClient {
   void set_dealers(config::ServerLocation location, const std::vector<config::DealerEntry>& dealers);
 
   // A bundle needs both servers' connections to its dealer, so each server also replaces the dealers that its partner
-  // cannot reach. The list has only dealers to which this server keeps connecting.
+  // cannot reach. The list has the failed dealers, to which this server keeps connecting, and the requested ones that
+  // its cluster file lacks.
   std::vector<std::string> list_failed_dealers() const;
   void set_partner_failures(std::set<std::string> dealer_names) { partner_failures_ = std::move(dealer_names); }
 
@@ -88,6 +89,7 @@ class DealerClient {
   std::map<std::string, std::unique_ptr<Link>> links_;
   std::array<std::vector<Link*>, 2> preferences_;  // By region.
   std::set<std::string> partner_failures_;
+  std::set<std::string> unlisted_dealer_names_;  // Requested since the last reload.
   std::map<BundleId, PendingBundle> pending_;
   Lifetime lifetime_;
 };

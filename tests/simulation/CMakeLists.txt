@@ -46,7 +46,7 @@ twinfer_add_sharded_test(simulation_test 4 simulation_test --gtest_filter=-Crash
 add_test(NAME simulation_batch_crashes COMMAND simulation_test --gtest_filter=CrashTest.CrashAtEveryStep*)
 add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filter=CrashTest.CrashInEvery*)
 foreach(seed 0 1 2)
-  add_test(NAME simulated_load_test_${seed} COMMAND simulated_load_test --gtest_filter=*Seed${seed})
+  twinfer_add_sharded_test(simulated_load_test_${seed} 4 simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
 add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
@@ -58,11 +58,13 @@ twinfer_add_expected_failure(simulation_test PairWithSlowGenerationRecoversWithi
 twinfer_add_expected_failure(simulation_test LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool)
 twinfer_add_expected_failure(simulation_test ModelStaysServableWhileEachBundleTakesThirtySeconds)
 twinfer_add_expected_failure(simulation_test StoredVersionsStayWithinALoweredMemoryLimit)
-add_test(NAME fleet_model_test COMMAND fleet_model_test)
+twinfer_add_sharded_test(fleet_model_test 4 fleet_model_test)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 twinfer_add_expected_failure(admission_test LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes)
-add_test(NAME simulated_routing_test COMMAND simulated_routing_test)
+twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
+# CTest starts these long tests first.
+set_tests_properties(simulation_batch_crashes simulation_generation_crashes simulated_lifecycle_test PROPERTIES COST 2)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
 # `test_name` (a test of simulation_test.cc, "seeds" or "lifecycle") to report a violation of `promise`. The product's

@@ -89,12 +89,20 @@ Status Follower::update_state(const Status& readiness) {
   return {};
 }
 
-// The leader then drops the bundle. A proposal that crosses the outcome ends the session.
+// The leader then drops the bundle. Its proposal may cross the outcome, so the half stays for
+// partner_silence_timeout.
 void Follower::drop_revoked_halves() {
+  const TimePoint now = session_.server.loop.get_time();
   for (auto& [bundle_id, slot] : slots_) {
+    if (slot.expiry_time) {
+      if (now >= *slot.expiry_time) {
+        slot.half.reset();
+      }
+      continue;
+    }
     if (const Status status = slot.half ? check_revocation(session_, slot.dealer_name, slot.delivery_time) : Status();
         !status.is_ok()) {
-      slot.half.reset();
+      slot.expiry_time = now + session_.server.config.partner_silence_timeout;
       wire::PeerMessage message;
       message.mutable_bundle_outcome()->set_id(bundle_id.to_bytes());
       *message.mutable_bundle_outcome()->mutable_error() = encode_error(status.get_error());

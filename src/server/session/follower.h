@@ -32,6 +32,7 @@ class Follower final : public SessionRole {
     std::optional<protocol::BundleHalf> half;
     size_t byte_count = 0;  // Of `half`.
     TimePoint delivery_time{};
+    std::optional<TimePoint> expiry_time;  // Of a revoked `half`.
   };
 
   Status load_version(std::string_view id_bytes);

@@ -149,6 +149,54 @@ TEST_P(SessionTest, ReloadDropsOnlyTheBundlesOfDealersThatItCannotAuthenticate) 
   }
 }
 
+TEST_P(SessionTest, ReloadThatCrossesAProposalKeepsTheSession) {
+  for (Duration delay = 1ms; delay < 60ms; delay += 6ms) {
+    start_pair();
+    harness_->kill_dealer(0);
+    harness_->kill_dealer(1);
+    run_for(200ms);
+    submit_scan();
+    run_for(delay);
+    harness_->get_server(GetParam()).set_cluster(harness_->get_cluster());
+    submit_scan();
+    run_for(2s);
+    EXPECT_EQ(count_sessions(), 1) << to_seconds(delay);
+    EXPECT_TRUE(harness_->is_ready());
+    EXPECT_EQ(harness_->get_pool_bundle_count(), 0);
+  }
+}
+
+TEST_P(SessionTest, PairServesWhileOneServerListsOnlyTheLastDealers) {
+  start_pair({.dealer_count = 8});
+  const size_t bundle_count = harness_->get_pool_bundle_count();
+  config::ClusterConfig cluster = harness_->get_cluster();
+  cluster.dealers.erase(cluster.dealers.begin(), cluster.dealers.begin() + 4);
+  harness_->get_server(GetParam()).set_cluster(cluster);
+  run_for(10s);
+  EXPECT_EQ(harness_->get_pool_bundle_count(), bundle_count);
+  expect_service();
+
+  for (const size_t index : {4, 5, 6, 7}) {
+    harness_->kill_dealer(index);
+  }
+  run_for(200ms);
+  harness_->get_server(GetParam()).set_cluster(harness_->get_cluster());
+  run_for(10s);
+  expect_service();
+}
+
+TEST_P(SessionTest, PairServesWhileOneServerCannotReachDealersThatOnlyItsPartnerSelects) {
+  start_pair({.dealer_count = 8});
+  config::ClusterConfig cluster = harness_->get_cluster();
+  std::rotate(cluster.dealers.begin(), cluster.dealers.begin() + 4, cluster.dealers.end());
+  for (const size_t index : {4, 5, 6, 7}) {
+    ++cluster.dealers[index].endpoint.address.port;
+  }
+  harness_->get_server(GetParam()).set_cluster(cluster);
+  run_for(10s);
+  expect_service();
+}
+
 TEST_P(SessionTest, ShortPauseStopsAdmissionAndResumes) {
   start_pair();
   submit_scan();
