@@ -23,6 +23,8 @@ using model::RecordKind;
 using Shares = std::array<model::ModelShare, 2>;
 using ::testing::HasSubstr;
 
+constexpr uint64_t kSecondNs = 1'000'000'000;
+
 class ModelLifecycleTest : public ::testing::Test {
  protected:
   struct Process {
@@ -171,6 +173,11 @@ class ModelLifecycleTest : public ::testing::Test {
       internet_.set_isolated(fmt::format("server{}", index), is_isolated);
     }
   }
+  void reach_only_pairs(const std::set<size_t>& pair_indices) {
+    for (size_t index = 0; index < server_count_; ++index) {
+      set_isolated({index}, !pair_indices.contains(index / 2));
+    }
+  }
   bool is_serving(size_t index, const Shares& shares) const {
     wire::ModelQuery query;
     query.set_model_name(shares[0].version->manifest.name);
@@ -294,7 +301,7 @@ TEST_F(ModelLifecycleTest, ARenewalAfterARevocationFailsUnlessItIncludesTheRevok
 TEST_F(ModelLifecycleTest, ARollbackWinsOverARevokedRecordOfAnySequence) {
   publish_versions();
   int certificate_index = 0;
-  for (const uint64_t sequence : {uint64_t{86'400'000}, uint64_t{1} << 62, UINT64_MAX - 1, UINT64_MAX}) {
+  for (const uint64_t sequence : {86'400 * kSecondNs, uint64_t{1} << 62, UINT64_MAX - 1, UINT64_MAX}) {
     for (const bool is_vendor_file_stale : {false, true}) {
       const identity::Identity stolen{Role::kVendor, "vendor", fmt::format("stolen{}", ++certificate_index)};
       use_vendor(stolen);
@@ -314,7 +321,8 @@ TEST_F(ModelLifecycleTest, ARollbackWinsOverARevokedRecordOfAnySequence) {
 TEST_F(ModelLifecycleTest, ASupersededChangeFailsAndNamesTheRecordInForce) {
   publish_versions();
   const client::ModelListing listing = list_models();
-  ASSERT_TRUE(apply_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, vendor_).is_ok());
+  ASSERT_TRUE(
+      apply_record({RecordKind::kActivation, "tiny", 1000 * kSecondNs, second_[0].version->id}, vendor_).is_ok());
   const auto report = wait_for_result<Result<ServerReport>>(
       [&](auto on_done) { publisher_->change_version(listing, {.version_id = first_[0].version->id}, on_done); });
   EXPECT_THAT(report.get_error().message, HasSubstr(second_[0].version->id.to_hex() + " is in force"));
@@ -536,8 +544,8 @@ TEST_F(ModelLifecycleTest, AHospitalsRecordAppliesOnlyInTheClusterForWhichTheVen
   publish_versions();
   config::ClusterConfig cluster{.pairs = pairs_};
   const auto sign_activation = [&](const config::ClusterConfig& target) {
-    return model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, *signer_,
-                                        config::create_cluster_scope(target));
+    return model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1000 * kSecondNs, second_[0].version->id},
+                                        *signer_, config::create_cluster_scope(target));
   };
   const auto is_applied = [&](const wire::SignedRecord& record) {
     processes_[0]->store->apply_forwarded_record(record, cluster);
@@ -668,7 +676,8 @@ TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivates
   internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
     if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record()) {
       processes_[0]->store->apply_record(
-          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1'000'000, second_[0].version->id}, *signer_),
+          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1000 * kSecondNs, second_[0].version->id},
+                                       *signer_),
           [](const Status& /*status*/) {});
     }
   });
@@ -691,14 +700,20 @@ TEST_F(ModelLifecycleTest, APairThatServesNothingDoesNotCountAsPrepared) {
   publish_versions();
   preparation_times_[0] = preparation_times_[2] = TimePoint::max();
   has_bundles_ = false;
-  processes_[4]->service->set_idle_check([] { return true; });
+  processes_[4]->service->set_idle_check([](ModelVersionId) { return true; });
   EXPECT_THAT(change_version(RecordKind::kActivation, second_),
               IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
-  // An outage of every pair prevents no rollback.
+  // During an outage of every pair, only a forced activation is confirmed.
   for (const size_t index : {0, 2}) {
-    processes_[index]->service->set_idle_check([] { return true; });
+    processes_[index]->service->set_idle_check([](ModelVersionId) { return true; });
   }
-  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kUnavailable, "--force"));
+  EXPECT_TRUE(is_serving(0, first_));
+  const client::ModelListing listing = list_models();
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {.version_id = second_[0].version->id}, on_done, /*requires_bundles=*/false);
+  });
+  EXPECT_TRUE(report.is_ok() && is_serving(0, second_));
 }
 
 TEST_F(ModelLifecycleTest, AnOverloadedPairsMomentWithoutBundlesConfirmsNoActivation) {
@@ -707,7 +722,7 @@ TEST_F(ModelLifecycleTest, AnOverloadedPairsMomentWithoutBundlesConfirmsNoActiva
   has_bundles_ = false;
   for (const size_t index : {0, 2, 4}) {
     processes_[index]->service->set_idle_check(
-        [this, time = loop_.get_time() + 20s] { return loop_.get_time() > time; });
+        [this, time = loop_.get_time() + 20s](ModelVersionId) { return loop_.get_time() > time; });
   }
   EXPECT_THAT(change_version(RecordKind::kActivation, second_),
               IsError(ErrorCode::kUnavailable, "no pair got its bundles"));
@@ -720,7 +735,7 @@ TEST_F(ModelLifecycleTest, AShortOutageOfEveryPairConfirmsNoActivation) {
   const auto set_outage = [this](bool is_unready) {
     std::ranges::fill(preparation_times_, is_unready ? TimePoint() : TimePoint::max());
     for (const size_t index : {0, 2, 4}) {
-      processes_[index]->service->set_idle_check([is_unready] { return is_unready; });
+      processes_[index]->service->set_idle_check([is_unready](ModelVersionId) { return is_unready; });
     }
   };
   for (const Duration start_time : {0s, 10s}) {
@@ -746,8 +761,8 @@ TEST_F(ModelLifecycleTest, AStaleMinorityNeitherRetiresTheActiveVersionNorRenews
 TEST_F(ModelLifecycleTest, AMinoritysChangesUndoNoLaterConfirmedOneWhateverTheClocks) {
   publish_versions();
   set_isolated({0, 1, 2, 3}, true);
-  for (const uint64_t clock_ms : {300'000, 301'000, 302'000}) {
-    ASSERT_THAT(change_version(RecordKind::kActivation, second_, clock_ms),
+  for (const uint64_t clock_s : {300, 301, 302}) {
+    ASSERT_THAT(change_version(RecordKind::kActivation, second_, clock_s * kSecondNs),
                 IsError(ErrorCode::kUnavailable, "not confirmed"));
   }
   EXPECT_TRUE(is_serving(4, second_));
@@ -769,8 +784,7 @@ TEST_F(ModelLifecycleTest, AChangeThatHasSeenOnlyAMinoritysRecordsIsNotConfirmed
   EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
 }
 
-// An activation replaces the previous one, so nothing is left to return to.
-TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService) {
+TEST_F(ModelLifecycleTest, AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService) {
   publish_versions();
   set_isolated({0, 1, 2, 3}, true);
   ASSERT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
@@ -781,12 +795,99 @@ TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeav
   EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
 }
 
+TEST_F(ModelLifecycleTest, AStaleMinoritysActivationYieldsToAnEarlierRetirement) {
+  publish_versions();
+  for (const bool is_forced : {false, true}) {
+    const Shares shares = *model::share_model(model::testing::build_tiny_model(3), random_.generate_seed());
+    ASSERT_TRUE(publish_version(shares).is_ok() && change_version(RecordKind::kActivation, first_).is_ok());
+    reach_only_pairs({0, 1});
+    ASSERT_TRUE(change_version(RecordKind::kRetirement, shares, 0, is_forced).is_ok());
+    reach_only_pairs({2});
+    ASSERT_FALSE(change_version(RecordKind::kActivation, shares, UINT64_MAX / 2).is_ok());
+    ASSERT_TRUE(is_serving(4, shares));
+    reach_only_pairs({0, 1, 2});
+    EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active) << is_forced;
+  }
+}
+
+TEST_F(ModelLifecycleTest, TheLaterOfTwoActivationsWithoutAMajorityStays) {
+  publish_versions();
+  uint64_t time_s = 1'800'000'000;
+  for (const uint64_t age_s : {1, 365 * 86'400}) {
+    for (const auto& [earlier, later] : {std::pair(&first_, &second_), std::pair(&second_, &first_)}) {
+      ASSERT_TRUE(change_version(RecordKind::kActivation, *later, time_s * kSecondNs).is_ok());
+      reach_only_pairs({2});
+      ASSERT_FALSE(change_version(RecordKind::kActivation, *earlier, (time_s += age_s) * kSecondNs).is_ok());
+      reach_only_pairs({1});
+      ASSERT_FALSE(change_version(RecordKind::kActivation, *later, (time_s += 12) * kSecondNs).is_ok());
+      reach_only_pairs({0, 1, 2});
+      EXPECT_TRUE(list_models().versions.at((*later)[0].version->id).is_active) << age_s;
+    }
+  }
+}
+
+TEST_F(ModelLifecycleTest, EachRenewalSupersedesTheChangesWithoutAMajorityThatItMissed) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  for (size_t round_index = 0; round_index < 2; ++round_index) {
+    reach_only_pairs({2});
+    ASSERT_FALSE(restrict_model({"north", "south"}).is_ok() || restrict_model({"north", "south"}).is_ok());
+    reach_only_pairs({0, 1});
+    ASSERT_TRUE(renew_records(list_models()).is_ok());
+    reach_only_pairs({0, 1, 2});
+    EXPECT_FALSE(list_models().records.check_access("tiny", "south").is_ok());
+    ASSERT_TRUE(renew_records(list_models()).is_ok());
+  }
+}
+
+TEST_F(ModelLifecycleTest, AReservedSequenceWithoutItsRecordHoldsRenewalsAndUnforcedRetirements) {
+  publish_versions();
+  ASSERT_TRUE(apply_record({RecordKind::kClaim, "tiny", 1000 * kSecondNs}, vendor_).is_ok());
+  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kFailedPrecondition, "was interrupted"));
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_),
+              IsError(ErrorCode::kFailedPrecondition, "was interrupted"));
+  EXPECT_TRUE(force_retirement(second_).is_ok());
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_TRUE(renew_records(list_models()).is_ok());
+}
+
+TEST_P(CrossingCommandsTest, ARetirementUndoesNoActivationOfAThirdVersion) {
+  publish_versions();
+  const Shares third = *model::share_model(model::testing::build_tiny_model(3), Seed{});
+  ASSERT_TRUE(publish_version(third).is_ok());
+  internet_.set_default_conditions({.delay = 15ms});
+  const auto other_network = internet_.create_network("other machine", vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  bool is_activated = false;
+  loop_.post_after(100ms, [&] {
+    publisher_->change_version(listing, {.version_id = third[0].version->id},
+                               [&](const Result<ServerReport>& report) { is_activated = report.is_ok(); });
+  });
+  loop_.run_for(GetParam() * 1ms);
+  const auto retirement = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                   on_done);
+  });
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_activated && is_serving(0, third));
+  EXPECT_EQ(list_models().versions.at(second_[0].version->id).is_retired, retirement.is_ok());
+}
+
+TEST_F(ModelLifecycleTest, AServerReportsAnActivatedVersionThatIsRetiredWithoutForce) {
+  publish_versions();
+  ASSERT_TRUE(apply_record({RecordKind::kRetirement, "tiny", 1, first_[0].version->id}, vendor_).is_ok());
+  EXPECT_THAT(processes_[0]->catalog.list_unserved_names(), ::testing::ElementsAre("tiny"));
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  EXPECT_TRUE(processes_[0]->catalog.list_unserved_names().empty());
+}
+
 TEST_F(ModelLifecycleTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
   publish_versions();
   const client::ModelListing listing = list_models();
   set_isolated({0, 1, 2, 3}, true);
   std::ignore = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", 300'000}, on_done);
+    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", 300 * kSecondNs}, on_done);
   });
   set_isolated({0, 1, 2, 3}, false);
   set_isolated({4, 5}, true);
@@ -956,7 +1057,7 @@ class FourPairLifecycleTest : public ModelLifecycleTest {
 TEST_F(FourPairLifecycleTest, TwoDisjointSetsOfServersCannotBothConfirmARecord) {
   publish_versions();
   set_isolated({4, 5, 6, 7}, true);
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000).is_ok());
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000 * kSecondNs).is_ok());
   set_isolated({4, 5, 6, 7}, false);
   set_isolated({0, 1, 2, 3}, true);
   EXPECT_THAT(change_version(RecordKind::kActivation, first_, 10), IsError(ErrorCode::kUnavailable, "no majority"));

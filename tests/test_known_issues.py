@@ -19,7 +19,7 @@ FIXED = ()
 SCRIPTS = {
     # Models
     "own_backlog_blocks_rollback": TIMING_DEPENDENT,
-    "stale_pair_denies_published_version": TIMING_DEPENDENT,
+    "stale_pair_denies_published_version": FIXED,
     # Patients and reports
     "correction_with_new_uids_recreates_wrong_patient": FIXED,
     "upgrade_breaks_latin_patient_id": FIXED,

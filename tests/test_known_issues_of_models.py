@@ -47,7 +47,6 @@ def list_active_versions(cluster):
     return [entry["model_version"] for entry in versions if entry["state"] == "active"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         old_version, new_version = map(cluster.publish_model, models)
@@ -60,7 +59,6 @@ def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_c
         assert list_active_versions(cluster) == [new_version]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_later_of_two_activations_without_a_majority_stays(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         smaller_version, greater_version = sorted(map(cluster.publish_model, models))
@@ -74,7 +72,6 @@ def test_later_of_two_activations_without_a_majority_stays(start_cluster, models
         assert list_active_versions(cluster) == [smaller_version]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restriction_without_a_majority_yields_to_a_confirmed_renewal(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         cluster.publish_model(models[0])
@@ -89,7 +86,6 @@ def test_restriction_without_a_majority_yields_to_a_confirmed_renewal(start_clus
         assert entry["hospitals"] == ["hospital0"]
 
 
-@pytest.mark.xfail(strict=False)
 def test_outage_during_the_whole_preparation_confirms_no_activation(start_cluster, run_twinfer, tmp_path):
     wide_model = compile_wide_model(run_twinfer, tmp_path, 8192)
     with start_cluster(dealers=1, round_trip_ms=4, dealer_set="memory_limit_mib=16") as cluster:

@@ -117,7 +117,7 @@ groups:
       - alert: TwinferModelNotServed
         expr: twinfer_unserved_model_count > 0
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} does not serve a model whose activation is revoked or rejected"}
+        annotations: {summary: "{{ $labels.instance }} does not serve a model whose activation is revoked, rejected or retired"}
       - alert: TwinferModelLacksSupply
         expr: twinfer_model_servable == 0 and ignoring (model) twinfer_ready == 1
         for: 2m

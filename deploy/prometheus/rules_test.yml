@@ -74,7 +74,7 @@ tests:
         eval_time: 70s
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
-            exp_annotations: {summary: "a does not serve a model whose activation is revoked or rejected"}
+            exp_annotations: {summary: "a does not serve a model whose activation is revoked, rejected or retired"}
       - alertname: TwinferGatewayLacksModel
         eval_time: 70s
         exp_alerts:

@@ -133,7 +133,8 @@ std::string describe_state(const NodeQuery& node, const config::ClusterConfig& c
     state += "; uses another cluster file";
   }
   for (const std::string& name : node.status->unserved_model_names()) {
-    state += fmt::format("; does not serve model {}, whose activation is revoked or rejected", name);
+    state += fmt::format(
+        "; does not serve model {}, whose activation is revoked or rejected, or names a retired version", name);
   }
   if (is_ready(node) && !node.status->unservable_model_names().empty()) {
     state +=

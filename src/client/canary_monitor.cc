@@ -168,6 +168,9 @@ CanaryMonitor::VersionState& CanaryMonitor::use_version(const std::shared_ptr<co
     extra_canary_budget_ = kMaxExtraCanaryCount;
   }
   entry->second.last_scan_time = loop_.get_time();
+  for (auto& [pair_id, pair] : entry->second.pairs) {
+    pair.is_denied = false;
+  }
   return entry->second;
 }
 
@@ -222,7 +225,7 @@ void CanaryMonitor::send_extra_canaries(VersionState& state) {
         checked_pair_ids_ && !checked_pair_ids_->contains(channel->get_pair().id) && !pair.has_result;
     if (!channel->is_ready()) {
       pair.needs_check = true;  // A new session opens a new weight mask.
-    } else if (pair.needs_check && !pair.has_open_canary && now >= pair.next_check_time &&
+    } else if (pair.needs_check && !pair.has_open_canary && !pair.is_denied && now >= pair.next_check_time &&
                (is_first_check || extra_canary_budget_ > 0) && now - state.last_scan_time <= kMaxInterval) {
       extra_canary_budget_ -= is_first_check ? 0 : 1;
       send_canary(state, channel->get_pair().id);
@@ -270,6 +273,7 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
     const bool holds_scans = checked_pair_ids_ && !checked_pair_ids_->contains(pair_id);
     pair.next_check_time = loop_.get_time() + (holds_scans ? kFirstCheckRetryDelay : kDeadline);
     if (holds_scans && response.result.get_error().code == ErrorCode::kPermissionDenied) {
+      pair.is_denied = true;
       client_.deny_waiting_requests(response.version_id, pair_id, response.result.get_error());
     }
   } else if (state.judge.add_result(pair_id, response.result->logits_fixed_point)) {

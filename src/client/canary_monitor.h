@@ -70,6 +70,7 @@ class CanaryMonitor {
     bool has_open_canary = false;
     bool has_result = false;  // Of its last canary.
     bool awaits_comparison = false;
+    bool is_denied = false;     // Its first canary was, and no scan has been submitted since.
     TimePoint next_check_time;  // After a canary without a result.
   };
   struct VersionState {

@@ -247,6 +247,17 @@ TEST(CanaryMonitorTest, ADeniedCanaryFailsTheWaitingScansAndAdmitsNoPair) {
   }
 }
 
+TEST(CanaryMonitorTest, ADeniedFirstCanaryIsRepeatedOnlyForANewScan) {
+  CanaryFleet fleet(1);
+  fleet.monitor->require_first_checks();
+  *fleet.pairs[0].refusal.emplace().mutable_error() = encode_error({ErrorCode::kPermissionDenied, "injected denial"});
+  fleet.run_scans(1, 1min);
+  EXPECT_EQ(fleet.monitor->get_sent_count(), 1);
+  fleet.pairs[0].refusal.reset();
+  fleet.run_scans(1, 1min);
+  EXPECT_EQ(fleet.failed_count, 1);
+}
+
 // A verdict of which no copy is left cannot be recovered.
 TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
   CanaryFleet fleet(3);

@@ -344,6 +344,7 @@ void ModelResolver::record_answer(Resolution& resolution, const wire::ModelAnswe
     return;
   }
   resolution.answered_pair_count = round.pair_count;
+  resolution.can_prove_absence = round.can_prove_absence;
   if (!round.has_unavailable_server) {
     resolution.unavailability.reset();
   }
@@ -369,7 +370,9 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
   if (now < resolution.deadline && find_blocking_record(query) != nullptr) {
     return std::nullopt;
   }
-  const bool is_denied = has_enough_answers && !resolution.unavailability;
+  const bool is_absent = query.second ? resolution.is_share_missing : records_.find_activation(query.first) == nullptr;
+  const bool is_denied =
+      has_enough_answers && !resolution.unavailability && (!is_absent || resolution.can_prove_absence);
   if (const Result<ModelVersionId> version_id = select_version(query);
       !version_id.is_ok() && (is_denied || (query.second && version_id.get_error().code != ErrorCode::kUnavailable))) {
     const Error& error = version_id.get_error();
@@ -432,11 +435,17 @@ void ModelResolver::start_round_if_due(const Query& query, Resolution& resolutio
   const auto is_settled = [](const PairChannel* channel) {
     return channel->has_failed() || channel->is_reachable(Party::kLeader) || channel->is_reachable(Party::kFollower);
   };
+  const size_t leader_count = std::ranges::count(servers, Party::kLeader, &Server::second);
+  // A confirmed publication is on two servers of each party, and a confirmed activation also on a majority.
+  const bool can_prove_absence =
+      std::max(leader_count, servers.size() - leader_count) + 1 >= pool_.count_listed_pairs() ||
+      (!query.second && servers.size() > channels.size());
   resolution.round = {.start_time = loop_.get_time(),
                       .server_count = servers.size(),
                       .pair_count = static_cast<size_t>(std::ranges::count_if(channels, is_settled)),
                       .includes_all_servers = servers.size() == 2 * channels.size(),
-                      .includes_quorum = ready_pair_count >= kQuorumPairCount};
+                      .includes_quorum = ready_pair_count >= kQuorumPairCount,
+                      .can_prove_absence = can_prove_absence};
   resolution.pending_query_count += servers.size();
   for (const Server& server : servers) {
     send_query(query, server, /*cached_version=*/nullptr, /*is_poll=*/false);

@@ -6,7 +6,8 @@
 // - kQuorumTimeout after the first answer, if kQuorumPairCount ready pairs have answered;
 // - kNoQuorumTimeout after the first answer otherwise.
 // kUnavailable does not count as an answer. Later records are followed by polling one random server at a time. A server
-// whose answer lacks a record gets it from this client.
+// whose answer lacks a record gets it from this client. A name or a version is unavailable, and not unknown, while the
+// unreachable servers could have confirmed it.
 //
 // A name is unavailable while servers of both parties have a later activation of another version that this client
 // cannot verify, as after the replacement of the vendor's CA. One server alone could have forged it.
@@ -93,6 +94,7 @@ class ModelResolver {
     size_t pair_count = 0;  // Includes the pairs that have failed.
     bool includes_all_servers = false;
     bool includes_quorum = false;
+    bool can_prove_absence = false;  // Its servers are too many to have all missed a confirmed change.
     bool has_unavailable_server = false;
   };
 
@@ -107,6 +109,7 @@ class ModelResolver {
     std::optional<Error> denial;
     bool is_share_missing = false;        // `denial` says only that one server lacks the version.
     size_t answered_pair_count = 0;       // Of the last complete round.
+    bool can_prove_absence = false;       // Of the last complete round.
     std::optional<Error> rejection;       // Of a record in an answer.
     std::optional<Error> owner_conflict;  // Requires `is_owner_unknown`.
     std::optional<Error> unavailability;  // Until a round is complete without kUnavailable.

@@ -247,6 +247,19 @@ TEST_F(ModelResolverTest, FindsTheOnlyPairOfALargeFleetThatHasTheShare) {
   }
 }
 
+TEST_F(ModelResolverTest, AModelIsUnavailableAndNotUnknownWhileUnreachablePairsCouldHaveConfirmedIt) {
+  start_fleet(3);
+  for (const char* server_name : {"pair1-party0", "pair1-party1", "pair2-party0", "pair2-party1"}) {
+    inject_error(server_name, ErrorCode::kNotFound);
+  }
+  for (const auto version_id : {std::optional(models_[1].version->id), std::optional<ModelVersionId>()}) {
+    set_isolated({0, 1}, true);
+    expect_error(resolve_with_new_client(7s, version_id), ErrorCode::kUnavailable);
+    set_isolated({1}, false);
+    expect_error(resolve_with_new_client(7s, version_id), ErrorCode::kNotFound);
+  }
+}
+
 TEST_F(ModelResolverTest, AnUnconfirmedActivationHoldsAgainstAStalePairUntilAServerSendsIt) {
   start_fleet(3);
   pairs_[2].activation_sequence = 1;

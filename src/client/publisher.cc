@@ -1,6 +1,7 @@
 #include "client/publisher.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace twinfer::client {
 namespace {
@@ -16,8 +17,11 @@ constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
 // An activation does not wait for the slowest of this many pairs, which clients then avoid.
 constexpr size_t kPairsPerUnpreparedPair = 8;
 constexpr size_t kMinCopiesPerOperator = 2;
-// The least distance of reserved sequence numbers. Renewals and changes without a reservation take those in between.
-constexpr uint64_t kReservedSequenceStep = 1000;
+// An activation or a restriction that a majority has ordered has a multiple of this number. Changes without a majority
+// take the numbers in between.
+constexpr uint64_t kSequenceAlignment = 100'000'000;
+// The least distance of reserved sequence numbers. Renewals take the multiples of kSequenceAlignment in between.
+constexpr uint64_t kReservedSequenceStep = 10 * kSequenceAlignment;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
@@ -31,6 +35,57 @@ void set_upload(wire::Upload& upload, ModelVersionId version_id, size_t byte_cou
 // The smallest step, so that a later change that `listing` lacks still wins.
 uint64_t get_next_sequence(const ModelListing& listing, const model::LifecycleRecord& record) {
   return std::min(record.sequence, listing.max_sequences.at(record.model_name)) + 1;
+}
+
+uint64_t align_sequence(uint64_t sequence) { return sequence - sequence % kSequenceAlignment; }
+
+uint64_t add_saturating(uint64_t sequence, uint64_t step) { return sequence + std::min(step, UINT64_MAX - sequence); }
+
+// Minorities that share no server can be ordered only by the clock. The square root of the replaced record's age in
+// microseconds stays below kSequenceAlignment for 300 years.
+uint64_t compute_unreserved_sequence(const ModelListing& listing, const model::LifecycleRecord& change,
+                                     uint64_t time_ns) {
+  const auto previous = listing.records.get_records().find(model::get_record_key(change));
+  const uint64_t min_sequence =
+      previous == listing.records.get_records().end() ? 1 : get_next_sequence(listing, previous->second);
+  const uint64_t base = align_sequence(min_sequence);
+  const double age_us = static_cast<double>(std::max(time_ns, base) - base) / 1000;
+  return std::max(min_sequence, base + std::min(static_cast<uint64_t>(std::sqrt(age_us)), kSequenceAlignment - 1));
+}
+
+const model::VerifiedRecord* find_stored_record(const ModelListing& listing, model::RecordKind kind,
+                                                const std::string& model_name) {
+  const auto entry = listing.records.get_records().find(model::get_record_key({kind, model_name}));
+  return entry == listing.records.get_records().end() ? nullptr : &entry->second;
+}
+
+// Requires that `listing` is a majority's. The result supersedes every unconfirmed change that `listing` lacks, and no
+// change that reserves its sequence later. Fails if a reserved sequence has no record, since its command may yet be
+// confirmed.
+Result<model::LifecycleRecord> create_renewal(const ModelListing& listing, const model::LifecycleRecord& record) {
+  model::LifecycleRecord renewal = record;
+  renewal.sequence = get_next_sequence(listing, record);
+  if (!record.is_replaceable()) {
+    return renewal;
+  }
+  uint64_t max_sequence = record.sequence;
+  if (const model::VerifiedRecord* claim = find_stored_record(listing, model::RecordKind::kClaim, record.model_name)) {
+    const auto precedes_claim = [&](model::RecordKind kind) {
+      const model::VerifiedRecord* stored = find_stored_record(listing, kind, record.model_name);
+      return stored == nullptr || stored->sequence < claim->sequence;
+    };
+    if (!claim->signer.is_revoked && claim->sequence % kSequenceAlignment == 0 &&
+        precedes_claim(model::RecordKind::kActivation) && precedes_claim(model::RecordKind::kRestriction)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "a `model activate` or `model restrict` of {} is running or was interrupted, so this command "
+                        "changed nothing; wait for that one or repeat it",
+                        record.model_name);
+    }
+    max_sequence = std::max(max_sequence, claim->sequence);
+  }
+  max_sequence = std::min(max_sequence, listing.max_sequences.at(record.model_name));
+  renewal.sequence = add_saturating(align_sequence(max_sequence), kSequenceAlignment);
+  return renewal;
 }
 
 Error describe_failures(std::string summary, const ServerReport& report) {
@@ -288,7 +343,7 @@ Result<model::LifecycleRecord> Publisher::complete_change(const ModelListing& li
                       change.model_name);
   }
   change.sequence =
-      std::max(change.sequence, max_sequence + std::min(kReservedSequenceStep, UINT64_MAX - max_sequence));
+      std::max(align_sequence(change.sequence), add_saturating(align_sequence(max_sequence), kReservedSequenceStep));
   return change;
 }
 
@@ -298,15 +353,18 @@ void Publisher::post_error(const Error& error, ReportCallback on_done) {
 
 void Publisher::change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                                bool requires_bundles) {
+  const uint64_t time_ns = change.sequence;
   const Result<model::LifecycleRecord> record = complete_change(listing, std::move(change));
   if (!record.is_ok()) {
     post_error(record.get_error(), std::move(on_done));
     return;
   }
-  const auto previous = listing.records.get_records().find(model::get_record_key(*record));
-  unreserved_sequence_ =
-      previous == listing.records.get_records().end() ? 1 : get_next_sequence(listing, previous->second);
+  unreserved_sequence_ = compute_unreserved_sequence(listing, *record, time_ns);
   can_reserve_sequence_ = listing.has_majority;
+  renewed_activation_.reset();
+  if (record->is_forced && listing.has_majority) {
+    std::ignore = renew_activation(listing, *record);  // Nothing may prevent the deletion of a share.
+  }
   const auto is_replaced = [&](const auto& entry) {
     return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
   };
@@ -341,10 +399,7 @@ void Publisher::prepare_activation(const VersionStatus& status, ModelVersionId v
   run_on_servers([=, this](Server& server) { poll_preparation(server, version_id); },
                  [this, on_done = std::move(on_done)](const ServerReport& /*report*/) mutable {
                    preparation_timer_.cancel_callbacks();
-                   const auto count_answers = [this](bool lacks_bundles) {
-                     return std::ranges::count(servers_, std::optional(lacks_bundles), &Server::lacks_bundles);
-                   };
-                   on_done(count_answers(false) == 0 && count_answers(true) > 0);
+                   on_done(std::ranges::count(servers_, std::optional(false), &Server::lacks_bundles) == 0);
                  },
                  [&](const Server& server) {
                    return server.party_index != get_party_index(Party::kLeader) ||
@@ -409,7 +464,7 @@ void Publisher::announce_change(const model::LifecycleRecord& record, ReportCall
                  });
 }
 
-Status Publisher::check_announced_change(const model::LifecycleRecord& record, ServerReport report) const {
+Status Publisher::check_announced_change(const model::LifecycleRecord& record, ServerReport report) {
   if (report.failures.size() == servers_.size()) {
     return describe_failures("no server answered", report);
   }
@@ -433,6 +488,14 @@ Status Publisher::check_announced_change(const model::LifecycleRecord& record, S
   if (listing.versions[record.version_id].is_active) {
     return make_error(ErrorCode::kFailedPrecondition, "version {} is active by now, so it is not retired",
                       record.version_id.to_hex());
+  }
+  return renew_activation(listing, record);
+}
+
+Status Publisher::renew_activation(const ModelListing& listing, const model::LifecycleRecord& retirement) {
+  const model::VerifiedRecord* activation = listing.records.find_activation(retirement.model_name);
+  if (activation != nullptr && activation->version_id != retirement.version_id) {
+    TWINFER_ASSIGN_OR_RETURN(renewed_activation_, create_renewal(listing, *activation));
   }
   return {};
 }
@@ -483,6 +546,9 @@ void Publisher::send_change(const model::LifecycleRecord& change, bool keeps_act
 void Publisher::distribute_change(const model::LifecycleRecord& record, bool keeps_active_version,
                                   ReportCallback on_done) {
   outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
+  if (renewed_activation_) {  // It goes last, since a full disk refuses it and still applies a retirement.
+    outgoing_records_.push_back(model::sign_lifecycle_record(*renewed_activation_, signer_, scope_));
+  }
   distribute_records([=, this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && keeps_active_version) {
       const model::RecordSet records =
@@ -516,6 +582,7 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
     return;
   }
   outgoing_records_.clear();
+  renewed_activation_.reset();
   std::string skipped_records;
   for (const auto& [key, record] : listing.records.get_records()) {
     if (record.signer.identity.organisation != organisation_) {
@@ -526,9 +593,12 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
       skipped_records += fmt::format("\n  {}, signed by {}", model::describe_record(record), record.signer.to_string());
       continue;
     }
-    model::LifecycleRecord renewal = static_cast<const model::LifecycleRecord&>(record);
-    renewal.sequence = get_next_sequence(listing, record);
-    outgoing_records_.push_back(model::sign_lifecycle_record(renewal, signer_, scope_));
+    const Result<model::LifecycleRecord> renewal = create_renewal(listing, record);
+    if (!renewal.is_ok()) {
+      post_error(renewal.get_error(), std::move(on_done));
+      return;
+    }
+    outgoing_records_.push_back(model::sign_lifecycle_record(*renewal, signer_, scope_));
   }
   if (outgoing_records_.empty() && skipped_records.empty()) {
     post_error(make_error(ErrorCode::kNotFound,
@@ -585,7 +655,7 @@ Status Publisher::check_records_in_force(Server& server) const {
       return make_error(ErrorCode::kProtocolViolation, "the server's inventory lacks {}",
                         model::describe_record(record));
     }
-    if (entry->second != record) {
+    if (entry->second != record && record != renewed_activation_) {
       server.has_superseding_record = true;
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is in force, with sequence {}; the change has sequence {}. Repeat the command with the "

@@ -44,10 +44,10 @@ class Publisher {
   }
 
   // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
-  // the name of its version. `change.sequence` is a minimum if a majority of the servers answer. It should be the
-  // wall-clock time, which orders the record after those that the servers have lost or rejected. An activation that
-  // replaces another version first waits, for at most 30 s, until the pairs have bundles of the new one. With
-  // `requires_bundles`, it fails if none has any.
+  // the name of its version. `change.sequence`, rounded down, is a minimum if a majority of the servers answer. It
+  // should be the Unix time in nanoseconds, which orders the record after those that the servers have lost or rejected.
+  // An activation that replaces another version first waits, for at most 30 s, until the pairs have bundles of the new
+  // one. With `requires_bundles`, it fails if none has any.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                       bool requires_bundles = true);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
@@ -72,7 +72,7 @@ class Publisher {
   // A server for which `is_skipped` returns true counts as a success.
   void run_on_servers(std::function<void(Server&)> start, Callback<void(ServerReport)> on_done,
                       const std::function<bool(const Server&)>& is_skipped = nullptr);
-  // Passes on whether leaders have answered, and all of them with `lacks_bundles`.
+  // Passes on whether no leader has reported a bundle of the version.
   void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
   void poll_preparation(Server& server, ModelVersionId version_id);
   void finish_open_servers(const Status& status = {});
@@ -81,7 +81,9 @@ class Publisher {
   // Excludes a simultaneous activation and retirement of one version: of two commands that announce their changes to
   // one server, the later sees the other's announcement or its record. Then calls send_change().
   void announce_change(const model::LifecycleRecord& record, ReportCallback on_done);
-  Status check_announced_change(const model::LifecycleRecord& record, ServerReport report) const;
+  Status check_announced_change(const model::LifecycleRecord& record, ServerReport report);
+  // Adds the activation in force to `retirement`, so that no unconfirmed activation of the retired version replaces it.
+  Status renew_activation(const ModelListing& listing, const model::LifecycleRecord& retirement);
   // Stores the sequence of `record` in a claim, so that every later confirmed change exceeds it even if `record`
   // reaches only one server. Passes on whether a majority has it.
   void reserve_sequence(const model::LifecycleRecord& record, Callback<void(bool)> on_done);
@@ -118,7 +120,8 @@ class Publisher {
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
   std::vector<wire::SignedRecord> outgoing_records_;
   bool can_reserve_sequence_ = false;
-  uint64_t unreserved_sequence_ = 0;  // Directly follows that of the record which the change replaces.
+  uint64_t unreserved_sequence_ = 0;  // Precedes every sequence that a majority assigns after the replaced record's.
+  std::optional<model::LifecycleRecord> renewed_activation_;
   std::vector<std::unique_ptr<transport::ModelStoreLink>> announcing_links_;
   Lifetime preparation_timer_;
   Lifetime listing_timer_;

@@ -133,7 +133,7 @@ CanaryService::CanaryService(EventLoop& loop, Executor& disk_executor, client::C
                  update_metrics();
                  save_verdict_copy();
                }),
-      copy_file_(copy_directory / kCopyFileName),
+      copy_file_(copy_directory.empty() ? "" : copy_directory / kCopyFileName),
       sent_canaries_(prometheus::BuildCounter()
                          .Name("twinfer_gateway_canaries_total")
                          .Help("Canaries sent")
@@ -190,7 +190,7 @@ void CanaryService::save_verdict_copy() {
   for (const auto& [pair_id, verdict] : monitor_.get_verdicts()) {
     copy += fmt::format("{} {} {}\n", pair_id, readmission_counts_[pair_id], format_verdict(verdict));
   }
-  if (copy == saved_copy_ || std::exchange(is_saving_copy_, true)) {
+  if (copy_file_.empty() || copy == saved_copy_ || std::exchange(is_saving_copy_, true)) {
     return;
   }
   run_in_background(

@@ -53,6 +53,13 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
       names.insert(activation.model_name);
     }
   }
+  // A forced retirement, which is the way to stop a model, has deleted the version.
+  for (const auto& [version_id, model] : versions_) {
+    const model::VerifiedRecord* activation = records_.find_activation(model->version->manifest.name);
+    if (activation != nullptr && activation->version_id == version_id && find_retirement(*model->version) != nullptr) {
+      names.insert(activation->model_name);
+    }
+  }
   for (const std::string& name : records_.get_names().restricted_names) {
     if (records_.is_suspended(name) && find_active_version(name) != nullptr) {
       names.insert(name);

@@ -56,7 +56,8 @@ class ModelCatalog {
   // For a version that is not served: kUnavailable while the disk is being read, or if the version is activated and its
   // share has yet to be copied, and otherwise kNotFound. `version_id` is empty for a name without an activation.
   ErrorCode classify_missing_version(std::optional<ModelVersionId> version_id) const;
-  // The names that are not served only because the activation or the restriction of a stored version is invalid.
+  // The names that are not served only because the activation or the restriction of a stored version is invalid,
+  // or because the activated version is retired without force.
   std::set<std::string> list_unserved_names() const;
   const model::RecordSet& get_records() const { return records_; }
   const std::map<ModelVersionId, std::shared_ptr<const ServedModel>>& get_versions() const { return versions_; }

@@ -148,7 +148,7 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     const bool is_abandoned = !is_prepared && (!is_available || abandon_preparation_(version_id));
     response.set_is_prepared(is_prepared || is_abandoned);
     response.set_lacks_bundles(is_abandoned || (!is_prepared && lacks_bundles_(version_id)));
-    response.set_serves_no_version(!is_abandoned && serves_no_version_());
+    response.set_serves_no_version(!is_abandoned && serves_no_version_(version_id));
     send_response(peer_id, response);
   } else if (request.has_get_inventory()) {
     store_.request_inventory(on_done,

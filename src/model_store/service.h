@@ -35,8 +35,11 @@ class ModelService {
   // Takes a new connection on which start_receiving() has not been called. Refuses a peer that it does not serve.
   void accept_connection(std::unique_ptr<transport::Connection> connection);
 
-  // `serves_no_version` returns whether the pair is unready or has no bundle of any version.
-  void set_idle_check(Callback<bool()> serves_no_version) { serves_no_version_ = std::move(serves_no_version); }
+  // `serves_no_version` returns whether the pair is unready or has no bundle of any version, and has consumed none of
+  // the prepared one.
+  void set_idle_check(Callback<bool(ModelVersionId)> serves_no_version) {
+    serves_no_version_ = std::move(serves_no_version);
+  }
 
  private:
   struct Peer {
@@ -61,7 +64,7 @@ class ModelService {
   Callback<bool(ModelVersionId)> abandon_preparation_;
   uint64_t next_peer_id_ = 0;
   std::map<uint64_t, Peer> peers_;
-  Callback<bool()> serves_no_version_ = [] { return false; };
+  Callback<bool(ModelVersionId)> serves_no_version_ = [](ModelVersionId) { return false; };
 };
 
 struct ModelQueryResponse {

@@ -33,8 +33,8 @@ Metrics::Metrics(prometheus::Registry& registry)
                          .Help("1 while the active version is stored and has supply")
                          .Register(registry)),
       ready(add_gauge(registry, "ready", "1 while the pair admits scans")),
-      unserved_model_count(
-          add_gauge(registry, "unserved_model_count", "Names whose activation is revoked or rejected")),
+      unserved_model_count(add_gauge(registry, "unserved_model_count",
+                                     "Names whose activation is revoked or rejected, or names a retired version")),
       pool_bundle_count(add_gauge(registry, "pool_bundle_count", "Bundles that can serve a scan now")),
       queued_scan_count(add_gauge(registry, "queued_scan_count", "Shares that wait for the other server")),
       running_scan_count(add_gauge(registry, "running_scan_count", "Admitted scans that have not finished")),

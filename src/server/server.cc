@@ -100,11 +100,12 @@ Server::Server(config::ServerConfig config, const ServerResources& resources, si
                  return session_ == nullptr ? SupplyState() : session_->get_supply_state(version_id);
                }}) {
   catalog_.add_change_listener([this] { client_service_.handle_catalog_change(); });
-  model_service_.set_idle_check([this] {
+  model_service_.set_idle_check([this](ModelVersionId version_id) {
     const wire::LoadReport report = report_load();
     const auto has_bundles = [](const wire::VersionLoad& version) { return version.bundle_count() > 0; };
     return !check_readiness().is_ok() ||
-           (report.running_scan_count() == 0 && std::ranges::none_of(report.versions(), has_bundles));
+           (report.running_scan_count() == 0 && std::ranges::none_of(report.versions(), has_bundles) &&
+            !session_->has_consumed_bundle(version_id));
   });
   const auto update_model_owners = [this] { usage_recorder_.set_model_owners(catalog_.get_records().get_owners()); };
   update_model_owners();
@@ -202,6 +203,9 @@ wire::LoadReport Server::report_load() const {
 }
 
 bool Server::lacks_bundles(ModelVersionId version_id) const {
+  if (session_ != nullptr && session_->has_consumed_bundle(version_id)) {
+    return false;
+  }
   const wire::LoadReport report = report_load();
   bool serves_other_version = report.running_scan_count() > 0;
   for (const wire::VersionLoad& version : report.versions()) {

@@ -162,7 +162,6 @@ def test_a_restored_spool_gives_a_dropped_pair_no_scan(twinfer_binary, run_twinf
         wait_until(lambda: gateway.send_request("/v1/canaries").json == {"verdicts": verdicts})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a directory, the copy's path is relative")
 def test_a_gateway_takes_no_verdict_from_its_working_directory(
     start_cluster, twinfer_binary, replicated_postgres, tmp_path, monkeypatch
 ):

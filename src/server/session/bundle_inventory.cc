@@ -71,6 +71,7 @@ void BundleInventory::record_waiting_requests(const admission::Demands& demands)
 }
 
 void BundleInventory::record_consumption(ModelVersionId version_id) {
+  versions_.at(version_id).consumption_time = session_.server.loop.get_time();
   consumed_bundles_per_s_ += 1 / to_seconds(admission::kDemandDecayTime);
   if (has_claim(version_id)) {
     schedule_claim_end();
@@ -109,7 +110,14 @@ bool BundleInventory::prepare_activation(ModelVersionId version_id) {
   // Scans that wait for bundles take most of the supply, so only the weight mask is worth the wait.
   const bool is_overloaded =
       std::ranges::any_of(versions_, [](const auto& other) { return other.second.has_unmet_demand; });
-  return pool.get_opened_count() >= std::max<size_t>(is_overloaded ? 0 : version.plan.target_slot_count, 1);
+  return (is_overloaded && has_consumed_bundle(version_id)) ||
+         pool.get_opened_count() >= std::max<size_t>(is_overloaded ? 0 : version.plan.target_slot_count, 1);
+}
+
+bool BundleInventory::has_consumed_bundle(ModelVersionId version_id) const {
+  const auto entry = versions_.find(version_id);
+  return entry != versions_.end() && entry->second.state == VersionState::kActivating &&
+         entry->second.consumption_time > entry->second.preparation_time;
 }
 
 bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
@@ -123,7 +131,8 @@ bool BundleInventory::abandon_preparation(ModelVersionId version_id) {
   Version& version = entry->second;
   const Duration timeout =
       session_.server.config.node.cluster.pairs.size() > 1 ? kPreparationLoadTimeout : kSinglePairLoadTimeout;
-  if (!version.load_error || session_.server.loop.get_time() - version.preparation_time < timeout) {
+  // `next_load_time` dates the error, which stays while a later load runs.
+  if (!version.load_error || version.next_load_time - version.preparation_time < timeout) {
     return false;
   }
   version.state = VersionState::kStandby;

@@ -21,6 +21,8 @@ class BundleInventory {
   void record_consumption(ModelVersionId version_id);
   // Prefills a version that its vendor is about to activate. Returns false while a wait would give it more bundles.
   bool prepare_activation(ModelVersionId version_id);
+  // Whether a scan has taken a bundle of the version during its current preparation.
+  bool has_consumed_bundle(ModelVersionId version_id) const;
   // Returns true if the version exceeds the memory limit, or if the servers have failed to load it for several seconds
   // of its preparation, as when the follower has lost the share. The next preparation gets the same time.
   bool abandon_preparation(ModelVersionId version_id);
@@ -57,6 +59,7 @@ class BundleInventory {
     bool is_loading = false;
     std::optional<Error> load_error;
     TimePoint preparation_time;  // The start of its last activation.
+    TimePoint consumption_time;
     TimePoint next_load_time;
     TimePoint next_prefill_time;
 

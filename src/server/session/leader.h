@@ -22,6 +22,9 @@ class Leader final : public SessionRole {
     return tracker_.count_tokens(hospital_name, get_time());
   }
   bool prepare_activation(ModelVersionId version_id) override { return inventory_.prepare_activation(version_id); }
+  bool has_consumed_bundle(ModelVersionId version_id) const override {
+    return inventory_.has_consumed_bundle(version_id);
+  }
   bool abandon_preparation(ModelVersionId version_id) override { return inventory_.abandon_preparation(version_id); }
   void record_waiting_requests(const admission::Demands& demands) override {
     inventory_.record_waiting_requests(demands);

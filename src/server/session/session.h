@@ -24,6 +24,7 @@ class Session {
   void submit_attempt(std::unique_ptr<Attempt> attempt);
   wire::LoadReport report_load() const;
   bool prepare_activation(ModelVersionId version_id) { return role_->prepare_activation(version_id); }
+  bool has_consumed_bundle(ModelVersionId version_id) const { return role_->has_consumed_bundle(version_id); }
   bool abandon_preparation(ModelVersionId version_id) { return role_->abandon_preparation(version_id); }
   void record_waiting_requests(const admission::Demands& demands) { role_->record_waiting_requests(demands); }
   SupplyState get_supply_state(ModelVersionId version_id) const { return role_->get_supply_state(version_id); }

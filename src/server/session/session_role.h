@@ -49,6 +49,7 @@ class SessionRole {
   virtual uint32_t count_tokens(const std::string& hospital_name) const = 0;
   // See BundleInventory::prepare_activation().
   virtual bool prepare_activation(ModelVersionId /*version_id*/) { return true; }
+  virtual bool has_consumed_bundle(ModelVersionId /*version_id*/) const { return false; }
   virtual bool abandon_preparation(ModelVersionId /*version_id*/) { return false; }
   virtual void record_waiting_requests(const admission::Demands& /*demands*/) {}
   virtual SupplyState get_supply_state(ModelVersionId /*version_id*/) const { return {}; }
