@@ -6,6 +6,8 @@
 
 **Cause.** Waiting scans take each bundle between two of the command's polls.
 
-**Still open.** No fix was attempted. The leader could count the bundles that it has consumed since the preparation began.
+**Fix.** A bundle that a scan has taken since the preparation began counts like one in the pool.
 
-**Test.** `tests/known_issues/own_backlog_blocks_rollback.py`.
+**Cost.** None.
+
+**Test.** `ALiveBacklogOnASlowSupplyDoesNotBlockTheRollbackToItsVersion` in `tests/simulation/simulated_lifecycle_test.cc`. It replaces the tester's script, which took a minute.

@@ -16,8 +16,8 @@ share leaves, or fails the dealer's bundle, and the client repeats the scan. Onl
 and the tensors' memory, so a fleet that is sized for its peak would need twice the cores.
 
 **Left.** No checksum of a stored value shows a flip that precedes it, in a register or in a task's temporary values: the result is a valid share of another
-scan. That needs the repeated tasks, or authenticated shares. The same checksums could still be added for the triple generator's working arrays, the guard
-gates' states, a dealer's chunks before their arrival, and the input and output shares outside the evaluation.
+scan. That needs the repeated tasks, or authenticated shares. The generator's arrays, a dealer's chunks, and the input and output shares
+[got their checksums later](bug-flipped-share-bit.md).
 
 **Cost.** 8 bytes per frame, and two passes over each tensor, message and stored part. With `chest_small`, in three alternating runs on a busy machine, a server's
 arithmetic with a dealer's corrections took at least 3.0 to 3.4 ms per scan instead of 2.6 to 2.7 (`measure_scan`, which omits the messages' checksums). Without dealers, a running server

@@ -7,6 +7,9 @@ and no warning. After the cut, scans failed. It is the rest of [an earlier bug](
 
 **Cause.** The command refuses only if some leader has answered that it lacks the bundles, and an unready leader never does.
 
-**Fix.** None yet. Without any pair's answer, the command could require `--force`, or warn.
+**Fix.** The command refuses unless some leader has reported a bundle of the version. An outage hides whether the dealers accept it, so only the vendor can decide, with `--force`.
 
-**Test.** `test_outage_during_the_whole_preparation_confirms_no_activation`, an expected failure.
+**Cost.** While no pair serves anything, a rollback needs `--force`.
+
+**Test.** `test_outage_during_the_whole_preparation_confirms_no_activation`. `APairThatServesNothingDoesNotCountAsPrepared` had required this bug's confirmation, and now requires the refusal and
+the forced activation.

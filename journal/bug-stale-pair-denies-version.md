@@ -6,6 +6,9 @@
 
 **Cause.** The gateway takes that pair's answer for the cluster's.
 
-**Still open.** No fix was attempted. The answer could stay temporary until enough servers have denied the version.
+**Fix.** A confirmed version is on two servers of each party. It is therefore unknown only once all servers of one party, or all but one, have denied it. A name without an
+activation had the same mistake, and needs the same answers or those of most of the pool's servers.
 
-**Test.** `tests/known_issues/stale_pair_denies_published_version.py`.
+**Cost.** While two pairs are unreachable or have failed a canary, a mistyped version gets 503 after 6 s.
+
+**Test.** `AModelIsUnavailableAndNotUnknown…` in `src/client/model_resolver_test.cc`, and `tests/known_issues/stale_pair_denies_published_version.py`.

@@ -7,6 +7,6 @@ active version, and `twinfer status` still exits with 0.
 
 **Cause.** The activation spreads and replaces the confirmed one. The retirement's majority could not see it.
 
-**Still open.** No fix was attempted. A retirement could sign the activation in force again, under a reserved sequence. That must not undo a simultaneous activation of a third version.
+**Fix and cost.** Those of [the other order](bug-minority-activates-retired-version.md): the retirement renews the activation in force.
 
-**Test.** `DISABLED_AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService` in `tests/model_lifecycle_test.cc`.
+**Test.** `AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService` in `tests/model_lifecycle_test.cc`.

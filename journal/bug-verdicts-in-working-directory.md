@@ -6,6 +6,8 @@
 
 **Cause.** [The copy](bug-restore-readmits-pair.md) appends its file name to an empty directory.
 
-**Still open.** The gateway should keep no copy then, as for the pair update. That change could not be tested in time. The package always sets the variable.
+**Fix.** Without a directory, the gateway keeps no copy, as for the pair update. The package always sets the variable.
+
+**Cost.** Such a gateway's verdicts are only in its database.
 
 **Test.** `test_a_gateway_takes_no_verdict_from_its_working_directory` in `tests/faults/test_canaries.py`.

@@ -18,7 +18,6 @@ FIXED = ()
 
 SCRIPTS = {
     # Models
-    "own_backlog_blocks_rollback": TIMING_DEPENDENT,
     "stale_pair_denies_published_version": FIXED,
     # Patients and reports
     "correction_with_new_uids_recreates_wrong_patient": FIXED,

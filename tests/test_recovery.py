@@ -73,9 +73,6 @@ def test_a_second_server_cannot_open_a_data_directory(start_cluster, run_twinfer
         assert "another process uses the data directory" in result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the follower cannot tell which process is at the leader's address"
-)
 def test_a_leader_gets_its_session_back_from_a_copy(start_cluster, twinfer_binary):
     name = "pair0-party0"
     with start_cluster(dealers=1, round_trip_ms=0) as cluster, write_copy_config(cluster, name) as (config, _):

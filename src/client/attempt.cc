@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "model/input_share.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::client {
 namespace {
@@ -11,8 +12,8 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "shares are little-endian on the wire");
 
 // The payloads by party. Each share alone is pseudorandom modulo 2^32.
-std::array<Buffer, 2> split_input(std::span<const uint32_t> input, std::optional<Party> seed_party,
-                                  RandomSource& random) {
+std::array<SharePayload, 2> split_input(std::span<const uint32_t> input, std::optional<Party> seed_party,
+                                        RandomSource& random) {
   const Seed seed = random.generate_seed();
   const RingArray mask = model::expand_input_share(seed, input.size());
   RingArray difference(input.size());
@@ -20,7 +21,9 @@ std::array<Buffer, 2> split_input(std::span<const uint32_t> input, std::optional
   const auto copy_words = [](const RingArray& words) {
     return Buffer::copy_from({reinterpret_cast<const uint8_t*>(words.data()), words.size() * sizeof(uint32_t)});
   };
-  std::array payloads{seed_party ? Buffer::copy_from(seed.bytes) : copy_words(mask), copy_words(difference)};
+  std::array payloads{
+      SharePayload{ring::compute_checksum(mask), seed_party ? Buffer::copy_from(seed.bytes) : copy_words(mask)},
+      SharePayload{ring::compute_checksum(difference), copy_words(difference)}};
   if (seed_party == Party::kFollower) {
     std::swap(payloads[0], payloads[1]);
   }
@@ -78,6 +81,17 @@ Status Attempt::add_output_share(Party party, const wire::OutputShare& header, B
   output_.bundle_id = bundle_id;
   RingArray& share = output_.shares[get_party_index(party)] = RingArray(element_count);
   std::memcpy(share.data(), payload.data(), payload.size());
+  if (header.has_share_checksum()) {
+    output_checksums_[get_party_index(party)] = header.share_checksum();
+  }
+  // Each comparison reads one share, whose sender knows the outcome. The earlier share has waited in memory.
+  for (const size_t index : {0, 1}) {
+    if (output_checksums_[index] && output_checksums_[index] != ring::compute_checksum(output_.shares[index])) {
+      return make_error(ErrorCode::kUnavailable,
+                        "the output share of party {} has changed in the memory of that server or of this client",
+                        index);
+    }
+  }
   return {};
 }
 

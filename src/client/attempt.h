@@ -41,7 +41,7 @@ class Attempt {
   // Frees the shares if they are still unmatched. An accepted attempt runs on, and may return its result.
   void cancel_attempt();
 
-  // Fails unless the shares' sizes, versions and bundle ids match.
+  // Fails unless the shares' sizes, versions and bundle ids match. kUnavailable if a share differs from its checksum.
   Status add_output_share(Party party, const wire::OutputShare& header, Bytes payload);
   bool has_output_share(Party party) const { return has_output_share_[get_party_index(party)]; }
   bool has_output() const { return has_output_share_[0] && has_output_share_[1]; }
@@ -55,6 +55,7 @@ class Attempt {
   bool is_accepted_ = false;
   bool is_cancelled_ = false;
   std::array<bool, 2> has_output_share_{};
+  std::array<std::optional<uint64_t>, 2> output_checksums_;
   OutputShares output_;
 };
 

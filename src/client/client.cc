@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ring/elementwise.h"
+
 namespace twinfer::client {
 namespace {
 
@@ -85,6 +87,7 @@ void Client::submit_request(Request request, ResponseCallback on_done) {
   pending.id = request.id ? *request.id : RequestId::generate(random_);
   pending.submission_time = loop_.get_time();
   pending.deadline = pending.submission_time + request.deadline;
+  pending.input_checksum = ring::compute_checksum(request.input);
   pending.request = std::move(request);
   pending.on_done = std::move(on_done);
 
@@ -189,6 +192,11 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
   } else if (update.has_output()) {
     status = attempt.add_output_share(party, update.output(), payload);
     if (status.is_ok() && attempt.has_output()) {
+      if (ring::compute_checksum(pending.request.input) != pending.input_checksum) {
+        finish_request(pending, make_error(ErrorCode::kUnavailable,
+                                           "the scan has changed in this client's memory, which may be faulty"));
+        return;
+      }
       pending.last_pair_id = pair.id;
       const std::string& model_name = pending.request.version->manifest.name;
       reporter_.count_request(attempt.get_channel(), model_name, resolver_.find_owner(model_name).value_or(""),
@@ -204,7 +212,8 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     handle_refusal(pending, attempt, party, error, std::chrono::milliseconds(update.refused().retry_delay_ms()));
   } else {
     retry_request(pending, pair.id, error,
-                  update.has_failed() ? loop_.get_time() + kFailureRetryDelay : TimePoint::max());
+                  update.has_failed() || error.code == ErrorCode::kUnavailable ? loop_.get_time() + kFailureRetryDelay
+                                                                               : TimePoint::max());
   }
 }
 

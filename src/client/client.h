@@ -147,6 +147,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
     RequestIndex index = 0;
     RequestId id;
     Request request;
+    uint64_t input_checksum = 0;  // As secret as the scan.
     ResponseCallback on_done;
     TimePoint submission_time;
     TimePoint deadline;

@@ -410,6 +410,18 @@ TEST_F(ClientTest, RejectsOutputSharesThatDoNotMatch) {
   }
 }
 
+TEST_F(ClientTest, FailsAScanThatChangesInMemoryBeforeItsAttempt) {
+  start_fleet(1);
+  RingArray input = model::testing::generate_input(models_[0].version->manifest.program, 1);
+  uint32_t& first_element = input[0];
+  client_->submit_request({models_[0].version, std::move(input)},
+                          [this](Response response) { responses_.push_back(std::move(response)); });
+  first_element ^= 1;
+  loop_.run_for(2s);
+  ASSERT_EQ(responses_.size(), 1);
+  EXPECT_EQ(responses_[0].status, RequestStatus::kFailed);
+}
+
 TEST_F(ClientTest, HonoursTheRetryDelay) {
   start_fleet(1);
   pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 700);

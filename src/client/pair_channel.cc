@@ -172,14 +172,15 @@ std::optional<Party> PairChannel::select_seed_party() const {
   return supports_fleet_messages(party) ? std::optional(party) : std::nullopt;
 }
 
-void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares,
+void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares,
                                std::optional<Party> seed_party) {
   ++attempt_count_;
   wire::ClientRequest request;
   *request.mutable_attempt() = attempt;
   for (const Party party : kParties) {
     request.mutable_attempt()->set_is_seed(party == seed_party);
-    send_request(party, request, std::move(shares[get_party_index(party)]));
+    request.mutable_attempt()->set_share_checksum(shares[get_party_index(party)].checksum);
+    send_request(party, request, std::move(shares[get_party_index(party)].payload));
   }
 }
 

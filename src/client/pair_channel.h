@@ -17,6 +17,11 @@ namespace twinfer::client {
 
 using admission::PairId;
 
+struct SharePayload {
+  uint64_t checksum = 0;  // Of the share, also if `payload` is its seed.
+  Buffer payload;
+};
+
 class PairChannel {
  public:
   // A server reports its load at least every 500 ms. Routing avoids a silent leader sooner: see is_stalled().
@@ -85,7 +90,7 @@ class PairChannel {
   // trips. Empty if its protocol version has no seeds.
   std::optional<Party> select_seed_party() const;
   // Sends each server its share. Requires is_ready().
-  void open_attempt(const wire::Attempt& attempt, std::array<Buffer, 2> shares, std::optional<Party> seed_party);
+  void open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares, std::optional<Party> seed_party);
   // Tells the servers to free the attempt's shares.
   void cancel_attempt(AttemptId attempt_id);
   // Called once per open attempt.

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "model/version.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::dealer {
 namespace {
@@ -327,6 +328,7 @@ void Dealer::run_job(Job& job) {
     }
     protocol::BundleGenerator& generator = *generation->generator;
     Buffer chunk = generator.generate_next_chunk();
+    generation->chunk_checksum = ring::compute_array_checksum(chunk);
     if (!generator.has_intact_tensors()) {
       return make_error(ErrorCode::kUnavailable, "a tensor has changed in memory, which may be faulty");
     }
@@ -363,6 +365,7 @@ void Dealer::send_chunk(uint64_t sequence_number, Result<Buffer> chunk) {
   counters_.correction_byte_count += chunk->size();
   wire::DealerResponse response;
   response.set_chunk_index(job->chunk_count++);
+  response.set_chunk_checksum(job->generation->chunk_checksum);
   send_response(*job, config_.region, std::move(response), *std::move(chunk));
   report_progress(*job);
   if (!job->generation->generator->has_next_chunk()) {

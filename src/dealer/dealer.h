@@ -65,6 +65,7 @@ class Dealer {
     std::array<Seed, 2> seeds;
     std::shared_ptr<const protocol::Plan> plan;
     std::optional<protocol::BundleGenerator> generator;
+    uint64_t chunk_checksum = 0;  // Of the latest chunk.
   };
   struct Job {
     uint64_t sequence_number = 0;

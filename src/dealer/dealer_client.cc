@@ -288,6 +288,13 @@ Status DealerClient::handle_message(Link& link, transport::Message message) {
              message.payload.size() == chunk_byte_counts[half->chunks.size()]) {
     half->chunks.push_back(std::move(message.payload));
     half->checksums->add_chunks(half->chunks);
+    if (response.has_chunk_checksum() && response.chunk_checksum() != half->checksums->get_last_checksum()) {
+      const Error error =
+          make_error(ErrorCode::kUnavailable, "a chunk has changed in the memory of dealer {} or of this server", name);
+      spdlog::error("{}", error.message);
+      finish_bundle(bundle_id, error);
+      return {};
+    }
   } else {
     return make_error(ErrorCode::kProtocolViolation,
                       "a message for bundle {} is out of order, has the wrong size, or is for the other region",

@@ -34,7 +34,15 @@ void BundleWriter::write_keys(size_t batch_index, MutableBytes message) {
   FloatArray batch(secrets.size());
   std::ranges::copy(secrets, batch.begin());
   transform_batch(0, Scaling::kNone, batch);
-  distribute_lanes(batch, select_batch({0, secrets_.size()}, batch_index), secrets_);
+  checksum_.add_checksum(distribute_lanes(batch, select_batch({0, secrets_.size()}, batch_index), secrets_));
+}
+
+bool BundleWriter::has_intact_memory() const {
+  uint64_t checksum = ring::compute_total_checksum(secrets_);
+  for (const RingArray& input_mask : input_masks_) {
+    checksum += ring::compute_checksum(input_mask);
+  }
+  return checksum == checksum_.get_balance();
 }
 
 void BundleWriter::write_samples(const Step& step, MutableBytes message) {
@@ -52,6 +60,7 @@ void BundleWriter::write_samples(const Step& step, MutableBytes message) {
 
   BitWriter writer(message);
   uint32_t* input_mask = input_masks_[step.index].data();
+  uint64_t checksum = 0;
   visit_samples(opening, step, [&](const TilePixel& pixel, size_t, ring::Range channels, size_t first_index) {
     const uint64_t* pixel_fractions = &fractions[first_index];
     const uint32_t* pixel_masks = &tile_masks[first_index];
@@ -60,11 +69,13 @@ void BundleWriter::write_samples(const Step& step, MutableBytes message) {
       writer.write_field(pixel_fractions[lane], fraction_bits);
       if (pixel.is_owned) {
         input_mask[first_element + lane] = pixel_masks[lane];
+        checksum += pixel_masks[lane];
       } else {
         writer.write_field((pixel.is_inside ? input_mask[first_element + lane] : 0) - pixel_masks[lane], ring_bits);
       }
     }
   });
+  checksum_.add_checksum(checksum);
 }
 
 }  // namespace twinfer::lattice

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "lattice/mask_writer.h"
+#include "ring/checksum_balance.h"
 
 namespace twinfer::lattice {
 
@@ -21,6 +22,9 @@ class BundleWriter {
   // Runs a kWrite task of the bundle's schedule, once.
   void run_task(size_t task_index, const MaskSink& sink, MutableBytes message);
 
+  // Requires that all tasks have run.
+  bool has_intact_memory() const;
+
   const MaskWriter& get_mask() const { return mask_; }
   // The evaluations of s.
   std::span<const double> get_secret(size_t key_index) const { return secrets_[key_index]; }
@@ -35,6 +39,7 @@ class BundleWriter {
   Sampler sampler_;
   std::vector<FloatArray> secrets_;
   std::vector<RingArray> input_masks_;
+  ring::ChecksumBalance checksum_;  // Of `secrets_` and `input_masks_`.
 };
 
 // Calls `visit` with each run of channels of a kExchangeSamples step, in the order of its message. The arguments are

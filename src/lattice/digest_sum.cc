@@ -2,6 +2,7 @@
 
 #include "lattice/bit_stream.h"
 #include "lattice/polynomial_kernels.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::lattice {
 namespace {
@@ -31,6 +32,8 @@ DigestSum::DigestSum(size_t batch_size)
 size_t DigestSum::count_bytes(size_t batch_size) {
   return (kPrimes.size() * kLimbCount + 2) * batch_size * sizeof(double);
 }
+
+uint64_t DigestSum::compute_checksum() const { return ring::compute_array_checksum(sums_); }
 
 std::span<double> DigestSum::get_sums(size_t prime_index) {
   return std::span(sums_).subspan(prime_index * kLimbCount * operand_.size(), kLimbCount * operand_.size());
@@ -77,11 +80,14 @@ FloatArray read_digests(size_t batch_size, Bytes message, const LaneBitCounts& d
   return batch;
 }
 
-void distribute_lanes(std::span<const double> batch, ring::Range indices, std::vector<FloatArray>& polynomials) {
+uint64_t distribute_lanes(std::span<const double> batch, ring::Range indices, std::vector<FloatArray>& polynomials) {
+  uint64_t checksum = 0;
   for (size_t index = indices.begin; index < indices.end; ++index) {
     polynomials[index] = FloatArray(batch.size() / kLaneCount);
     extract_lane(batch, index - indices.begin, polynomials[index].data());
+    checksum += ring::compute_array_checksum(polynomials[index]);
   }
+  return checksum;
 }
 
 }  // namespace twinfer::lattice

@@ -25,6 +25,8 @@ class DigestSum {
   SecretArray<int8_t> write_digests(const PolynomialView& key_polynomial, const Sampler& sampler, size_t sampler_index,
                                     MutableBytes message, const LaneBitCounts& dropped_bits = {}) &&;
 
+  uint64_t compute_checksum() const;
+
  private:
   std::span<double> get_sums(size_t prime_index);
 
@@ -36,7 +38,7 @@ class DigestSum {
 // Returns the scaled evaluations of the digests in `message`, whose bytes may be arbitrary. Other lanes are zero.
 FloatArray read_digests(size_t batch_size, Bytes message, const LaneBitCounts& dropped_bits = {});
 
-// Copies the first lanes of `batch` to new arrays, at `indices` of `polynomials`.
-void distribute_lanes(std::span<const double> batch, ring::Range indices, std::vector<FloatArray>& polynomials);
+// Copies the first lanes of `batch` to new arrays, at `indices` of `polynomials`. Returns their checksum.
+uint64_t distribute_lanes(std::span<const double> batch, ring::Range indices, std::vector<FloatArray>& polynomials);
 
 }  // namespace twinfer::lattice

@@ -82,6 +82,7 @@ bool MaskWriter::has_intact_memory() const {
 
 DigestSum& MaskWriter::get_sum(size_t panel_index) {
   std::optional<DigestSum>& sum = panels_[panel_index].sum;
+  std::atomic_ref(checksum_) -= sum ? sum->compute_checksum() : 0;
   return sum ? *sum : sum.emplace(scheme_->layout.get_batch_size());
 }
 
@@ -92,6 +93,7 @@ void MaskWriter::accumulate_digests(const Step& step) {
   const size_t degree = layout.parameters.degree;
   const std::vector<uint32_t> tap_offsets = layout.list_tap_offsets(layout.get_product(panel));
   const int32_t* weights = panels_[step.index].weights.data() + step.part_index * kLaneCount;
+  DigestSum& sum = get_sum(step.index);
   for (size_t first_channel = step.range.begin; first_channel < step.range.end; ++first_channel) {
     const size_t polynomial_index = first_channel % opening.polynomial_count;
     const auto fill_batch = [&](std::span<double> batch) {
@@ -109,10 +111,10 @@ void MaskWriter::accumulate_digests(const Step& step) {
         }
       }
     };
-    get_sum(step.index)
-        .add_product(polynomials_.get_polynomial(1 + polynomial_index / kLaneCount, polynomial_index % kLaneCount),
-                     fill_batch);
+    sum.add_product(polynomials_.get_polynomial(1 + polynomial_index / kLaneCount, polynomial_index % kLaneCount),
+                    fill_batch);
   }
+  std::atomic_ref(checksum_) += sum.compute_checksum();
 }
 
 void MaskWriter::write_digests(const Step& step, MutableBytes message) {

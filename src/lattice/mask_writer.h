@@ -41,6 +41,7 @@ class MaskWriter {
   };
 
   void load_weights(size_t panel_index, const WeightSource& weight_source);
+  // Subtracts the sum from `checksum_`, since the caller changes it.
   DigestSum& get_sum(size_t panel_index);
   void accumulate_digests(const Step& step);
   void write_digests(const Step& step, MutableBytes message);
@@ -49,7 +50,7 @@ class MaskWriter {
   PublicPolynomials polynomials_;
   Sampler sampler_;
   std::vector<PanelState> panels_;
-  uint64_t checksum_ = 0;  // Of the panels' weights and secrets, as the tasks have written them.
+  uint64_t checksum_ = 0;  // Of the panels' weights, secrets and sums, as the tasks have written them.
 };
 
 }  // namespace twinfer::lattice

@@ -1,7 +1,9 @@
 #include "lattice/triple_reader.h"
 
 #include <atomic>
+#include <bit>
 #include <cmath>
+#include <numeric>
 
 #include "lattice/bit_stream.h"
 #include "lattice/panel_kernels.h"
@@ -54,8 +56,9 @@ void TripleReader::run_task(size_t task_index, Bytes received, const ProductSink
   visit_steps(schedule, task_index, received, [&](const Step& step, Bytes part) {
     switch (step.kind) {
       case StepKind::kExchangeKeys:
-        distribute_lanes(read_digests(layout_.get_batch_size(), part, layout_.get_dropped_key_bits(step.index)),
-                         select_batch({0, keys_.size()}, step.index), keys_);
+        checksum_.add_checksum(
+            distribute_lanes(read_digests(layout_.get_batch_size(), part, layout_.get_dropped_key_bits(step.index)),
+                             select_batch({0, keys_.size()}, step.index), keys_));
         break;
       case StepKind::kExchangeSamples:
         read_samples(step, part);
@@ -76,15 +79,30 @@ void TripleReader::run_task(size_t task_index, Bytes received, const ProductSink
         emit_product(step, sink);
         break;
       case StepKind::kReleaseSums:
+        checksum_.subtract_checksum(ring::compute_total_checksum(sums_[step.index]));
         sums_[step.index].clear();
         break;
       case StepKind::kReleaseTiles:
+        checksum_.subtract_checksum(tiles_[step.index].compute_checksum());
         tiles_[step.index] = {};
         break;
       default:  // A step that only the writer runs.
         break;
     }
   });
+}
+
+uint64_t TripleReader::Tiles::compute_checksum() const {
+  return ring::compute_array_checksum(fractions) + ring::compute_array_checksum(low_fractions) +
+         ring::compute_checksum(integers);
+}
+
+bool TripleReader::has_intact_memory() const {
+  uint64_t checksum = ring::compute_total_checksum(keys_);
+  for (const Tiles& tiles : tiles_) {
+    checksum += tiles.compute_checksum();
+  }
+  return checksum == checksum_.get_balance();
 }
 
 void TripleReader::read_samples(const Step& step, Bytes received) {
@@ -99,6 +117,7 @@ void TripleReader::read_samples(const Step& step, Bytes received) {
   const uint32_t* input_mask = writer_.get_input_mask(step.index).data();
   Tiles& tiles = tiles_[step.index];
   BitReader reader(received);
+  uint64_t checksum = 0;
   visit_samples(opening, step, [&](const TilePixel& pixel, size_t pixel_index, ring::Range channels, size_t) {
     for (size_t channel = channels.begin; channel < channels.end; ++channel) {
       const size_t index = (first_pixel_index + pixel_index) * channel_count + channel;
@@ -106,17 +125,29 @@ void TripleReader::read_samples(const Step& step, Bytes received) {
       tiles.fractions[index] = static_cast<double>(static_cast<int64_t>(fraction & ~low_mask)) * unit - 0.5;
       if (is_split) {
         tiles.low_fractions[index] = static_cast<double>(static_cast<int64_t>(fraction & low_mask)) * unit;
+        checksum += std::bit_cast<uint64_t>(tiles.low_fractions[index]);
       }
       // C is the sum of the cross terms minus each B_i * A_i, so one integer convolution serves both.
       tiles.integers[index] = (pixel.is_owned ? 0 : static_cast<uint32_t>(reader.read_field(ring_bits))) -
                               (pixel.is_inside ? input_mask[pixel.input_pixel_index * channel_count + channel] : 0);
+      checksum += std::bit_cast<uint64_t>(tiles.fractions[index]) + tiles.integers[index];
     }
   });
+  checksum_.add_checksum(checksum);
 }
 
 uint64_t* TripleReader::get_sums(const Panel& panel) {
   const size_t sum_index = layout_.get_sum_index(layout_.get_product(panel).use.layer_index);
   return sums_[sum_index][panel.output_channels.begin / kPanelWidth].data();
+}
+
+uint64_t TripleReader::compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels) {
+  const uint64_t* sums = get_sums(panel);
+  uint64_t checksum = 0;
+  for (const size_t pixel : output_pixels) {
+    checksum = std::reduce(sums + pixel * kPanelWidth, sums + (pixel + 1) * kPanelWidth, checksum);
+  }
+  return checksum;
 }
 
 void TripleReader::multiply_polynomials(const Step& step) {
@@ -126,6 +157,7 @@ void TripleReader::multiply_polynomials(const Step& step) {
   const TileOutputs outputs = layout_.list_tile_outputs(layout_.get_product(panel), step.part_index);
   const double scale = std::ldexp(1, static_cast<int>(opening.ring_bits)) / static_cast<double>(kPrimes[0]);
   FloatArray batch(layout_.get_batch_size());
+  checksum_.subtract_checksum(compute_sums_checksum(panel, outputs.output_pixels));
   for (size_t index = 0; index * kLaneCount < panel.output_channels.get_size(); ++index) {
     std::ranges::copy(writer_.get_mask().get_blinding_secrets(step.index, index), batch.begin());
     subtract_products({keys_[key_index], digests_.get_batch(step.index, index), writer_.get_secret(key_index)},
@@ -133,6 +165,7 @@ void TripleReader::multiply_polynomials(const Step& step) {
     add_scaled_batch({.window_origins = outputs.window_origins, .output_pixels = outputs.output_pixels}, batch.data(),
                      scale, get_sums(panel) + index * kLaneCount);
   }
+  checksum_.add_checksum(compute_sums_checksum(panel, outputs.output_pixels));
 }
 
 void TripleReader::convolve_tile(const Step& step) {
@@ -152,11 +185,13 @@ void TripleReader::convolve_tile(const Step& step) {
   const Tiles& tiles = tiles_[product.opening_index];
   const size_t first_index =
       step.part_index * opening.get_tile_pixel_count() * opening.shape.channel_count + panel.input_channels.begin;
+  checksum_.subtract_checksum(compute_sums_checksum(panel, operands.output_pixels));
   convolve_fractions(operands, &tiles.fractions[first_index], get_sums(panel));
   if (opening.precision.is_split) {
     convolve_fractions(operands, &tiles.low_fractions[first_index], get_sums(panel));
   }
   convolve_integers(operands, &tiles.integers[first_index], get_sums(panel));
+  checksum_.add_checksum(compute_sums_checksum(panel, operands.output_pixels));
 }
 
 void TripleReader::emit_product(const Step& step, const ProductSink& sink) const {

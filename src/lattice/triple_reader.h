@@ -44,6 +44,8 @@ class TripleReader {
 
   // Runs a kRead or kMultiply task of the bundle's schedule, once.
   void run_task(size_t task_index, Bytes received, const ProductSink& sink);
+  // Requires that all tasks have run. The result depends on no value.
+  bool has_intact_memory() const;
 
  private:
   // Indexed by tile, pixel and channel.
@@ -51,10 +53,13 @@ class TripleReader {
     FloatArray fractions;
     FloatArray low_fractions;  // If Precision::is_split.
     RingArray integers;        // The partner's corrections, minus A_i.
+
+    uint64_t compute_checksum() const;
   };
 
   void read_samples(const Step& step, Bytes received);
   uint64_t* get_sums(const Panel& panel);
+  uint64_t compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels);
   void multiply_polynomials(const Step& step);
   void convolve_tile(const Step& step);
   void emit_product(const Step& step, const ProductSink& sink) const;
@@ -66,6 +71,7 @@ class TripleReader {
   std::vector<FloatArray> keys_;
   std::vector<Tiles> tiles_;                              // By opening.
   std::vector<std::vector<SecretArray<uint64_t>>> sums_;  // By layer and kPanelWidth output channels.
+  ring::ChecksumBalance checksum_;                        // Of `keys_`, `tiles_` and `sums_`.
 };
 
 }  // namespace twinfer::lattice

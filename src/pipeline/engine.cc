@@ -8,6 +8,7 @@
 #include "pipeline/job_table.h"
 #include "pipeline/scheduler.h"
 #include "pipeline/task_runner.h"
+#include "ring/elementwise.h"
 
 namespace twinfer::pipeline {
 namespace {
@@ -34,6 +35,7 @@ struct Batch {
   bool is_started = false;
   size_t incomplete_scan_count = 0;
   std::vector<RingArray> output_shares;
+  uint64_t output_checksum = 0;
   Engine::BatchCallback on_complete;
 };
 
@@ -159,6 +161,13 @@ class Engine::State {
     batch.output_shares[id.scan_index] = flow.evaluation->get_output_share();
     if (const Status status = check_tensors(*flow.evaluation); !status.is_ok()) {
       fail_flow(flow, status.get_error());
+      return;
+    }
+    batch.output_checksum += ring::compute_array_checksum(batch.output_shares[id.scan_index]);
+    if (batch.incomplete_scan_count == 1 &&
+        ring::compute_total_checksum(batch.output_shares) != batch.output_checksum) {
+      fail_flow(flow,
+                make_error(ErrorCode::kUnavailable, "an output share has changed in memory, which may be faulty"));
       return;
     }
     destroy_on_worker(std::move(flow.evaluation));

@@ -51,6 +51,7 @@ class ChunkChecksums {
   // Thread-safe.
   void check_chunk(size_t chunk_index, const Buffer& chunk);
   bool has_mismatch() const { return has_mismatch_; }
+  uint64_t get_last_checksum() const { return checksums_.back(); }
   uint64_t compute_sum() const { return std::reduce(checksums_.begin(), checksums_.end()); }
 
  private:

@@ -136,7 +136,7 @@ struct BundleDraft::State {
   Role role;
   ChunkStore chunks;
   ChunkStore guard_chunks;
-  ring::ChecksumBalance checksum;  // Of both stores.
+  ring::ChecksumBalance checksum;  // Of both stores and the guard gates' states.
   ByRole<Direction> directions;    // By receiver.
   std::vector<Guard> guards;
   std::atomic<size_t> missing_block_count = 0;  // Of the masks and products.
@@ -236,7 +236,8 @@ void BundleDraft::run_guard_round(size_t guard_index, size_t round_index, ring::
     if (round_index == gate.get_last_round_index(side)) {
       tile.output = product.get_blocks(piece);
     }
-    gate.evaluate_round(side, round_index, tile);
+    state_->checksum.update_state(tile.state, round_index == side, !tile.output.empty(),
+                                  [&] { gate.evaluate_round(side, round_index, tile); });
     if (!tile.output.empty()) {
       state_->checksum.subtract_values(tile.pads);
       guard_chunks.consume_piece(record.ots.pads, piece);

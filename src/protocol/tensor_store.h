@@ -67,15 +67,7 @@ class TensorStore {
   template <typename Round>
   void update_gate_state(BufferIndex index, MutableBytes state, bool is_first_round, bool is_last_round,
                          const Round& run_round) {
-    if (is_first_round) {
-      std::ranges::fill(state, 0);
-    } else {
-      slots_[index].checksum.subtract_values(state);
-    }
-    run_round();
-    if (!is_last_round) {
-      slots_[index].checksum.add_values(state);
-    }
+    slots_[index].checksum.update_state(state, is_first_round, is_last_round, run_round);
   }
   // Requires that the buffer is complete. finish_uses() calls it after the last use.
   void check_buffer(BufferIndex index);

@@ -22,5 +22,13 @@ template <typename Array>
 uint64_t compute_array_checksum(const Array& array) {
   return compute_byte_checksum(std::as_bytes(std::span(array)));
 }
+template <typename Arrays>
+uint64_t compute_total_checksum(const Arrays& arrays) {
+  uint64_t checksum = 0;
+  for (const auto& array : arrays) {
+    checksum += compute_array_checksum(array);
+  }
+  return checksum;
+}
 
 }  // namespace twinfer::ring

@@ -1,6 +1,9 @@
 #include "server/attempt.h"
 
+#include <spdlog/spdlog.h>
+
 #include "model/input_share.h"
+#include "ring/elementwise.h"
 #include "server/wire_format.h"
 
 namespace twinfer::server {
@@ -57,14 +60,27 @@ RingArray Attempt::send_acceptance() {
   if (const auto* seeded = std::get_if<SeededShare>(&input_share_)) {
     input_share_ = model::expand_input_share(seeded->seed, seeded->element_count);
   }
+  // Both ledgers hold the attempt, so it is evaluated even if the checksum differs.
+  is_input_intact_ =
+      !request_.share_checksum || request_.share_checksum == ring::compute_checksum(std::get<RingArray>(input_share_));
   return std::get<RingArray>(std::move(input_share_));
 }
 
-void Attempt::send_output(BundleId bundle_id, const RingArray& output_share) {
+void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact) {
   TWINFER_CHECK(acceptance_time_.has_value());
+  wire::AttemptUpdate update;
+  if (!is_input_intact_ || !is_output_intact) {
+    const Error error =
+        make_error(ErrorCode::kUnavailable, "the {} share of attempt {} has changed in memory, which may be faulty",
+                   is_input_intact_ ? "output" : "input", request_.id.to_hex());
+    spdlog::error("{}", error.message);
+    *update.mutable_failed() = encode_error(error);
+    send_update(std::move(update), server_.metrics.failed_attempts);
+    return;
+  }
   server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
   server_.metrics.attempt_seconds.Observe(to_seconds(server_.loop.get_time() - request_.arrival_time));
-  wire::AttemptUpdate update;
+  update.mutable_output()->set_share_checksum(ring::compute_checksum(output_share));
   update.mutable_output()->set_version_id(request_.version_id.to_bytes());
   update.mutable_output()->set_bundle_id(bundle_id.to_bytes());
   const Bytes bytes(reinterpret_cast<const uint8_t*>(output_share.data()), output_share.size() * sizeof(uint32_t));

@@ -30,6 +30,7 @@ struct AttemptRequest {
   std::string hospital_name;
   TimePoint arrival_time;
   admission::AttemptClass attempt_class;  // As the client states it.
+  std::optional<uint64_t> share_checksum;
 };
 
 struct SeededShare {
@@ -64,7 +65,8 @@ class Attempt {
   void send_refusal(const Error& error, Duration retry_delay = kDefaultRetryDelay);
   // Returns the input share.
   RingArray send_acceptance();
-  void send_output(BundleId bundle_id, const RingArray& output_share);
+  // Sends a failure instead unless `is_output_intact` and the input share had its checksum.
+  void send_output(BundleId bundle_id, const RingArray& output_share, bool is_output_intact);
 
  private:
   void send_update(wire::AttemptUpdate update, prometheus::Counter& counter, Buffer payload = {});
@@ -75,6 +77,7 @@ class Attempt {
   std::unique_ptr<AttemptClient> client_;
   std::optional<TimePoint> acceptance_time_;
   std::optional<RefusalCause> refusal_cause_;
+  bool is_input_intact_ = true;
   bool is_answered_ = false;
   bool is_withdrawn_ = false;
 };

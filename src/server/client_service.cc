@@ -396,12 +396,13 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   const std::string model_name = model == nullptr ? "" : model->version->manifest.name;
   auto attempt = std::make_unique<Attempt>(
       server_,
-      AttemptRequest{.id = attempt_id,
-                     .version_id = version_id,
-                     .hospital_name = hospital_name,
-                     .arrival_time = now,
-                     .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()),
-                                       message.is_probe()}},
+      AttemptRequest{
+          .id = attempt_id,
+          .version_id = version_id,
+          .hospital_name = hospital_name,
+          .arrival_time = now,
+          .attempt_class = {message.is_bulk(), std::chrono::milliseconds(message.request_age_ms()), message.is_probe()},
+          .share_checksum = message.has_share_checksum() ? std::optional(message.share_checksum()) : std::nullopt},
       decode_input_share(model.get(), message.is_seed(), payload),
       std::make_unique<Responder>(*this, client_id, attempt_id, version_id, hospital, charged_bytes, hospital_name,
                                   model_name));

@@ -138,9 +138,9 @@ void Server::accept_connection(std::unique_ptr<transport::Connection> connection
     monitor_service_.accept_connection(std::move(connection));
   } else if (model_service_.serves_peer(peer)) {
     model_service_.accept_connection(std::move(connection));
-  } else if (context_.is_leader() || peer != context_.get_partner_endpoint().identity) {
+  } else if (peer != context_.get_partner_endpoint().identity) {
     const Error error = make_error(ErrorCode::kPermissionDenied,
-                                   "{} accepts hospitals, vendors, its operator's servers and its leader, not {}",
+                                   "{} accepts hospitals, vendors, its operator's servers and its partner, not {}",
                                    config_.node.identity.name, peer.to_string());
     spdlog::warn("{}", error.message);
     send_connection_error(*connection, error);

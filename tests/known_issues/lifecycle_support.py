@@ -15,11 +15,9 @@ import traceback
 import urllib.parse
 from pathlib import Path
 
-import numpy
 from harness.cluster import Cluster, get_server_names
 from harness.programs import Program
-from onnx import TensorProto, helper, numpy_helper
-from small_models import IMAGE_SIZE, LOGIT_COUNT, compile_graph, compile_linear_model, write_scans
+from small_models import compile_linear_model, write_scans
 
 PROGRAM = Program(Path(os.environ.get("TWINFER_BINARY", "build/release/bin/twinfer")).resolve())
 run_twinfer = PROGRAM.run_process
@@ -187,28 +185,6 @@ def start_cluster(directory, pair_count, *flags, dealer_count=1, gateway_count=0
         options += ["--round-trip-ms", 0, "--bandwidth-mbit-s", 0]
     with cluster.run_nodes(*options, *flags):
         yield cluster
-
-
-def compile_wide_model(directory, hidden_count):
-    """Returns a model with the input and the outputs of compile_model(), and about 1 KiB of share per hidden unit."""
-    random = numpy.random.default_rng(0)
-    shapes = {"first": (IMAGE_SIZE**2, hidden_count), "second": (hidden_count, LOGIT_COUNT)}
-    graph = helper.make_graph(
-        [
-            helper.make_node("Flatten", ["image"], ["flat"]),
-            helper.make_node("Gemm", ["flat", "first"], ["sum"]),
-            helper.make_node("Relu", ["sum"], ["hidden"]),
-            helper.make_node("Gemm", ["hidden", "second"], ["logits"]),
-        ],
-        MODEL_NAME,
-        [helper.make_tensor_value_info("image", TensorProto.FLOAT, [1, 1, IMAGE_SIZE, IMAGE_SIZE])],
-        [helper.make_tensor_value_info("logits", TensorProto.FLOAT, [1, LOGIT_COUNT])],
-        [
-            numpy_helper.from_array(random.uniform(-0.01, 0.01, shape).astype("float32"), name)
-            for name, shape in shapes.items()
-        ],
-    )
-    return compile_graph(run_twinfer, directory, graph, hidden_count)
 
 
 def get_pair_servers(*pair_ids):

@@ -3,6 +3,22 @@
 #include "pipeline/testing/frame_edit.h"
 
 namespace twinfer::simulation {
+namespace {
+
+// A deviating server sends the checksum of its edited output share.
+void correct_output_checksum(std::string& header, Bytes original, Bytes edited) {
+  if (std::ranges::equal(original, edited) || pipeline::parse_frame_header(model::view_as_bytes(header)).is_ok()) {
+    return;
+  }
+  if (wire::ClientResponse response; response.ParseFromString(header) && response.update().has_output()) {
+    std::vector<uint32_t> share(edited.size() / sizeof(uint32_t));
+    std::memcpy(share.data(), edited.data(), edited.size());
+    response.mutable_update()->mutable_output()->set_share_checksum(ring::compute_checksum(share));
+    header = response.SerializeAsString();
+  }
+}
+
+}  // namespace
 
 void RandomizedExecutor::submit(uint64_t priority, Task task) {
   tasks_.emplace(priority, std::move(task));
@@ -54,6 +70,7 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
         Buffer edited = Buffer::copy_from(payload.get_bytes());
         pipeline::testing::edit_frame_payload(
             header, edited, [&] { network_.environment_.edit_payload(network_.identity_.name, header, edited); });
+        correct_output_checksum(header, payload.get_bytes(), edited);
         payload = std::move(edited);
       }
       network_.checker_.observe_sent_message(*state_, header, payload.get_bytes());

@@ -308,35 +308,55 @@ TEST_F(SimulationTest, ConfirmedChangesHoldAndFailNoAcceptedRequest) { run_seeds
 
 TEST_F(SimulationTest, StaleServersUndoNoChange) { run_seeds(kSeedCount, kStaleServerSeedCount); }
 
+// A second machine of the simulation's vendor. Each command returns whether it is confirmed.
+class VendorCommands {
+ public:
+  VendorCommands(Simulation& simulation, Duration timeout) : simulation_(simulation), timeout_(timeout) {}
+
+  std::array<model::ModelShare, 2> share_tiny_version() {
+    model::CompiledModel tiny_model = model::testing::build_tiny_model(1);
+    tiny_model.manifest.name = simulation_.get_vendor().get_latest_version().get_description().manifest.name;
+    auto shares = *model::share_model(tiny_model, process_.random.generate_seed());
+    simulation_.get_environment().checker.add_public_description(shares[0].version->description);
+    return shares;
+  }
+  bool publish_version(const std::array<model::ModelShare, 2>& shares) {
+    publisher_.publish_version(shares, [this](const auto& report) { is_confirmed_ = report.is_ok(); });
+    return wait_for_confirmation();
+  }
+  bool activate_version(ModelVersionId version_id, bool requires_bundles = true) {
+    publisher_.list_models([=, this](const Result<client::ModelListing>& listing) {
+      publisher_.change_version(
+          *listing, {.version_id = version_id}, [this](const auto& report) { is_confirmed_ = report.is_ok(); },
+          requires_bundles);
+    });
+    return wait_for_confirmation();
+  }
+
+ private:
+  bool wait_for_confirmation() {
+    EXPECT_TRUE(simulation_.run_until([this] { return is_confirmed_.has_value(); }, timeout_));
+    return std::exchange(is_confirmed_, std::nullopt).value_or(false);
+  }
+
+  Simulation& simulation_;
+  const Duration timeout_;
+  const identity::Identity vendor_{identity::Role::kVendor, "vendor", "rollback"};
+  const identity::testing::FakeSigner signer_{vendor_};
+  Process process_{simulation_.get_environment(), vendor_};
+  client::Publisher publisher_{process_.loop, process_.network, simulation_.get_cluster().get_config().pairs,
+                               "vendor",      signer_,          simulation_.get_cluster().get_verifier()};
+  std::optional<bool> is_confirmed_;
+};
+
 TEST_F(SimulationTest, AVersionAboveALoweredMemoryLimitIsNotActivated) {
   scenario_.model_kind = ModelKind::kLargeResidual;
   start_simulation();
-  Environment& environment = simulation_->get_environment();
   Cluster& cluster = simulation_->get_cluster();
-  const identity::Identity vendor{identity::Role::kVendor, "vendor", "rollback"};
-  const identity::testing::FakeSigner signer(vendor);
-  Process process(environment, vendor);
-  client::Publisher publisher(process.loop, process.network, cluster.get_config().pairs, "vendor", signer,
-                              cluster.get_verifier());
-  std::optional<Result<client::ServerReport>> report;
-  const auto store_report = [&](Result<client::ServerReport> result) { report.emplace(std::move(result)); };
-  const auto wait_for_confirmation = [&] {
-    EXPECT_TRUE(simulation_->run_until([&] { return report.has_value(); }, 20s));
-    return std::exchange(report, std::nullopt).value_or(Error()).is_ok();
-  };
-  const auto activate_version = [&](ModelVersionId version_id) {
-    publisher.list_models([&](const Result<client::ModelListing>& listing) {
-      publisher.change_version(*listing, {.version_id = version_id}, store_report);
-    });
-    return wait_for_confirmation();
-  };
+  VendorCommands vendor(*simulation_, 20s);
   const model::ModelVersion& large_version = simulation_->get_vendor().get_latest_version().get_description();
-  model::CompiledModel small_model = model::testing::build_tiny_model(1);
-  small_model.manifest.name = large_version.manifest.name;
-  const auto shares = *model::share_model(small_model, process.random.generate_seed());
-  environment.checker.add_public_description(shares[0].version->description);
-  publisher.publish_version(shares, store_report);
-  ASSERT_TRUE(wait_for_confirmation() && activate_version(shares[0].version->id));
+  const auto shares = vendor.share_tiny_version();
+  ASSERT_TRUE(vendor.publish_version(shares) && vendor.activate_version(shares[0].version->id));
 
   for (const size_t index : {0, 1}) {
     cluster.kill_server(index, DiskLoss::kNone);
@@ -345,7 +365,42 @@ TEST_F(SimulationTest, AVersionAboveALoweredMemoryLimitIsNotActivated) {
   }
   simulation_->run_for(5s);
   ASSERT_NE(get_node(0).process->server->get_catalog().find_version(large_version.id), nullptr);
-  EXPECT_FALSE(activate_version(large_version.id));
+  EXPECT_FALSE(vendor.activate_version(large_version.id));
+}
+
+TEST_F(SimulationTest, ALiveBacklogOnASlowSupplyDoesNotBlockTheRollbackToItsVersion) {
+  scenario_.dealer_count = 1;
+  scenario_.dealer_supply_bundles_per_s = 0.083;
+  scenario_.server.bundle_timeout = 60s;
+  scenario_.server.pool_bundle_count = 1;
+  for (uint64_t seed = 0; seed < 3; ++seed) {
+    scenario_.seed = seed;
+    start_simulation();
+    VendorCommands vendor(*simulation_, 40s);
+    const model::ModelVersion& version = simulation_->get_vendor().get_latest_version().get_description();
+    for (size_t index = 0; index < 20; ++index) {
+      simulation_->get_hospital(0).submit_scan(600s, admission::Priority::kLive);
+    }
+    const auto shares = vendor.share_tiny_version();
+    ASSERT_TRUE(vendor.publish_version(shares) &&
+                vendor.activate_version(shares[0].version->id, /*requires_bundles=*/false));
+    simulation_->run_for(13s);
+    EXPECT_TRUE(vendor.activate_version(version.id)) << "seed " << seed;
+  }
+}
+
+TEST_F(SimulationTest, ASlowLoadAfterALoadErrorDoesNotRefuseAnActivation) {
+  start_simulation();
+  Environment& environment = simulation_->get_environment();
+  VendorCommands vendor(*simulation_, 40s);
+  const auto shares = vendor.share_tiny_version();
+  environment.internet.set_partitioned("rollback", get_node(1).get_name(), true);
+  ASSERT_FALSE(vendor.publish_version(shares));
+  environment.internet.set_partitioned("rollback", get_node(1).get_name(), false);
+  get_node(1).process->workers.set_stalled(true);
+  ASSERT_TRUE(vendor.publish_version(shares));
+  environment.loop.post_after(4s, [this] { get_node(1).process->workers.set_stalled(false); });
+  EXPECT_TRUE(vendor.activate_version(shares[0].version->id));
 }
 
 // A pair cannot distinguish a partition from the failure of all other pairs, during which it must serve.

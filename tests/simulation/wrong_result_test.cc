@@ -1,8 +1,13 @@
 // What production clients do when production servers return wrong results.
+#include "base/testing/seeded_random.h"
 #include "client/canary_monitor.h"
+#include "lattice/testing/parameters.h"
+#include "model/testing/test_models.h"
 #include "pipeline/frame.h"
+#include "pipeline/testing/job_runner.h"
 #include "ring/bit_packing.h"
 #include "simulation/simulation_fixture.h"
+#include "supply/two_party_source/triple_jobs.h"
 
 namespace twinfer::simulation {
 namespace {
@@ -227,6 +232,101 @@ TEST_F(SimulationTest, AFlippedBitInAnUnfinishedBundleCostsOnlyASession) {
   EXPECT_TRUE(is_flipped);
   EXPECT_EQ(count_successes(), 4);
   EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+}
+
+TEST_F(SimulationTest, AFlippedBitInAnInputShareAnOutputShareOrADealersChunkGivesNoWrongResult) {
+  const google::protobuf::LogSilencer silencer;
+  using identity::Role;
+  for (const auto& roles : {std::pair(Role::kHospital, Role::kServer), std::pair(Role::kServer, Role::kHospital),
+                            std::pair(Role::kDealer, Role::kServer)}) {
+    SCOPED_TRACE(identity::get_role_name(roles.first));
+    start_simulation();
+    for (const size_t index : {0, 1}) {
+      get_checker().get_server(get_node(index).get_name()).may_fail_attempts = true;
+    }
+    offer_load(1, 2s, 20s);
+    // The first and the fourth payload are those of different parties.
+    size_t payload_count = 0;
+    transport::testing::SimulatedInternet& internet = simulation_->get_environment().internet;
+    internet.set_message_observer([&](const auto& sender, const auto& receiver, transport::Message& message) {
+      if (std::pair(sender.role, receiver.role) == roles && !message.payload.empty() && ++payload_count <= 10 &&
+          payload_count % 3 == 1) {
+        message.payload[0] ^= 1 << 6;
+      }
+    });
+    offer_load(1, 20s, 20s);
+    simulation_->run_for(10s);
+    internet.set_message_observer(nullptr);
+    EXPECT_GE(payload_count, 10);
+    EXPECT_EQ(count_successes(), 22);
+    EXPECT_EQ(get_checker().get_violation().value_or(""), "");
+  }
+}
+
+// Flips a bit in one of the job's own arrays, before the task that has the index `target.first`.
+class CorruptedTripleJob final : public pipeline::Job {
+ public:
+  using Target = std::pair<size_t, size_t>;  // The indices of a task and of an array.
+
+  CorruptedTripleJob(std::shared_ptr<const supply::DigestedMask> mask, std::shared_ptr<protocol::BundleDraft> draft,
+                     RandomSource& random, Target target)
+      : target_(std::move(target)) {
+    const AccountScope scope(&memory_);
+    job_.emplace(std::move(mask), protocol::kRole0, std::move(draft), random);
+  }
+  ~CorruptedTripleJob() override { close_account(memory_); }
+
+  const pipeline::JobDescription& get_description() const override { return job_->get_description(); }
+  Status run_task(const pipeline::JobTask& task, Bytes received, MutableBytes message) override {
+    const AccountScope scope(&memory_);
+    const std::vector<std::span<uint8_t>> arrays = list_arrays(memory_);
+    if (task_index_ == target_.first) {
+      arrays.at(target_.second)[0] ^= 1;
+    }
+    Status status = job_->run_task(task, received, message);
+    const std::vector<std::span<uint8_t>> remaining_arrays = list_arrays(memory_);
+    for (size_t index = 0; index < arrays.size(); ++index) {
+      const auto is_same_array = [&](std::span<uint8_t> array) { return array.data() == arrays[index].data(); };
+      if (task_index_ + 1 == get_description().tasks.size() || std::ranges::none_of(remaining_arrays, is_same_array)) {
+        last_uses.emplace_back(task_index_, index);
+      }
+    }
+    ++task_index_;
+    return status;
+  }
+
+  std::vector<Target> last_uses;
+
+ private:
+  Target target_;
+  MemoryAccount memory_;
+  std::optional<supply::TripleJob> job_;
+  size_t task_index_ = 0;
+};
+
+TEST(TripleCorruptionTest, AFlippedBitInAnyArrayOfATripleJobFailsIt) {
+  const auto plan = *protocol::create_plan(model::testing::build_tiny_model(1).manifest.program, protocol::Mode::kPair);
+  const std::shared_ptr<const supply::TriplePlan> triple_plan =
+      *supply::TriplePlan::create(*plan->pair_bundle, lattice::testing::kSmallParameters);
+  twinfer::testing::SeededRandom random(1);
+  supply::DigestJob first_digests(triple_plan, {}, random.generate_seed(), random);
+  supply::DigestJob second_digests(triple_plan, {}, random.generate_seed(), random);
+  ASSERT_TRUE(pipeline::testing::run_job_pair({&first_digests, &second_digests})[0].is_ok());
+  const auto run_jobs = [&](CorruptedTripleJob::Target target) {
+    CorruptedTripleJob first(first_digests.get_mask(),
+                             std::make_shared<protocol::BundleDraft>(plan->pair_bundle, protocol::kRole0), random,
+                             target);
+    supply::TripleJob second(second_digests.get_mask(), protocol::kRole1,
+                             std::make_shared<protocol::BundleDraft>(plan->pair_bundle, protocol::kRole1), random);
+    const bool has_succeeded = pipeline::testing::run_job_pair({&first, &second})[0].is_ok();
+    return std::pair(has_succeeded, first.last_uses);
+  };
+  const auto [has_succeeded, last_uses] = run_jobs({SIZE_MAX, 0});
+  ASSERT_TRUE(has_succeeded);
+  EXPECT_GE(last_uses.size(), 10);
+  for (const CorruptedTripleJob::Target& target : last_uses) {
+    EXPECT_FALSE(run_jobs(target).first) << "task " << target.first << ", array " << target.second;
+  }
 }
 
 // Needs authenticated shares, or every task to run twice.

@@ -1,5 +1,6 @@
 #include "server/session/batch_runner.h"
 
+#include "ring/elementwise.h"
 #include "server/session/output_mask.h"
 
 namespace twinfer::server {
@@ -29,10 +30,12 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
     checksums.push_back(scan.bundle.checksums);
     inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
   }
-  auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs) mutable {
+  auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs,
+                                                                               uint64_t checksum) mutable {
+    const bool is_intact = ring::compute_total_checksum(outputs) == checksum;
     for (size_t index = 0; index < outputs.size(); ++index) {
       mask_output_share(batch.plan->program, output_mask_key_, batch.scans[index].bundle_id, party_, outputs[index]);
-      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index]);
+      batch.scans[index].attempt->send_output(batch.scans[index].bundle_id, outputs[index], is_intact);
     }
     scan_count_ -= batch.scans.size();
     batches_.erase(id);
@@ -42,8 +45,9 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
       batch.weight_mask_id, batch.scans.front().attempt->get_request().version_id, std::move(checksums));
   auto on_complete = [check_weights = std::move(check_weights),
                       send_outputs = std::move(send_outputs)](std::vector<RingArray> outputs) mutable {
-    check_weights([send_outputs = std::move(send_outputs), outputs = std::move(outputs)]() mutable {
-      send_outputs(std::move(outputs));
+    const uint64_t checksum = ring::compute_total_checksum(outputs);
+    check_weights([send_outputs = std::move(send_outputs), outputs = std::move(outputs), checksum]() mutable {
+      send_outputs(std::move(outputs), checksum);
     });
   };
   return engine_.start_batch(id, batch.priority, std::move(inputs), std::move(on_complete));

@@ -74,6 +74,12 @@ Connector::Connector(ServerContext& server, Callbacks callbacks) : server_(serve
 }
 
 void Connector::accept_connection(std::unique_ptr<transport::Connection> connection) {
+  if (server_.is_leader()) {
+    wire::PeerMessage message;
+    message.mutable_hello()->set_process_id(process_id_);
+    connection->send_message(message);
+    return;
+  }
   if (pending_connections_.size() > 2 * config::kMaxPeerConnectionCount) {
     pending_connections_.pop_front();
   }
@@ -114,13 +120,24 @@ wire::PeerHello Connector::create_hello() {
 }
 
 // A restarted leader waits until its former process is silent. A second copy of the leader is refused for as long as
-// the first one runs.
+// the first one runs, unless it has the listed address, at which alone clients reach a leader.
 Status Connector::check_leader(const wire::PeerHello& hello) {
-  if (hello.process_id() != partner_process_id_ && callbacks_.has_live_session()) {
+  const bool is_listed = !listed_process_id_.empty() && hello.process_id() == listed_process_id_;
+  if (hello.process_id() != partner_process_id_ && !is_listed && callbacks_.has_live_session()) {
+    identify_listed_leader();
     return make_error(kSecondCopyCode, "another process with the name {} holds the session",
                       server_.get_partner_endpoint().identity.name);
   }
   return check_health(server_);
+}
+
+void Connector::identify_listed_leader() {
+  auto on_connected = [this](Result<std::unique_ptr<transport::Connection>> connection) {
+    if (connection.is_ok()) {
+      identification_ = std::make_unique<PeerConnection>(*std::move(connection), static_cast<Receiver&>(*this));
+    }
+  };
+  server_.network.connect_to(server_.get_partner_endpoint(), lifetime_.bind_callback(on_connected));
 }
 
 void Connector::dial_partner() {
@@ -155,6 +172,12 @@ std::list<Connector::PendingConnection>::iterator Connector::find_pending_connec
 }
 
 void Connector::handle_message(PeerConnection& connection, transport::Message message) {
+  if (&connection == identification_.get()) {
+    const auto answer = message.parse_header<wire::PeerMessage>();
+    listed_process_id_ = answer.is_ok() ? answer->hello().process_id() : "";
+    identification_.reset();
+    return;
+  }
   const auto pending = find_pending_connection(connection);
   std::unique_ptr<PeerConnection> owned_connection = std::move(pending->connection);
   const wire::PeerHello own_hello = std::move(pending->own_hello);
@@ -165,6 +188,10 @@ void Connector::handle_message(PeerConnection& connection, transport::Message me
 }
 
 void Connector::handle_close(PeerConnection& connection, const Error& error) {
+  if (&connection == identification_.get()) {
+    identification_.reset();
+    return;
+  }
   const Error failure = add_context(error, "handshake failed");
   pending_connections_.erase(find_pending_connection(connection));
   handle_failure(failure);
@@ -199,6 +226,7 @@ Status Connector::handle_first_message(std::unique_ptr<PeerConnection> connectio
   }
   last_handshake_time_ = server_.loop.get_time();
   partner_process_id_ = message.hello().process_id();
+  listed_process_id_.clear();
   const wire::PeerHello& leader_hello = server_.is_leader() ? own_hello : message.hello();
   const wire::PeerHello& follower_hello = server_.is_leader() ? message.hello() : own_hello;
   callbacks_.on_handshake(

@@ -35,7 +35,7 @@ class Connector final : private PeerConnection::Receiver {
 
   Connector(ServerContext& server, Callbacks callbacks);
 
-  // Follower only. `connection` is from the partner.
+  // `connection` is from the partner. A leader only answers with its process id.
   void accept_connection(std::unique_ptr<transport::Connection> connection);
   // Notes why there is no session. The leader dials again.
   void handle_failure(const Error& error);
@@ -50,6 +50,8 @@ class Connector final : private PeerConnection::Receiver {
 
   wire::PeerHello create_hello();
   Status check_leader(const wire::PeerHello& hello);
+  // Asks the process at the leader's address in the cluster file for its id.
+  void identify_listed_leader();
   void dial_partner();
   PendingConnection& add_pending_connection(std::unique_ptr<transport::Connection> connection);
   std::list<PendingConnection>::iterator find_pending_connection(const PeerConnection& connection);
@@ -63,6 +65,8 @@ class Connector final : private PeerConnection::Receiver {
   Callbacks callbacks_;
   std::string process_id_ = SessionId::generate(server_.random).to_bytes();
   std::string partner_process_id_;  // Of the last handshake.
+  std::string listed_process_id_;   // The last result of identify_listed_leader(), until the next handshake.
+  std::unique_ptr<PeerConnection> identification_;
   std::list<PendingConnection> pending_connections_;
   Error last_failure_{ErrorCode::kUnavailable, "the partner has not connected yet"};
   TimePoint last_handshake_time_;

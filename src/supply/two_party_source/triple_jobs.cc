@@ -43,8 +43,9 @@ Status TripleJob::run_task(const pipeline::JobTask& task, Bytes received, Mutabl
     reader_.run_task(task.unit_index, received, std::bind_front(&protocol::BundleDraft::store_product, draft_.get()));
   }
   if (++finished_task_count_ == get_description().tasks.size() &&
-      !(mask_->writer.has_intact_memory() && mask_->partner_digests.has_intact_memory())) {
-    return make_error(ErrorCode::kUnavailable, "a weight mask has changed in memory, which may be faulty");
+      !(mask_->writer.has_intact_memory() && mask_->partner_digests.has_intact_memory() &&
+        writer_.has_intact_memory() && reader_.has_intact_memory())) {
+    return make_error(ErrorCode::kUnavailable, "a weight mask or a triple has changed in memory, which may be faulty");
   }
   return {};
 }
