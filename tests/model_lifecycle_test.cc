@@ -671,6 +671,40 @@ TEST_P(CrossingCommandsTest, AnActivationAndARetirementOfOneVersionLeaveTheModel
 
 INSTANTIATE_TEST_SUITE_P(RetirementStartMs, CrossingCommandsTest, ::testing::Range(0, 600, 20));
 
+TEST_F(ModelLifecycleTest, ARetirementWhoseAnnouncementsEndedChangesNothing) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  set_isolated({5}, true);  // The announcement waits for this server.
+  for (const size_t reset_count : {5, 4}) {
+    loop_.post_after(1s, [=, this] {
+      for (size_t index = 0; index < reset_count; ++index) {
+        internet_.reset_connections("vendor", fmt::format("server{}", index));
+      }
+    });
+    const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+      publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id}, on_done);
+    });
+    EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "repeat it"));
+    EXPECT_FALSE(list_models().versions.at(second_[0].version->id).is_retired);
+  }
+}
+
+TEST_F(ModelLifecycleTest, AnAnnouncedRecordIsNotRepeatedOverANewConnection) {
+  publish_versions();
+  internet_.set_default_conditions({.delay = 100ms});
+  const client::ModelListing listing = list_models();
+  std::set<std::string> reset_names;
+  internet_.set_message_observer([&](const auto& sender, const auto& receiver, transport::Message& message) {
+    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record() && reset_names.insert(receiver.name).second) {
+      loop_.post([this, name = receiver.name] { internet_.reset_connections("vendor", name); });
+    }
+  });
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id}, on_done);
+  });
+  EXPECT_FALSE(report.is_ok() || list_models().versions.at(second_[0].version->id).is_retired);
+}
+
 TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivatesItsVersionMeanwhile) {
   publish_versions();
   internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {

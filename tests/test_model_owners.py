@@ -245,7 +245,7 @@ def test_a_shared_spool_keeps_a_retired_share_for_the_scans_of_a_lost_gateway(
             cluster.kill_node(name)
         request_ids = [gateway.submit_scan(scan, model="linear").json["request_id"] for _ in range(60)]
         cluster.kill_node("gateway0")
-        cluster.publish_model(models[1])
+        cluster.force_model_update(models[1])
         run_model_command(cluster, "retire", old_version)
         time.sleep(8)
         cluster.restart_node("dealer0")
@@ -271,7 +271,7 @@ def test_accepted_scans_outlive_a_retirement_unless_it_is_forced(start_cluster, 
             for pid in dealer_pids:
                 os.kill(pid, signal.SIGSTOP)
             request_ids = [gateway.submit_scan(scan, model="linear").json["request_id"] for _ in range(60)]
-            cluster.publish_model(models[1])
+            cluster.force_model_update(models[1])
             run_model_command(cluster, "retire", old_version, *(["--force"] if is_forced else []))
             time.sleep(0 if is_forced else 8)
             assert len(list_share_files(cluster, old_version)) == (0 if is_forced else 2)

@@ -125,7 +125,22 @@ void Publisher::run_on_servers(std::function<void(Server&)> start, Callback<void
   }
 }
 
+void Publisher::resume_announcing_link(Server& server) {
+  auto& link = announcing_links_.at(&server);
+  if (!link.is_ok() || !(*link)->is_open()) {
+    finish_server(server, link.is_ok() ? make_error(ErrorCode::kUnavailable, "the connection ended during the command") : link.get_error());
+    return;
+  }
+  server.link = *std::move(link);
+  server.link->set_failure_callback([this, &server](const Error& error) { finish_server(server, error); });
+  start_server_(server);
+}
+
 void Publisher::connect_server(Server& server) {
+  if (uses_announcing_links_) {
+    resume_announcing_link(server);
+    return;
+  }
   ++server.attempt_count;
   server.was_connected = false;
   server.sent_count = 0;
@@ -147,6 +162,7 @@ void Publisher::finish_server(Server& server, const Status& status) {
   } else if (server.was_connected && is_transient(status.get_error().code) && server.attempt_count < kMaxAttemptCount) {
     connect_server(server);
   } else {
+    server.failure = status.get_error();
     report_.failures.push_back(add_context(status.get_error(), server.endpoint.identity.name));
   }
   if (report_.server_counts[0] + report_.server_counts[1] + report_.failures.size() == servers_.size()) {
@@ -448,16 +464,23 @@ void Publisher::announce_change(const model::LifecycleRecord& record, ReportCall
     server.link->send_request(request, {}, [this, &server](const wire::VendorResponse& response, Buffer) {
       server.inventory = response.inventory();
       server.has_conflicting_change = response.has_conflicting_change();
-      announcing_links_.emplace_back(std::move(server.link))->ignore_failure();
+      server.link->ignore_failure();
+      announcing_links_.emplace(&server, std::move(server.link));
       finish_listing(server);
     });
   };
   ReportCallback finish_change = [this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     announcing_links_.clear();
+    uses_announcing_links_ = false;
     on_done(std::move(report));
   };
   run_on_servers(send_announcement,
                  [this, record, finish_change = std::move(finish_change)](ServerReport report) mutable {
+for (const Server& server : servers_) {
+if (server.failure) {
+announcing_links_.emplace(&server, *server.failure);
+}
+}
                    const Status status = check_announced_change(record, std::move(report));
                    status.is_ok() ? send_change(record, /*keeps_active_version=*/true, std::move(finish_change))
                                   : finish_change(status.get_error());
@@ -545,10 +568,18 @@ void Publisher::send_change(const model::LifecycleRecord& change, bool keeps_act
 
 void Publisher::distribute_change(const model::LifecycleRecord& record, bool keeps_active_version,
                                   ReportCallback on_done) {
+  const auto count_announcements = [this](bool is_open) -> size_t {
+    return std::ranges::count_if(announcing_links_, [=](const auto& entry) { return entry.second.is_ok() && (*entry.second)->is_open() == is_open; });
+  };
+  if (count_announcements(false) > 0 && 2 * count_announcements(true) <= servers_.size()) {
+    post_error(make_error(ErrorCode::kUnavailable, "{} is not sent, because too many connections ended during the command; repeat it", model::describe_record(record)), std::move(on_done));
+    return;
+  }
   outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
   if (renewed_activation_) {  // It goes last, since a full disk refuses it and still applies a retirement.
     outgoing_records_.push_back(model::sign_lifecycle_record(*renewed_activation_, signer_, scope_));
   }
+  uses_announcing_links_ = !announcing_links_.empty();
   distribute_records([=, this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && keeps_active_version) {
       const model::RecordSet records =

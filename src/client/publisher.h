@@ -66,6 +66,7 @@ class Publisher {
     bool has_superseding_record = false;
     bool has_conflicting_change = false;
     bool has_succeeded = false;
+    std::optional<Error> failure;
     std::optional<bool> lacks_bundles;  // The last answer of a leader whose pair serves any version.
   };
 
@@ -91,6 +92,7 @@ class Publisher {
   void send_change(const model::LifecycleRecord& change, bool keeps_active_version, ReportCallback on_done);
   void distribute_change(const model::LifecycleRecord& record, bool keeps_active_version, ReportCallback on_done);
   void connect_server(Server& server);
+  void resume_announcing_link(Server& server);
   void finish_server(Server& server, const Status& status);
   void begin_upload(Server& server);
   void continue_upload(Server& server);
@@ -122,7 +124,9 @@ class Publisher {
   bool can_reserve_sequence_ = false;
   uint64_t unreserved_sequence_ = 0;  // Precedes every sequence that a majority assigns after the replaced record's.
   std::optional<model::LifecycleRecord> renewed_activation_;
-  std::vector<std::unique_ptr<transport::ModelStoreLink>> announcing_links_;
+  // An announcement ends with its connection, so the announced record takes no other.
+  std::map<const Server*, Result<std::unique_ptr<transport::ModelStoreLink>>> announcing_links_;
+  bool uses_announcing_links_ = false;
   Lifetime preparation_timer_;
   Lifetime listing_timer_;
   Lifetime lifetime_;

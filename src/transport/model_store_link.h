@@ -26,6 +26,8 @@ class ModelStoreLink {
   void ignore_failure() {
     on_failed_ = [](const Error& /*error*/) {};
   }
+  void set_failure_callback(Callback<void(Error)> on_failed) { on_failed_ = std::move(on_failed); }
+  bool is_open() const { return connection_ != nullptr; }
 
  private:
   void handle_message(Message message);

@@ -46,6 +46,13 @@ class Cluster:
         output = self.run_twinfer("model", "publish", model, "--cluster", self.file, "--activate", "--json").stdout
         return str(json.loads(output)["model_version"])
 
+    def force_model_update(self, model: Path) -> str:
+        """Like publish_model(), while no pair gets bundles."""
+        output = self.run_twinfer("model", "publish", model, "--cluster", self.file, "--json").stdout
+        version = str(json.loads(output)["model_version"])
+        self.run_twinfer("model", "activate", version, "--cluster", self.file, "--force")
+        return version
+
     def get_status(self) -> Json:
         return dict(json.loads(self.run_command("status", "--json").stdout))
 
