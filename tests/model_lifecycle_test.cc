@@ -682,7 +682,8 @@ TEST_F(ModelLifecycleTest, ARetirementWhoseAnnouncementsEndedChangesNothing) {
       }
     });
     const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-      publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id}, on_done);
+      publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                 on_done);
     });
     EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "repeat it"));
     EXPECT_FALSE(list_models().versions.at(second_[0].version->id).is_retired);
@@ -695,14 +696,16 @@ TEST_F(ModelLifecycleTest, AnAnnouncedRecordIsNotRepeatedOverANewConnection) {
   const client::ModelListing listing = list_models();
   std::set<std::string> reset_names;
   internet_.set_message_observer([&](const auto& sender, const auto& receiver, transport::Message& message) {
-    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record() && reset_names.insert(receiver.name).second) {
+    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record() &&
+        reset_names.insert(receiver.name).second) {
       loop_.post([this, name = receiver.name] { internet_.reset_connections("vendor", name); });
     }
   });
   const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id}, on_done);
+    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                               on_done);
   });
-  EXPECT_FALSE(report.is_ok() || list_models().versions.at(second_[0].version->id).is_retired);
+  EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
 }
 
 TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivatesItsVersionMeanwhile) {
@@ -958,6 +961,7 @@ TEST_F(ModelLifecycleTest, AServerThatAnswersNoRequestDelaysARollbackByLessThan3
   bool was_in_force = false;
   loop_.post_after(30s, [&] { was_in_force = is_serving(0, second_); });
   EXPECT_EQ(change_version(RecordKind::kActivation, second_)->failures.size(), 1);
+  loop_.run_for(30s);  // The command may end before the check.
   EXPECT_TRUE(was_in_force);
 }
 

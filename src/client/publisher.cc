@@ -128,7 +128,8 @@ void Publisher::run_on_servers(std::function<void(Server&)> start, Callback<void
 void Publisher::resume_announcing_link(Server& server) {
   auto& link = announcing_links_.at(&server);
   if (!link.is_ok() || !(*link)->is_open()) {
-    finish_server(server, link.is_ok() ? make_error(ErrorCode::kUnavailable, "the connection ended during the command") : link.get_error());
+    finish_server(server, link.is_ok() ? make_error(ErrorCode::kUnavailable, "the connection ended during the command")
+                                       : link.get_error());
     return;
   }
   server.link = *std::move(link);
@@ -476,11 +477,11 @@ void Publisher::announce_change(const model::LifecycleRecord& record, ReportCall
   };
   run_on_servers(send_announcement,
                  [this, record, finish_change = std::move(finish_change)](ServerReport report) mutable {
-for (const Server& server : servers_) {
-if (server.failure) {
-announcing_links_.emplace(&server, *server.failure);
-}
-}
+                   for (const Server& server : servers_) {
+                     if (server.failure) {
+                       announcing_links_.emplace(&server, *server.failure);
+                     }
+                   }
                    const Status status = check_announced_change(record, std::move(report));
                    status.is_ok() ? send_change(record, /*keeps_active_version=*/true, std::move(finish_change))
                                   : finish_change(status.get_error());
@@ -569,10 +570,15 @@ void Publisher::send_change(const model::LifecycleRecord& change, bool keeps_act
 void Publisher::distribute_change(const model::LifecycleRecord& record, bool keeps_active_version,
                                   ReportCallback on_done) {
   const auto count_announcements = [this](bool is_open) -> size_t {
-    return std::ranges::count_if(announcing_links_, [=](const auto& entry) { return entry.second.is_ok() && (*entry.second)->is_open() == is_open; });
+    return std::ranges::count_if(announcing_links_, [=](const auto& entry) {
+      return entry.second.is_ok() && (*entry.second)->is_open() == is_open;
+    });
   };
   if (count_announcements(false) > 0 && 2 * count_announcements(true) <= servers_.size()) {
-    post_error(make_error(ErrorCode::kUnavailable, "{} is not sent, because too many connections ended during the command; repeat it", model::describe_record(record)), std::move(on_done));
+    post_error(make_error(ErrorCode::kUnavailable,
+                          "{} is not sent, because too many connections ended during the command; repeat it",
+                          model::describe_record(record)),
+               std::move(on_done));
     return;
   }
   outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
