@@ -1,5 +1,6 @@
 #include "simulation/process.h"
 
+#include "model/digest.h"
 #include "pipeline/testing/frame_edit.h"
 
 namespace twinfer::simulation {
