@@ -863,6 +863,42 @@ TEST_F(ModelLifecycleTest, TheLaterOfTwoActivationsWithoutAMajorityStays) {
   }
 }
 
+// The commands share no server, so only the clocks can order them.
+TEST_F(ModelLifecycleTest, DISABLED_TheLaterOfTwoActivationsWithoutAMajorityStaysWhateverTheClocks) {
+  publish_versions();
+  reach_only_pairs({2});
+  ASSERT_FALSE(change_version(RecordKind::kActivation, second_, 300 * kSecondNs).is_ok());
+  reach_only_pairs({1});
+  ASSERT_FALSE(change_version(RecordKind::kActivation, first_, 100 * kSecondNs).is_ok());
+  reach_only_pairs({0, 1, 2});
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
+TEST_F(ModelLifecycleTest, DISABLED_AReloadVerifiesNoThousandRecordsInOneTask) {
+  struct CountingVerifier final : identity::SignatureVerifier {
+    Result<identity::RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override {
+      ++verification_count;
+      return identity::testing::FakeSignatureVerifier().identify_signer(record, signature);
+    }
+    std::optional<std::string> find_assigned_owner(const std::string& /*model_name*/) const override { return {}; }
+    mutable size_t verification_count = 0;
+  };
+  const CountingVerifier verifier;
+  model_store::ModelCatalog catalog;
+  testing::SimulatedExecutor executor(loop_);
+  const auto disk = std::make_shared<model_store::testing::SimulatedModelDisk>();
+  for (size_t index = 0; index < 1000; ++index) {
+    const model::LifecycleRecord record{RecordKind::kRetirement, "tiny", 1, ModelVersionId::generate(random_)};
+    disk->files[model::get_record_key(record)] = model::sign_lifecycle_record(record, *signer_).SerializeAsString();
+  }
+  model_store::ModelStore store(loop_, executor, disk, verifier, Party::kLeader, catalog);
+  loop_.run_for(1s);
+  verifier.verification_count = 0;
+  store.verify_records();
+  loop_.run_until([&] { return verifier.verification_count > 0; }, 1s);
+  EXPECT_LT(verifier.verification_count, 1000);
+}
+
 TEST_F(ModelLifecycleTest, EachRenewalSupersedesTheChangesWithoutAMajorityThatItMissed) {
   publish_versions();
   ASSERT_TRUE(restrict_model({"north"}).is_ok());
