@@ -180,6 +180,9 @@ void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptCl
   get_waiting_set(request).erase({request.priority, request.submission_time, key});
   request.attempts.push_back({.pair_id = candidate.id, .is_probe = attempt.is_probe});
   running_keys_.insert(key);
+  if (!attempt.is_probe && is_starved(request)) {
+    queues_.at(request.version_id).next_starved_start_time = routing_time_ + kProbeInterval;
+  }
   candidate.load.add_scans(1);
   fleet_.start_attempt(key, candidate.id, attempt);
 }
@@ -197,6 +200,8 @@ void Router::route_requests(TimePoint now) {
     for (auto& [version_id, queue] : queues_) {
       if (queue.is_oldest_first) {
         route_bulk_requests(queue, priority, now);
+      } else {
+        route_starved_request(queue, priority, now);
       }
     }
     for (auto& [version_id, queue] : queues_) {
@@ -253,6 +258,10 @@ bool Router::is_expiring(const Request& request) const {
          is_near_deadline(request, has_seen_outage ? kExpiringAgeFraction : kOverloadExpiringAgeFraction);
 }
 
+bool Router::is_starved(const Request& request) const {
+  return request.priority != Priority::kBackfill && routing_time_ - request.submission_time > 2 * kMinBacklogAge;
+}
+
 void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
   if (!queue.has_late_request()) {
     queue.yield_end_time = TimePoint::max();
@@ -294,17 +303,20 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, Priori
   const bool has_late_requests = queue.has_late_request();
   const Duration max_age =
       has_late_requests ? reference.target - reference.idle_latency - reference.get_spare_backlog() : reference.target;
-  bool has_capacity = priority == Priority::kUrgent || !queue.is_oldest_first;
+  const bool is_held = priority != Priority::kUrgent && queue.is_oldest_first;
+  bool has_capacity = true;
   for (auto next = queue.live.lower_bound({priority, TimePoint::min(), 0});
        next != queue.live.end() && std::get<Priority>(*next) == priority;) {
     const auto position = next++;
     const RequestKey key = std::get<RequestKey>(*position);
     Request& request = requests_.at(key);
     const Duration age = now - request.start_time;
+    // A request that can never be expiring would wait behind the backlog until its deadline.
+    const bool can_wait = request.deadline - request.submission_time > kMinBacklogAge;
     if (age > max_age) {
       request.is_bulk = true;
       queue.bulk.insert(queue.live.extract(position));
-    } else if (has_capacity) {
+    } else if (has_capacity && !(is_held && can_wait)) {
       const AttemptClass attempt{.age = has_late_requests ? age : Duration::zero()};
       const Selection selection = select_pair(key, attempt, Requirement::kAdmission);
       has_capacity = selection.has_capacity;
@@ -339,6 +351,22 @@ void Router::route_bulk_requests(Queue& queue, Priority priority, TimePoint now)
     }
     return selection.has_capacity;
   });
+}
+
+// New scans can use all capacity for good, as in a closed loop, so a backlog without progress takes one of their
+// tokens.
+void Router::route_starved_request(Queue& queue, Priority priority, TimePoint now) {
+  const auto oldest = queue.bulk.lower_bound({priority, TimePoint::min(), 0});
+  if (now < queue.next_starved_start_time || oldest == queue.bulk.end() || std::get<Priority>(*oldest) != priority) {
+    return;
+  }
+  const RequestKey key = std::get<RequestKey>(*oldest);
+  const Request& request = requests_.at(key);
+  if (is_starved(request) && now >= request.retry_time) {
+    if (Candidate* candidate = select_pair(key, {}, Requirement::kAdmission).candidate) {
+      start_attempt(key, *candidate, {});
+    }
+  }
 }
 
 // A client that has waited for kProbeInterval without a refusal asks a leader why, which also makes it reclaim memory.

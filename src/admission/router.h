@@ -99,6 +99,7 @@ class Router {
     bool is_oldest_first = false;
     // From then until no late request waits, none is expiring and the queue is not oldest first.
     TimePoint yield_end_time = TimePoint::max();
+    TimePoint next_starved_start_time;  // From then on, a starved request goes before the live ones.
 
     bool has_late_request() const { return !bulk.empty() && std::get<Priority>(*bulk.begin()) != Priority::kBackfill; }
     bool has_waiting_request() const { return !live.empty() || !bulk.empty(); }
@@ -129,6 +130,7 @@ class Router {
   void update_queue_order(ModelVersionId version_id, Queue& queue);
   bool is_near_deadline(const Request& request, double age_fraction) const;
   bool is_expiring(const Request& request) const;
+  bool is_starved(const Request& request) const;
   // Without the age.
   AttemptClass get_attempt_class(const Request& request) const;
   void route_live_requests(ModelVersionId version_id, Queue& queue, Priority priority, TimePoint now);
@@ -136,6 +138,7 @@ class Router {
   void visit_bulk_requests(const Queue& queue, Priority priority, TimePoint now,
                            const std::function<bool(RequestKey)>& visit) const;
   void route_bulk_requests(Queue& queue, Priority priority, TimePoint now);
+  void route_starved_request(Queue& queue, Priority priority, TimePoint now);
   void send_probe(Queue& queue, TimePoint now);
 
   Fleet& fleet_;

@@ -140,8 +140,17 @@ TEST_F(RouterTest, BacklogThatIsFarFromItsDeadlineHoldsNoNewScan) {
   EXPECT_THAT(keys_, ElementsAre(1));
 }
 
-// A known failure. The pair admits one scan per 200 ms, and each result causes a new request, as in a closed loop.
-TEST_F(RouterTest, DISABLED_LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes) {
+TEST_F(RouterTest, WidespreadExpiryHoldsNoRequestThatCanNeverBeExpiring) {
+  loads_ = {kIdleLoad};
+  loads_[0].has_widespread_expiry = true;
+  add_request(0, Priority::kLive, 0s, 16s);
+  add_request(1, Priority::kLive, 0s, 15s);
+  route_after(0s);
+  EXPECT_THAT(keys_, ElementsAre(1));
+}
+
+// The pair admits one scan per 200 ms, and each result causes a new request, as in a closed loop.
+TEST_F(RouterTest, LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes) {
   loads_ = {kIdleLoad};
   loads_[0].slot_count = loads_[0].spare_slot_count = 1;
   add_request(0, Priority::kLive, 4s);
