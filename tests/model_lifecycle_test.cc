@@ -11,6 +11,7 @@
 #include "model_store/replicator.h"
 #include "model_store/service.h"
 #include "model_store/testing/simulated_model_disk.h"
+#include "server/testing/pausable_event_loop.h"
 #include "transport/testing/simulated_network.h"
 
 namespace twinfer {
@@ -1070,6 +1071,23 @@ TEST_F(ModelLifecycleTest, ARestartedServerDoesNotNameAVersionThatWasReplacedDur
   start_process(0);
   start_replication(0);
   EXPECT_FALSE(loop_.run_until([&] { return is_serving(0, first_); }, 1100ms));
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
+TEST_F(ModelLifecycleTest, ABlockedEventLoopDoesNotUseUpTheTimeoutOfTheCatchUp) {
+  publish_versions();
+  set_isolated({0}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({0}, false);
+  internet_.set_default_conditions({.delay = 400ms});  // No answer is handled within the first second.
+  Process& process = *processes_[0];
+  process.config = {.identity = pairs_[0].servers[0].identity, .cluster = {.pairs = pairs_}};
+  server::testing::PausableEventLoop blocked_loop(loop_);
+  blocked_loop.set_paused(true);
+  const model_store::ModelReplicator replicator(blocked_loop, *process.network, random_, process.config,
+                                                *process.store);
+  loop_.post_after(1500ms, [&] { blocked_loop.set_paused(false); });
+  EXPECT_FALSE(loop_.run_until([&] { return is_serving(0, first_); }, 4s));
   EXPECT_TRUE(is_serving(0, second_));
 }
 

@@ -16,6 +16,8 @@ constexpr size_t kMaxPendingChunkCount = 4;
 constexpr size_t kCatchUpSourceCount = 8;
 // Longer than a handshake and a query. A pair must serve even if no other pair is reachable.
 constexpr Duration kCatchUpTimeout = 1s;
+// The timeout is counted in these steps, so that a slow start or a blocked event loop uses only one of them.
+constexpr Duration kCatchUpTimerInterval = 50ms;
 
 // The records in force, and the revoked ones that supersede earlier records. Adds them to `known_records`.
 std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const wire::ModelInventory& inventory,
@@ -69,7 +71,14 @@ void ModelReplicator::start_catch_up() {
   for (size_t index = 0; index < sources.size(); ++index) {
     request_records(index, *sources[index]);
   }
-  loop_.post_after(kCatchUpTimeout, catch_up_->lifetime.bind_callback([this] { finish_catch_up(); }));
+  schedule_catch_up_timeout(kCatchUpTimeout);
+}
+
+void ModelReplicator::schedule_catch_up_timeout(Duration remaining_time) {
+  loop_.post_after(kCatchUpTimerInterval, catch_up_->lifetime.bind_callback([this, remaining_time] {
+    remaining_time > kCatchUpTimerInterval ? schedule_catch_up_timeout(remaining_time - kCatchUpTimerInterval)
+                                           : finish_catch_up();
+  }));
 }
 
 void ModelReplicator::request_records(size_t link_index, const config::Endpoint& source) {

@@ -43,6 +43,7 @@ class ModelReplicator {
   std::vector<const config::Endpoint*> list_sources() const;
   void start_catch_up();
   void request_records(size_t link_index, const config::Endpoint& source);
+  void schedule_catch_up_timeout(Duration remaining_time);
   void finish_catch_up();
   void schedule_round(Duration mean_delay);
   void start_round();
