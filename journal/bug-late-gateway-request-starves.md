@@ -7,8 +7,11 @@
 **Cause.** The router starts live requests before late ones, so a closed loop takes each new bundle. The order changes only once the late request
 is expiring, which at a gateway is at half of the request's timeout.
 
-**Still open.** No fix has been tried. A fixed part of a client's attempts for its oldest request would bound the wait. That changes the policy that
-keeps new scans timely behind an outage's backlog, so it needs all load tests again.
+**Fix.** Once a request has been late for 30 s outside an outage, and its queue has started no such request for a second, the oldest one starts as a
+live scan before the newer ones.
 
-**Test.** `LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes` is an expected failure. The two runbook tests that showed the bug
-now [run on free cores](test-time.md#tests-that-need-a-minimum-throughput), which avoids its trigger and does not fix it.
+The first form counted the 30 s from the submission. It failed two tests in which an outage's backlog must not delay a new scan.
+
+**Cost.** In a lasting overload, up to one new scan per second, client and version becomes late. A request can still wait for 30 s.
+
+**Test.** `LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes`, which was an expected failure.

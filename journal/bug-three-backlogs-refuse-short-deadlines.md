@@ -8,7 +8,9 @@ same backlog in two hospitals, all did.
 **Cause.** The hold also applies to requests with a deadline of at most 15 s. They never become expiring, so they get only a part of every fourth
 offer. `twinfer load` has such a deadline by default. `infer` has 60 s, and a gateway submits a request again.
 
-**Still open.** No fix has been tried. The router should exempt such requests from the hold. The hold stays, since the bug that it fixes also
-affects longer deadlines.
+**Fix.** The router does not hold such requests.
 
-**Test.** `test_three_expiring_backlogs_refuse_no_other_hospitals_scan` is an expected failure.
+**Cost.** Their scans take capacity from the expiring backlogs.
+
+**Tests.** `test_three_expiring_backlogs_refuse_no_other_hospitals_scan`, which was an expected failure, and
+`WidespreadExpiryHoldsNoRequestThatCanNeverBeExpiring`.

@@ -259,7 +259,8 @@ bool Router::is_expiring(const Request& request) const {
 }
 
 bool Router::is_starved(const Request& request) const {
-  return request.priority != Priority::kBackfill && routing_time_ - request.submission_time > 2 * kMinBacklogAge;
+  const TimePoint wait_start_time = std::max(request.late_time, queues_.at(request.version_id).outage_time);
+  return wait_start_time < routing_time_ - 2 * kMinBacklogAge;
 }
 
 void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {
@@ -315,6 +316,7 @@ void Router::route_live_requests(ModelVersionId version_id, Queue& queue, Priori
     const bool can_wait = request.deadline - request.submission_time > kMinBacklogAge;
     if (age > max_age) {
       request.is_bulk = true;
+      request.late_time = now;
       queue.bulk.insert(queue.live.extract(position));
     } else if (has_capacity && !(is_held && can_wait)) {
       const AttemptClass attempt{.age = has_late_requests ? age : Duration::zero()};

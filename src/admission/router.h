@@ -81,6 +81,7 @@ class Router {
     Duration backoff{};    // After its last refusal as bulk.
     TimePoint retry_time;
     bool is_bulk = false;
+    TimePoint late_time = TimePoint::max();  // At which it became bulk. Backfill never does.
     std::vector<OpenAttempt> attempts;
   };
   using Position = std::tuple<Priority, TimePoint, RequestKey>;

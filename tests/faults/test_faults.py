@@ -140,7 +140,7 @@ def test_while_the_dealers_are_down_requests_are_refused(twinfer_binary, inputs,
     assert all(refusal["retry_delay_ms"] > 0 for refusal in refusals)
 
 
-@pytest.mark.xfail(strict=False, reason="a known issue of the README")
+@pytest.mark.needs_free_cores
 def test_three_expiring_backlogs_refuse_no_other_hospitals_scan(twinfer_binary, inputs, tmp_path):
     flags = ["--dealers", 1, "--dealer-set", "supply_limit_bundles_per_s=4"]
     with start_fault_cluster(twinfer_binary, tmp_path, inputs.models[0], 1, flags, None) as cluster:

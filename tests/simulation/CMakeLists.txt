@@ -38,13 +38,13 @@ target_link_libraries(fleet_model_test PRIVATE twinfer_admission_testing GTest::
 
 if(TWINFER_SANITIZERS)
   twinfer_add_sharded_test(simulation_test 4 simulation_test
-                           --gtest_filter=-CrashTest.*:*ShortPause*:*WhileAVersionIsReplaced*)
+                           --gtest_filter=-*CrashTest.*:*ShortPause*:*WhileAVersionIsReplaced*)
   add_test(NAME simulation_seeds COMMAND simulate --seed-count 500 --threads 4)
   return()
 endif()
-twinfer_add_sharded_test(simulation_test 4 simulation_test --gtest_filter=-CrashTest.*)
+twinfer_add_sharded_test(simulation_test 4 simulation_test --gtest_filter=-*CrashTest.*)
 add_test(NAME simulation_batch_crashes COMMAND simulation_test --gtest_filter=CrashTest.CrashAtEveryStep*)
-add_test(NAME simulation_generation_crashes COMMAND simulation_test --gtest_filter=CrashTest.CrashInEvery*)
+twinfer_add_sharded_test(simulation_generation_crashes 4 simulation_test --gtest_filter=*CrashTest.CrashInEvery*)
 foreach(seed 0 1 2)
   twinfer_add_sharded_test(simulated_load_test_${seed} 4 simulated_load_test --gtest_filter=*Seed${seed})
 endforeach()
@@ -63,7 +63,7 @@ twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACut
 twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 # CTest starts these long tests first.
-set_tests_properties(simulation_batch_crashes simulation_generation_crashes simulated_lifecycle_test PROPERTIES COST 2)
+set_tests_properties(simulation_batch_crashes simulated_lifecycle_test PROPERTIES COST 2)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
 # `test_name` (a test of simulation_test.cc, "seeds" or "lifecycle") to report a violation of `promise`. The product's

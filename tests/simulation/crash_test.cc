@@ -54,11 +54,15 @@ TEST_F(CrashTest, CrashAtEveryStepOfABatchReusesNothing) {
   crash_at_every_step(variants, [] {});
 }
 
+class GenerationCrashTest : public CrashTest, public ::testing::WithParamInterface<size_t> {};
+
+// The leader, the follower and both crash, with each kind of disk loss and both values of scans_per_weight_mask.
+INSTANTIATE_TEST_SUITE_P(Variants, GenerationCrashTest, ::testing::Values(12, 18, 21, 26));
+
 // The new session's bootstrap, digests and first bundles, the batch, and the bundles that replace the batch's.
-TEST_F(CrashTest, CrashInEveryGenerationStepReusesNothing) {
+TEST_P(GenerationCrashTest, CrashInEveryGenerationStepReusesNothing) {
   scenario_.dealer_count = 0;
-  // The leader, the follower and both crash, with each kind of disk loss and both values of scans_per_weight_mask.
-  crash_at_every_step({12, 18, 21, 26}, [this] { simulation_->start_fault({.kind = FaultKind::kConnectionReset}); });
+  crash_at_every_step({GetParam()}, [this] { simulation_->start_fault({.kind = FaultKind::kConnectionReset}); });
 }
 
 }  // namespace
