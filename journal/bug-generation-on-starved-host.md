@@ -4,8 +4,9 @@
 
 **Symptom.** 27 of 411 requests expired at 30 s, and the checker found no violation. The pair without faults served 1.8 scans/s, and the
 load is 5 scans/s. On the same machine and commit, with about 12% of steal time, the slowest of 283 requests took 2.0 s.
+The pause test's single pair once served only 70 of 118 scans beside other tests. Alone it has not failed, but its slowest request took 24 of its 30 s.
 
-**Cause.** The virtual machine's host withheld its cores. Three saturated pairs of the test's model, on 32 virtual cores of an Intel Ice Lake, gave
+**Cause.** The virtual machine's host withheld its cores. That is inferred: the failed run did not record its steal time. Three saturated pairs of the test's model, on 32 virtual cores of an Intel Ice Lake, gave
 these rates. Each row is one run of 10 s, and the host's load varied between them.
 
 | Variant | Bundles/s per pair | Cores that ran | Cores withheld |
@@ -24,5 +25,6 @@ first minute, of about 300. At most 6 requests that were over 5 s younger succee
 
 **Test.** The generating cases of that test and of `test_a_short_pause_resumes_and_a_long_one_ends_the_session` keep their workloads, limits, seeds and
 assertions. If `/proc/stat` shows that the host withheld over 20% of the CPU time during a case, its last assertion, that no request expired, is an
-expected failure. **On such a host, CI therefore cannot detect avoidable expiries in these cases.** All other assertions, the promise checker among them, always
+expected failure. That threshold is a choice between the pass at 12% and the table's deficits at 50% and more. This is an open bug's mark, and
+not a test as strict as before, as an independent reviewer (a model) pointed out. **On such a host, CI therefore cannot detect avoidable expiries in these cases.** All other assertions, the promise checker among them, always
 count, and so do the cases with dealers.

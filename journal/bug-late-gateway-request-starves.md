@@ -11,6 +11,7 @@ is expiring, which at a gateway is at half of the request's timeout.
 live scan before the newer ones.
 
 The first form counted the 30 s from the submission. It failed two tests in which an outage's backlog must not delay a new scan.
+The second also acted while the client had no new scan. A flood's backlog then made 4% of other hospitals' scans late in the simulator.
 
 **Cost.** In a lasting overload, up to one new scan per second, client and version becomes late. A request can still wait for 30 s.
 

@@ -405,6 +405,7 @@ def ignore_flood_scan(checker, scans):
     checker.record.flood = [{"hospital": 2, "status": "unanswered"}]
 
 
+@pytest.mark.needs_free_cores
 @pytest.mark.parametrize(
     ("plant_violation", "expected_check"),
     [
@@ -505,6 +506,7 @@ def miss_promotion_on_one_gateway(failover, scans):
             exchange["end_time_s"] += RECOVERY_TIMEOUT_S + 2
 
 
+@pytest.mark.needs_free_cores
 @pytest.mark.parametrize(
     ("plant_violation", "expected_check"),
     [

@@ -200,7 +200,7 @@ void Router::route_requests(TimePoint now) {
     for (auto& [version_id, queue] : queues_) {
       if (queue.is_oldest_first) {
         route_bulk_requests(queue, priority, now);
-      } else {
+      } else if (!queue.live.empty()) {
         route_starved_request(queue, priority, now);
       }
     }

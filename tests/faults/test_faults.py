@@ -53,6 +53,16 @@ def get_results(evidence):
     return [line for line in evidence.history if line["status"] == "succeeded"]
 
 
+def check_misses(evidence, deadline_s):
+    """Returns the requests without a result, each of which must have expired."""
+    misses = [line for line in evidence.history if line["status"] != "succeeded"]
+    result_times_s = [line["completion_unix_time_s"] for line in get_results(evidence)]
+    for miss in misses:  # The fleet was busy, and not stalled.
+        assert miss["latency_s"] >= deadline_s - RETRY_DELAY_S
+        assert any(0 <= miss["completion_unix_time_s"] - time_s <= deadline_s / 2 for time_s in result_times_s)
+    return misses
+
+
 @pytest.mark.needs_free_cores
 @pytest.mark.parametrize(
     ("pair_count", "dealer_count", "scans_per_s", "scans_per_weight_mask", "first_party"),
@@ -95,11 +105,7 @@ def test_every_kind_of_fault_keeps_the_promises(
     # A later trace has new clients, which would hide a client that never returns to a pair after an early crash.
     if pair_count == 3:  # With more pairs, the load does not need a recovered one.
         assert [record for record in injector.records if record["recovery_s"] > load.deadline_s] == []
-    misses = [line for line in evidence.history if line["status"] != "succeeded"]
-    result_times_s = [line["completion_unix_time_s"] for line in get_results(evidence)]
-    for miss in misses:  # The fleet was busy, and not stalled.
-        assert miss["latency_s"] >= load.deadline_s - RETRY_DELAY_S
-        assert any(0 <= miss["completion_unix_time_s"] - time_s <= load.deadline_s / 2 for time_s in result_times_s)
+    misses = check_misses(evidence, load.deadline_s)
     if dealer_count == 0:
         expect_failure_after_cpu_steal()
     assert misses == []
@@ -184,6 +190,8 @@ def test_a_short_pause_resumes_and_a_long_one_ends_the_session(
     assert find_violations(evidence) == {}
     assert counts[0] == (1, 0)
     assert min(counts[1]) > 1
+    assert len(evidence.history) == len(evidence.trace)
+    check_misses(evidence, load.deadline_s)
     if dealer_count == 0:
         expect_failure_after_cpu_steal()
     assert len(get_results(evidence)) == len(evidence.trace)

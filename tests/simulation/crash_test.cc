@@ -54,15 +54,16 @@ TEST_F(CrashTest, CrashAtEveryStepOfABatchReusesNothing) {
   crash_at_every_step(variants, [] {});
 }
 
-class GenerationCrashTest : public CrashTest, public ::testing::WithParamInterface<size_t> {};
+class GenerationCrashTest : public CrashTest, public ::testing::WithParamInterface<std::vector<size_t>> {};
 
 // The leader, the follower and both crash, with each kind of disk loss and both values of scans_per_weight_mask.
-INSTANTIATE_TEST_SUITE_P(Variants, GenerationCrashTest, ::testing::Values(12, 18, 21, 26));
+INSTANTIATE_TEST_SUITE_P(Variants, GenerationCrashTest,
+                         ::testing::Values(std::vector<size_t>{12, 18}, std::vector<size_t>{21, 26}));
 
 // The new session's bootstrap, digests and first bundles, the batch, and the bundles that replace the batch's.
 TEST_P(GenerationCrashTest, CrashInEveryGenerationStepReusesNothing) {
   scenario_.dealer_count = 0;
-  crash_at_every_step({GetParam()}, [this] { simulation_->start_fault({.kind = FaultKind::kConnectionReset}); });
+  crash_at_every_step(GetParam(), [this] { simulation_->start_fault({.kind = FaultKind::kConnectionReset}); });
 }
 
 }  // namespace
