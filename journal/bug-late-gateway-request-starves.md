@@ -7,12 +7,12 @@
 **Cause.** The router starts live requests before late ones, so a closed loop takes each new bundle. The order changes only once the late request
 is expiring, which at a gateway is at half of the request's timeout.
 
-**Fix.** Once a request has been late for 30 s outside an outage, and its queue has started no such request for a second, the oldest one starts as a
+**Fix.** Once a request has been late for 30 s outside an outage, and its queue has started no such request for 3 s, the oldest one starts as a
 live scan before the newer ones.
 
 The first form counted the 30 s from the submission. It failed two tests in which an outage's backlog must not delay a new scan.
-The second also acted while the client had no new scan. A flood's backlog then made 4% of other hospitals' scans late in the simulator.
+The second acted after 1 s without progress, and made up to 4% of the new scans late in `FloodOfALimitedSupplyMakesNoOtherScanLate`.
 
-**Cost.** In a lasting overload, up to one new scan per second, client and version becomes late. A request can still wait for 30 s.
+**Cost.** In a lasting overload, up to one new scan per 3 s, client and version becomes late. A request can still wait for 30 s.
 
 **Test.** `LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes`, which was an expected failure.

@@ -181,7 +181,7 @@ void Router::start_attempt(RequestKey key, Candidate& candidate, const AttemptCl
   request.attempts.push_back({.pair_id = candidate.id, .is_probe = attempt.is_probe});
   running_keys_.insert(key);
   if (!attempt.is_probe && is_starved(request)) {
-    queues_.at(request.version_id).next_starved_start_time = routing_time_ + kProbeInterval;
+    queues_.at(request.version_id).next_starved_start_time = routing_time_ + kDefaultLatencyTarget;
   }
   candidate.load.add_scans(1);
   fleet_.start_attempt(key, candidate.id, attempt);
