@@ -12,8 +12,10 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from mock_pacs import create_scan
+from pydicom.uid import generate_uid
 from small_models import compile_linear_model
-from test_gateway_corrections import run_command
+from test_gateway_corrections import create_noise, run_command
+from test_gateway_corrections import create_scan as create_large_scan
 from test_gateway_resends import change_scan
 
 DICOM_TYPE = {"Content-Type": "application/dicom"}
@@ -35,6 +37,11 @@ def gateways(run_twinfer, start_cluster, replicated_postgres, tmp_path_factory):
 def store_scan(gateway, scan):
     """Repeats the scan while a paused gateway holds the database's lock."""
     wait_until(lambda: gateway.send_request("/dicomweb/studies", encode_dataset(scan), DICOM_TYPE).status == 200, 60)
+
+
+def assign_new_uids(scan, **attributes):
+    uids = {key: generate_uid() for key in ("StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID")}
+    return change_scan(scan, **uids, **attributes)
 
 
 def open_connection(gateway):
@@ -88,12 +95,10 @@ def test_slow_first_upload_does_not_undo_a_refused_correction(gateways):
         assert finish_uploads() == [503, 200]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request records a correction's picture")
 @pytest.mark.parametrize("is_refused", [False, True], ids=["erased", "refused"])
 def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateways, is_refused):
     scan = create_scan(PatientID="MISFILED")
-    uids = {key: create_scan()[key].value for key in ("StudyInstanceUID", "SeriesInstanceUID", "SOPInstanceUID")}
-    correction = change_scan(scan, PatientID="REFILED", **uids)
+    correction = assign_new_uids(scan, PatientID="REFILED")
     with contextlib.ExitStack() as stack:
         finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
         if is_refused:
@@ -102,6 +107,19 @@ def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateway
         if not is_refused:
             run_command(gateways[1], "erase", patient_id="REFILED")
         assert finish_uploads() == [503]
+
+
+def test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original(gateways):
+    scans = [
+        create_large_scan(PatientID="UNTIMED", PixelData=create_noise(index), StudyTime=f"01010{index}")
+        for index in range(3)
+    ]
+    with contextlib.ExitStack() as stack:
+        finish_uploads = start_slow_uploads(stack, gateways[0], scans)
+        for scan, defect in [(scans[0], {"ViewPosition": "LL", "StudyTime": ""}), (scans[1], {"PixelData": b"00"})]:
+            correction = assign_new_uids(scan, PatientID="REFILED", **defect)
+            gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        assert finish_uploads() == [503, 503, 200]
 
 
 def test_change_without_a_match_refuses_a_slow_first_upload(gateways):

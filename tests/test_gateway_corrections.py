@@ -214,10 +214,7 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
     assert len(drop_held_reports(gateway)) == 1
 
 
-UNDECODED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a file with that window is not decoded")
-
-
-@pytest.mark.parametrize("center", [95, pytest.param(250, marks=UNDECODED)])
+@pytest.mark.parametrize("center", [95, 250])
 def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway, center):
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))
     attributes = {"AcquisitionDateTime": wrong.AcquisitionDateTime, "WindowCenter": center, "WindowWidth": 4}
@@ -227,7 +224,27 @@ def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gat
     assert len(drop_held_reports(gateway)) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report is indexed by its time or its input")
+@pytest.mark.parametrize(
+    ("time", "defect", "held_count"),
+    [
+        ({"AcquisitionDateTime": "20260303030301"}, {"PixelData": b"00"}, 1),
+        ({"StudyTime": "030302"}, {"PixelData": b"00"}, 1),
+        ({"StudyTime": ""}, {"WindowCenter": 250, "WindowWidth": 4}, 1),
+        ({"StudyTime": "030303"}, {"PixelData": b"00", "StudyTime": "030304"}, 0),
+        ({"AcquisitionDateTime": "20260303030305"}, {"PixelData": b"00", "Modality": "US"}, 0),
+    ],
+)
+def test_undecodable_correction_with_new_uids_holds_the_report(gateway, time, defect, held_count):
+    attributes = {"PixelData": create_noise(7)} | time
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([create_scan(PatientID="DECODABLE", **attributes)])
+        status = send_scan(gateway, create_scan(PatientID="RIGHT", **attributes | defect))
+        held_reports = list_reports(gateway, "/held")
+        run_command(gateway, "erase", patient_id="DECODABLE")
+    assert status in (INELIGIBLE, CANNOT_UNDERSTAND)
+    assert len(held_reports) == held_count
+
+
 def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_time(gateway):
     gateway.store_scans([wrong := create_scan(PatientID="FORMER", PixelData=create_noise(5), StudyTime="")])
     list_patients(gateway, wrong)
@@ -498,7 +515,6 @@ def test_real_scans_return_to_orthanc_from_a_pair_without_dealers(
         assert len(json.loads(pacs.send_request("/studies"))) == len(scans)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an odd margin shifts the input by half a sketch's cell")
 def test_mirrored_correction_holds_the_report_of_a_small_cropping_model(run_twinfer, start_cluster, compile_model):
     model = compile_model("--crop-fraction", "0.875")
     with (

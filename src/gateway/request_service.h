@@ -29,6 +29,7 @@ struct Submission {
   Caller caller;
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
+  std::string modality;                          // Of a DICOM instance.
   std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
 };
 
@@ -61,8 +62,9 @@ class RequestService {
 
   // Counts and logs a submission that its interface has refused.
   virtual void record_refusal(const Submission& submission, const Error& cause) = 0;
-  // Stores why an image has no request. Fails at once while the spool is unhealthy.
-  virtual Status record_exclusion(const Submission& submission, const Error& cause) = 0;
+  // Stores why an image has no request. Fails at once while the spool is unhealthy. `file_contents` is empty
+  // for an instance that is no image.
+  virtual Status record_exclusion(const Submission& submission, const Error& cause, std::string_view file_contents) = 0;
   // See render_result_on_file().
   virtual Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                              const Claimant& claimant) = 0;

@@ -133,9 +133,11 @@ Status SpoolingService::apply_refused_image(const Submission& submission, std::s
 Status SpoolingService::hold_other_patients_copies(Submission& submission, std::string_view file_contents) {
   const Result<uint64_t> event_count = hold_reports_of_same_acquisition(
       spool_->get_database(), spool_->get_picture_cache(),
-      {submission.identifiers, submission.receipt, [&](const model::Manifest& manifest) {
+      {submission.identifiers, submission.receipt,
+       [&](const model::Manifest& manifest) {
          return decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender});
-       }});
+       },
+       submission.modality});
   if (!event_count.is_ok()) {
     record_refusal(submission, event_count.get_error());
     return event_count.get_error();
@@ -151,6 +153,19 @@ Result<RingArray> SpoolingService::decode_for_comparison(std::string_view file_c
   TWINFER_ASSIGN_OR_RETURN(const auto pixels, decoders_.preprocess_image(file_contents, manifest.preprocessing,
                                                                          /*checks_content=*/false, preview));
   return model::quantize_pixels(manifest, pixels);
+}
+
+Result<PictureSketch> SpoolingService::create_file_sketch(const Submission& submission,
+                                                          std::string_view file_contents) {
+  const ResourceQuota::Reservation decoder = reserve_decoder({submission.priority, submission.sender});
+  const Result<imaging::PixelTensor> pixels = decoders_.preprocess_image(file_contents, kSketchPreprocessing);
+  if (!pixels.is_ok()) {
+    return pixels.get_error().code == ErrorCode::kUnavailable ? Result<PictureSketch>(pixels.get_error())
+                                                              : PictureSketch();
+  }
+  std::vector<uint32_t> levels(pixels->size());
+  std::ranges::transform(*pixels, levels.begin(), [](float pixel) { return uint32_t(std::lround(255 * pixel)); });
+  return PictureSketch({kSketchPreprocessing.height, kSketchPreprocessing.width}, levels);
 }
 
 Result<std::string> SpoolingService::create_compared_preview(const Submission& submission,
@@ -224,23 +239,25 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
     TWINFER_ASSIGN_OR_RETURN(version, resolve_model(submission.model_name, submission.version_id));
   }
   TWINFER_ASSIGN_OR_RETURN(wire::RequestOrigin origin, create_origin(submission, contents));
-  return spool_->add_request({.record = {.id = RequestId::generate(get_system_random()),
-                                         .version = version,
-                                         .priority = submission.priority,
-                                         .interface = submission.interface,
-                                         .timeout = timeout},
-                              .sender = submission.sender,
-                              .delivery_context = submission.delivery_context,
-                              .resend_key = key,
-                              .receipt = submission.receipt,
-                              .create_input = create_input,
-                              .create_preview =
-                                  [&](const model::Manifest& manifest) {
-                                    return create_compared_preview(submission, model::view_as_text(contents), manifest);
-                                  },
-                              .origin = std::move(origin),
-                              .submission_time = submission_time,
-                              .compared_event_count = submission.compared_event_count});
+  return spool_->add_request(
+      {.record = {.id = RequestId::generate(get_system_random()),
+                  .version = version,
+                  .priority = submission.priority,
+                  .interface = submission.interface,
+                  .timeout = timeout},
+       .sender = submission.sender,
+       .delivery_context = submission.delivery_context,
+       .resend_key = key,
+       .receipt = submission.receipt,
+       .create_input = create_input,
+       .create_preview =
+           [&](const model::Manifest& manifest) {
+             return create_compared_preview(submission, model::view_as_text(contents), manifest);
+           },
+       .create_file_sketch = [&] { return create_file_sketch(submission, model::view_as_text(contents)); },
+       .origin = std::move(origin),
+       .submission_time = submission_time,
+       .compared_event_count = submission.compared_event_count});
 }
 
 Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& submission, Bytes contents) {
@@ -255,7 +272,8 @@ Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& sub
   return origin;
 }
 
-Status SpoolingService::record_exclusion(const Submission& submission, const Error& cause) {
+Status SpoolingService::record_exclusion(const Submission& submission, const Error& cause,
+                                         std::string_view file_contents) {
   SpoolDatabase& database = spool_->get_database();
   TWINFER_RETURN_IF_ERROR(database.get_health());  // A second wait for the database could exceed the sender's timeout.
   wire::Exclusion exclusion;
@@ -265,6 +283,14 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   exclusion.set_client_name(submission.caller.name);
   exclusion.set_message_id(submission.receipt ? submission.receipt->message_id : 0);
   *exclusion.mutable_identifiers() = submission.identifiers;
+  // A correction keeps the modality, so the original of an image that is ineligible for it gets no request either.
+  if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized() &&
+      imaging::find_ineligibility_cause(cause) != imaging::IneligibilityCause::kModality) {
+    TWINFER_ASSIGN_OR_RETURN(const PictureSketch sketch, create_file_sketch(submission, file_contents));
+    wire::RefusedPicture& picture = *exclusion.add_pictures();
+    picture.set_acquisition_time(submission.identifiers.acquisition_time());
+    picture.set_sketch(sketch.serialize_signs());
+  }
   return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));
     store_exclusion(transaction, exclusion);

@@ -52,7 +52,7 @@ class SpoolingService final : public RequestService {
   void record_refusal(const Submission& submission, const Error& cause) override {
     record_submission(submission, cause, {});
   }
-  Status record_exclusion(const Submission& submission, const Error& cause) override;
+  Status record_exclusion(const Submission& submission, const Error& cause, std::string_view file_contents) override;
 
   // The following are called on the event loop's thread.
   const Dispatcher& get_dispatcher() const { return dispatcher_; }
@@ -79,6 +79,8 @@ class SpoolingService final : public RequestService {
   // Whether or not the image is eligible, and also while the gateway drains.
   Result<RingArray> decode_for_comparison(std::string_view file_contents, const model::Manifest& manifest,
                                           const Claimant& claimant, imaging::Preview* preview = nullptr);
+  // Under kSketchPreprocessing. Empty if the file cannot be decoded.
+  Result<PictureSketch> create_file_sketch(const Submission& submission, std::string_view file_contents);
   Result<std::string> create_compared_preview(const Submission& submission, std::string_view file_contents,
                                               const model::Manifest& manifest);
   ImageInspection inspect_image(std::string_view file_contents, const model::Manifest& manifest,

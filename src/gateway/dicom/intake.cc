@@ -92,11 +92,12 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   }
   // A spool that moves into this one later may have the image.
   if (correction_status.is_ok() && outcome.status == StoreStatus::kWrongStudy) {
-    correction_status = service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment});
+    correction_status =
+        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment}, file_contents);
   } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered &&
              is_wrong_patient_note(*attributes)) {
     correction_status =
-        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)});
+        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)}, {});
   }
   if (!correction_status.is_ok()) {
     outcome = refuse_instance(correction_status.get_error());
@@ -118,7 +119,8 @@ Submission DicomIntake::create_submission(const DicomAttributes& attributes, con
       .delivery_context = config_.report_destination ? encode_delivery_context(attributes) : "",
       .overlay_policy = config_.report_destination ? config_.report_destination->overlay_policy : OverlayPolicy::kNever,
       .caller = caller,
-      .identifiers = get_image_identifiers(attributes)};
+      .identifiers = get_image_identifiers(attributes),
+      .modality = attributes.modality};
 }
 
 Status DicomIntake::correct_other_models(Submission submission, std::string_view file_contents,
@@ -144,7 +146,7 @@ StoreOutcome DicomIntake::submit_instance(const Submission& submission, const Di
     const bool can_correct = !attributes.sop_instance_uid.empty() &&
                              (acceptance.get_error().code != ErrorCode::kUnavailable || service_.is_spool_reachable());
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
-    std::ignore = service_.record_exclusion(submission, acceptance.get_error());
+    std::ignore = service_.record_exclusion(submission, acceptance.get_error(), file_contents);
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());
   }
   instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");

@@ -32,6 +32,10 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
     }
   }
   earlier_uids.DeleteSubrange(0, std::max(earlier_uids.size() - kMaxEarlierImageCount, 0));
+  auto pictures = previous.pictures();
+  pictures.MergeFrom(exclusion.pictures());
+  pictures.DeleteSubrange(0, std::max(pictures.size() - kMaxEarlierImageCount, 0));
+  *exclusion.mutable_pictures() = std::move(pictures);
 }
 
 }  // namespace
@@ -63,27 +67,11 @@ void index_former_acquisitions(Transaction& transaction) {
   }
 }
 
-const std::string& get_former_acquisition_key(const wire::SpooledRequest& stored) {
-  const std::string& time = stored.origin().identifiers().acquisition_time();
-  return time.empty() ? stored.input_checksum() : time;
-}
-
 void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
+  const std::string& time = stored.origin().identifiers().acquisition_time();
   transaction.execute_statement("UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
-                                {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime,
-                                                           stored.origin().identifiers().acquisition_time()),
-                                 id,
-                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime,
-                                                           get_former_acquisition_key(stored))});
-}
-
-SqlRows list_unqueued_requests(Transaction& transaction, IdentifierKind kind, std::string_view value,
-                               size_t max_count) {
-  return transaction.query_rows(
-      "SELECT requests.id, record, number FROM identifiers JOIN requests ON requests.id = identifiers.id "
-      "LEFT JOIN reports ON request_id = requests.id WHERE digest = ?1 AND "
-      "(request_id IS NULL OR hold_cause IS NOT NULL) ORDER BY number + 0 DESC LIMIT ?2",
-      {compute_identifier_digest(transaction, kind, value), max_count});
+                                {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
+                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime, time)});
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,

@@ -12,7 +12,7 @@ enum class IdentifierKind : uint8_t {
   kAccessionNumber = 2,
   kRequestId = 3,
   kAcquisitionTime = 4,       // While the report is undelivered. The value may be empty.
-  kFormerAcquisitionTime = 5  // Afterwards. See get_former_acquisition_key().
+  kFormerAcquisitionTime = 5  // Afterwards.
 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
@@ -26,12 +26,8 @@ void index_identifiers(Transaction& transaction, const std::string& id, const wi
 void index_acquisition(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // Once for each spool: indexes the reports from before format 4, which have no acquisition time.
 void index_former_acquisitions(Transaction& transaction);
-// The acquisition time, or without one the input's checksum.
-const std::string& get_former_acquisition_key(const wire::SpooledRequest& stored);
 // For a request whose report leaves the spool.
 void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
-// The id, the record and the event number of the newest such requests whose reports are held or have left the spool.
-SqlRows list_unqueued_requests(Transaction& transaction, IdentifierKind kind, std::string_view value, size_t max_count);
 // The first ids above `after_id`.
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
                                           const std::string& after_id, size_t max_count);

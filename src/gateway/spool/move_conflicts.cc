@@ -137,24 +137,35 @@ size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exc
   return held_ids.size();
 }
 
-Status check_exclusion_order(Transaction& transaction, const RequestContents& request,
-                             const std::optional<Receipt>& receipt) {
+Result<bool> check_exclusion_order(Transaction& transaction, const RequestContents& request,
+                                   const std::optional<Receipt>& receipt,
+                                   const std::optional<PictureSketch>& file_sketch) {
   // An exclusion with this cause is ignored, or slow images under one UID would refuse each other without end.
   constexpr const char* kCause = "a refused version of this instance may be newer; send it again";
   if (!receipt || request.stored.instance_digest().empty() ||
       (!receipt->is_abandoned() && !receipt->is_delayed(transaction.get_clock_us()))) {
-    return {};
+    return true;
   }
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
   for (const SqlRow& row :
        transaction.query_rows("SELECT id, record FROM exclusions WHERE time_us > ?1", {receipt->position.clock_us})) {
     const std::optional<wire::Exclusion> exclusion = open_exclusion(transaction, row[0].bytes, row[1].bytes);
-    if (exclusion && exclusion->message_id() != receipt->message_id && exclusion->cause() != kCause &&
-        list_excluded_uids(*exclusion).contains(request.stored.origin().identifiers().sop_instance_uid()) &&
+    if (!exclusion || exclusion->message_id() == receipt->message_id || exclusion->cause() == kCause) {
+      continue;
+    }
+    if (list_excluded_uids(*exclusion).contains(image.sop_instance_uid()) &&
         may_correct_request(*exclusion, request.stored, request.version->manifest.name)) {
       return Error{ErrorCode::kUnavailable, kCause};
     }
+    const std::optional<bool> has_copy = has_refused_copy(*exclusion, image, file_sketch);
+    if (!has_copy.has_value()) {
+      return false;
+    }
+    if (*has_copy) {
+      return Error{ErrorCode::kUnavailable, kCause};
+    }
   }
-  return {};
+  return true;
 }
 
 size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/request_rows.h"
 
 namespace twinfer::gateway {
@@ -14,9 +15,11 @@ namespace twinfer::gateway {
 size_t hold_excluded_reports(Transaction& transaction, std::span<const wire::Exclusion> exclusions, uint64_t move_id);
 
 // The same conflict for an image that has waited in a gateway. kUnavailable if `receipt` is delayed or abandoned, and
-// another message has since brought a refused instance that may correct `request`.
-Status check_exclusion_order(Transaction& transaction, const RequestContents& request,
-                             const std::optional<Receipt>& receipt);
+// another message has since brought a refused instance that may correct `request`. False if that depends on
+// `file_sketch`, the image's sketch under kSketchPreprocessing, and it is absent.
+Result<bool> check_exclusion_order(Transaction& transaction, const RequestContents& request,
+                                   const std::optional<Receipt>& receipt,
+                                   const std::optional<PictureSketch>& file_sketch);
 
 // Serves one move. Every transaction is the target's.
 class MoveConflictDetector {

@@ -1,6 +1,6 @@
 // Recognises a picture after a lossy compression, another window, an inversion, a rotation or a mirroring.
 //
-// The model's input is divided into at most 32 x 32 cells. The sketch has the sign of the mixed second difference of
+// The whole image is divided into at most 32 x 32 cells. The sketch has the sign of the mixed second difference of
 // each 2 x 2 cells. That removes the anatomy that all scans share. See journal/bug-correction-with-other-pixels.md.
 #pragma once
 
@@ -14,6 +14,10 @@
 namespace twinfer::gateway {
 
 enum class PictureRelation : uint8_t { kDistinct, kUnknown, kNearlyEqual, kEqual };
+
+// For a sketch that depends neither on a model nor on the file's window.
+inline constexpr imaging::Preprocessing kSketchPreprocessing = {
+    .height = 128, .width = 128, .windowing = imaging::Windowing::kMinMax};
 
 class PictureSketch {
  public:

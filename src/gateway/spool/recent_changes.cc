@@ -11,16 +11,29 @@ namespace {
 constexpr int kMaxChangeCount = 32;
 constexpr Duration kMaxChangeAge = std::chrono::minutes(10);
 
+// Stands for every acquisition time.
+constexpr const char* kAnyTime = "*";
+
+uint32_t compute_tag(Transaction& transaction, std::string_view kind, std::string_view value) {
+  const std::string digest = transaction.get_key().compute_keyed_digest(fmt::format("change:{}:{}", kind, value));
+  return uint32_t{uint8_t(digest[0])} << 8 | uint8_t(digest[1]);
+}
+
 std::set<uint32_t> compute_tags(Transaction& transaction, const wire::ImageIdentifiers& image,
                                 const std::string& key_digest) {
-  std::set<std::string> values = list_stored_forms(image.patient_id());
-  values.insert({image.study_instance_uid(), image.accession_number(), image.sop_instance_uid(), key_digest});
-  values.erase("");
   std::set<uint32_t> tags;
-  for (const std::string& value : values) {
-    const std::string digest = transaction.get_key().compute_keyed_digest("change:" + value);
-    tags.insert(uint32_t{uint8_t(digest[0])} << 8 | uint8_t(digest[1]));
+  const auto add_tag = [&](std::string_view kind, const std::string& value) {
+    if (!value.empty()) {
+      tags.insert(compute_tag(transaction, kind, value));
+    }
+  };
+  for (const std::string& form : list_stored_forms(image.patient_id())) {
+    add_tag("patient", form);
   }
+  add_tag("study", image.study_instance_uid());
+  add_tag("accession", image.accession_number());
+  add_tag("instance", image.sop_instance_uid());
+  add_tag("key", key_digest);
   return tags;
 }
 
@@ -48,6 +61,18 @@ void record_request_change(Transaction& transaction, const std::string& id, uint
   }
 }
 
+void record_picture_erasure(Transaction& transaction, const std::string& acquisition_time) {
+  if (auto& changes = *transaction.get_state().mutable_recent_changes(); !changes.empty()) {
+    auto& tags = *changes.rbegin()->mutable_tags();
+    for (const uint32_t tag :
+         {compute_tag(transaction, "time", acquisition_time), compute_tag(transaction, "time", kAnyTime)}) {
+      if (std::ranges::count(tags, tag) == 0) {
+        tags.Add(tag);
+      }
+    }
+  }
+}
+
 void forget_old_changes(Transaction& transaction) {
   wire::SpoolState& state = transaction.get_state();
   auto& changes = *state.mutable_recent_changes();
@@ -72,7 +97,12 @@ Status check_change_order(Transaction& transaction, const wire::ImageIdentifiers
   if (!is_abandoned && !receipt->is_delayed(state.clock_us())) {
     return {};
   }
-  const std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
+  std::set<uint32_t> tags = compute_tags(transaction, image, key_digest);
+  if (!image.sop_instance_uid().empty() && !image.is_anonymized()) {
+    const std::string& time = image.acquisition_time();
+    tags.insert(
+        {compute_tag(transaction, "time", time.empty() ? kAnyTime : time), compute_tag(transaction, "time", "")});
+  }
   const auto is_later_change = [&](const wire::RecentChange& change) {
     return change.event_number() > receipt_number &&
            (receipt->message_id == 0 || change.message_id() != receipt->message_id) &&

@@ -12,8 +12,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kBatchSize = 32;
-// Of the requests with one acquisition time, which may be a placeholder.
-constexpr size_t kMaxCopyCandidateCount = 256;
+constexpr size_t kCopyCandidateBatchSize = 256;
 
 constexpr const char* kMatchQuery =
     "SELECT requests.record, exclusions.record, pending.due_us, context IS NOT NULL, hold_cause, refusal_count, "
@@ -134,21 +133,61 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
+// An entry of the table `identifiers`. Absent: all requests.
+using CandidateKey = std::optional<std::pair<IdentifierKind, std::string>>;
+
+std::vector<std::string> list_copy_candidate_ids(Transaction& transaction, const CandidateKey& key,
+                                                 const std::string& after_id) {
+  if (key) {
+    return list_indexed_ids(transaction, key->first, key->second, after_id, kCopyCandidateBatchSize);
+  }
+  std::vector<std::string> ids;
+  for (const SqlRow& row : transaction.query_rows("SELECT id FROM requests WHERE id > ?1 ORDER BY id LIMIT ?2",
+                                                  {after_id, kCopyCandidateBatchSize})) {
+    ids.push_back(row[0].bytes);
+  }
+  return ids;
+}
+
+// The id, the record and the event number of those of `ids` whose reports are held or have left the spool.
+SqlRows list_unqueued_requests(Transaction& transaction, std::span<const std::string> ids) {
+  std::vector<SqlRows> results(ids.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    transaction.send_query(results[index],
+                           "SELECT id, record, number FROM requests LEFT JOIN reports ON request_id = id "
+                           "WHERE id = ?1 AND (request_id IS NULL OR hold_cause IS NOT NULL)",
+                           {ids[index]});
+  }
+  transaction.receive_rows();
+  SqlRows rows;
+  for (SqlRows& result : results) {
+    std::ranges::move(result, std::back_inserter(rows));
+  }
+  return rows;
+}
+
+// Compares each match with every request whose acquisition time is compatible.
 Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
   std::set<std::string> known_ids;
-  std::map<std::pair<IdentifierKind, std::string>, std::vector<const FoundRequest*>> requests_by_key;
+  std::map<CandidateKey, std::vector<const FoundRequest*>> requests_by_key;
   for (const FoundRequest& request : result.requests) {
     known_ids.insert(request.id.to_bytes());
-    if (const wire::SpooledRequest& stored = request.stored; !stored.instance_digest().empty()) {
-      for (const std::string& time : std::set<std::string>{stored.origin().identifiers().acquisition_time(), ""}) {
-        requests_by_key[{IdentifierKind::kAcquisitionTime, time}].push_back(&request);
-      }
-      for (const std::string& key : std::set{get_former_acquisition_key(stored), stored.input_checksum()}) {
-        requests_by_key[{IdentifierKind::kFormerAcquisitionTime, key}].push_back(&request);
+    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+    if (request.stored.instance_digest().empty() || image.is_anonymized()) {
+      continue;
+    }
+    if (image.acquisition_time().empty()) {
+      requests_by_key[std::nullopt].push_back(&request);
+      continue;
+    }
+    for (const IdentifierKind kind : {IdentifierKind::kAcquisitionTime, IdentifierKind::kFormerAcquisitionTime}) {
+      for (const std::string& time : {image.acquisition_time(), std::string()}) {
+        requests_by_key[std::pair(kind, time)].push_back(&request);
       }
     }
   }
   SearchResult rejected;
+  std::map<const FoundRequest*, PictureSketch> sketches;
   const auto compare_candidate = [&](Transaction& transaction, const SqlRow& row, const auto& requests) {
     const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
     const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
@@ -156,7 +195,11 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
       if (!id.is_ok() || !stored.is_ok() || known_ids.contains(row[0].bytes)) {
         return;
       }
-      if (!is_other_patients_copy(transaction, request->stored, *stored)) {
+      const auto [sketch, is_new] = sketches.try_emplace(request);
+      if (is_new) {
+        sketch->second = load_sketch(transaction, request->stored);
+      }
+      if (!is_other_patients_copy(request->stored, sketch->second, *stored)) {
         continue;
       }
       result.kept_copy_ids.insert(*id);
@@ -170,13 +213,16 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
     }
   };
   for (const auto& entry : requests_by_key) {
-    TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-      const auto& [kind, value] = entry.first;
-      for (const SqlRow& row : list_unqueued_requests(transaction, kind, value, kMaxCopyCandidateCount)) {
-        compare_candidate(transaction, row, entry.second);
-      }
-      return Status();
-    }));
+    std::vector<std::string> ids;
+    do {
+      TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+        ids = list_copy_candidate_ids(transaction, entry.first, ids.empty() ? std::string(1, '\0') : ids.back());
+        for (const SqlRow& row : list_unqueued_requests(transaction, ids)) {
+          compare_candidate(transaction, row, entry.second);
+        }
+        return Status();
+      }));
+    } while (ids.size() == kCopyCandidateBatchSize);
   }
   for (FoundRequest& request : rejected.requests) {
     request.is_rejected_copy = true;
@@ -252,6 +298,12 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const Oper
 
 void erase_batch(Transaction& transaction, std::span<const RequestId> ids) {
   cancel_batch(transaction, ids, {ErrorCode::kNotFound, "erased"});
+  for (const RequestId& id : ids) {
+    if (const auto stored = load_request(transaction, id.to_bytes());
+        stored.is_ok() && !stored->instance_digest().empty() && !stored->origin().identifiers().is_anonymized()) {
+      record_picture_erasure(transaction, stored->origin().identifiers().acquisition_time());
+    }
+  }
   delete_requests(transaction, convert_to_row_ids(ids));
 }
 
@@ -334,7 +386,13 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
     return {};
   }
   wire::ImageIdentifiers image;
-  image.set_study_instance_uid(selector.value);  // A change's tags do not depend on the kind of the identifier.
+  if (selector.kind == IdentifierKind::kPatientId) {
+    image.set_patient_id(selector.value);
+  } else if (selector.kind == IdentifierKind::kAccessionNumber) {
+    image.set_accession_number(selector.value);
+  } else {
+    image.set_study_instance_uid(selector.value);
+  }
   return database.run_write([&](Transaction& transaction) {
     record_change(transaction, image);
     transaction.renew_leases();  // Stores the state.
@@ -357,6 +415,9 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   const auto erase_exclusions = [&](Transaction& transaction, std::span<const std::string> ids) {
     for (const std::string& id : ids) {
       record_change(transaction, matches.exclusions.at(id).identifiers());
+      for (const wire::RefusedPicture& picture : matches.exclusions.at(id).pictures()) {
+        record_picture_erasure(transaction, picture.acquisition_time());
+      }
       delete_exclusion(transaction, id);
     }
   };

@@ -170,12 +170,32 @@ std::string compute_preview_digest(std::string_view preview) {
   return preview.empty() ? "" : compute_short_digest({view_as_bytes(preview)});
 }
 
-InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input) {
+Result<InputSummary> summarize_input(const ResendKey& key, const model::Manifest& manifest,
+                                     std::span<const uint32_t> input,
+                                     const std::function<Result<RingArray>(const model::Manifest&)>& create_input) {
   if (key.instance_digest.empty()) {
-    return {};
+    return InputSummary();
   }
+  TWINFER_ASSIGN_OR_RETURN(PictureSketch sketch, compute_sketch(manifest, input, create_input));
+  return InputSummary{compute_input_digest(key.instance_digest, input), std::move(sketch)};
+}
+
+// An odd margin and the nearest neighbour do not commute with a mirroring.
+Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<const uint32_t> input,
+                                     const std::function<Result<RingArray>(const model::Manifest&)>& create_input) {
   const ring::Shape& shape = model::get_input_shape(manifest);
-  return {compute_input_digest(key.instance_digest, input), PictureSketch(shape, input)};
+  imaging::Preprocessing symmetric = manifest.preprocessing;
+  symmetric.resize_mode = imaging::ResizeMode::kStretch;
+  symmetric.resize_filter = imaging::ResizeFilter::kPillowBilinear;
+  symmetric.crop_fraction = 0;
+  symmetric.pad_level = 0;
+  if (symmetric == manifest.preprocessing) {
+    return PictureSketch(shape, input);
+  }
+  model::Manifest symmetric_manifest = manifest;
+  symmetric_manifest.preprocessing = symmetric;
+  TWINFER_ASSIGN_OR_RETURN(const RingArray whole_image, create_input(symmetric_manifest));
+  return PictureSketch(shape, whole_image);
 }
 
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {

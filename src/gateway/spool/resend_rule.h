@@ -47,7 +47,13 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
 std::string compute_input_digest(const std::string& instance_digest, std::span<const uint32_t> input);
 // Empty for an empty `preview`.
 std::string compute_preview_digest(std::string_view preview);
-InputSummary summarize_input(const ResendKey& key, const model::Manifest& manifest, std::span<const uint32_t> input);
+// Calls `create_input` for the sketch, unless `input` is the whole image after a bilinear resize.
+Result<InputSummary> summarize_input(const ResendKey& key, const model::Manifest& manifest,
+                                     std::span<const uint32_t> input,
+                                     const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
+// The same for the sketch alone.
+Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<const uint32_t> input,
+                                     const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
 // Whether both the stored request and the submission have an input under the former's version.
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
 PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,

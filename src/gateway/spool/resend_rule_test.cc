@@ -441,6 +441,57 @@ TEST_F(ResendRuleTest, SearchKeepsTheHeldCopyOfAnotherPatient) {
   EXPECT_THAT(find_patient("A").list_request_ids(), ElementsAre(held_id));
 }
 
+TEST_F(ResendRuleTest, SearchNamesADeliveredOriginalUnlessTheTimesDiffer) {
+  uint64_t seed = 0;
+  for (const std::string original_time : {"", "1"}) {
+    for (const std::string time : {"", "1", "2"}) {
+      const std::string patient = std::to_string(++seed);
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({"wrong", seed}, original_time)).is_ok());
+      deliver_to_patients();
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({patient, seed, 1}, time)).is_ok());
+      EXPECT_EQ(find_patient(patient).kept_copy_ids.size(), original_time == "1" && time == "2" ? 0 : 1) << seed;
+    }
+  }
+}
+
+TEST_F(ResendRuleTest, SearchComparesMoreThanOneBatchOfRequests) {
+  constexpr size_t kCopyCount = 260;
+  for (size_t index = 0; index < kCopyCount; ++index) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"wrong"}, "1")).is_ok());
+    deliver_to_patients();
+  }
+  for (const std::string time : {"1", ""}) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"right" + time}, time)).is_ok());
+    EXPECT_GE(find_patient("right" + time).kept_copy_ids.size(), kCopyCount);
+  }
+}
+
+TEST_F(ResendRuleTest, SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids) {
+  for (const char* original_time : {"", "1"}) {
+    for (const char* time : {"", "1"}) {
+      NewRequest original = compare_new_instance({"A"}, original_time);
+      original.receipt = create_receipt();
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({"B"}, time)).is_ok());
+      ASSERT_TRUE(erase_requests(spool_->get_database(), find_patient("B")).is_ok());
+      advance_clock(3s);
+      EXPECT_FALSE(spool_->add_request(original).is_ok());
+    }
+  }
+}
+
+TEST_F(ResendRuleTest, ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber) {
+  size_t accepted_count = 0;
+  for (const std::string value : {"777", "778", "779"}) {
+    NewRequest request = compare_new_instance({"A"}, value);
+    request.origin.mutable_identifiers()->set_accession_number(value);
+    request.receipt = create_receipt();
+    ASSERT_TRUE(record_selector_change(spool_->get_database(), {IdentifierKind::kPatientId, value}).is_ok());
+    advance_clock(3s);
+    accepted_count += spool_->add_request(request).is_ok() ? 1 : 0;
+  }
+  EXPECT_GE(accepted_count, 2);  // Tags of 16 bits may collide under the random key.
+}
+
 TEST_F(ResendRuleTest, StoredSketchRecognisesAMirroredPicture) {
   const model::Manifest& manifest = models_[0].version->manifest;
   const ring::Shape& shape = model::get_input_shape(manifest);

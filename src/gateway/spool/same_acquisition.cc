@@ -8,7 +8,7 @@
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/recent_changes.h"
-#include "gateway/spool/request_rows.h"
+#include "gateway/spool/resend_rule.h"
 
 namespace twinfer::gateway {
 
@@ -19,7 +19,9 @@ struct StoredPicture {
   std::shared_ptr<const model::ModelVersion> version;  // Null if the request cannot be a copy.
   std::string patient_tag;
   std::string acquisition_time;
-  std::string study_time;  // Only of a request from before format 4, which has no sketch.
+  std::string study_time;
+  std::string modality;                 // Empty if the report has left.
+  bool is_from_earlier_format = false;  // Before format 4. It then has no sketch and no acquisition time.
   std::string input_checksum;
   std::string sketch;
 };
@@ -38,12 +40,30 @@ constexpr Duration kEvictionInterval = std::chrono::minutes(5);
 struct ComparedPicture {
   std::string input_checksum;
   PictureSketch sketch;
-
-  bool is_nearly_equal(const std::string& other_checksum, const std::string& other_sketch) const {
-    return (!input_checksum.empty() && input_checksum == other_checksum) ||
-           (!sketch.is_empty() && sketch.compare_signs(other_sketch) == PictureRelation::kNearlyEqual);
-  }
 };
+
+bool is_nearly_equal(const std::string& checksum, const PictureSketch& sketch, const std::string& other_checksum,
+                     const std::string& other_sketch) {
+  return (!checksum.empty() && checksum == other_checksum) ||
+         (!sketch.is_empty() && sketch.compare_signs(other_sketch) == PictureRelation::kNearlyEqual);
+}
+
+Result<ComparedPicture> decode_picture(const AcquiredImage& image, const model::Manifest& manifest) {
+  TWINFER_ASSIGN_OR_RETURN(const RingArray input, image.create_input(manifest));
+  TWINFER_ASSIGN_OR_RETURN(PictureSketch sketch, compute_sketch(manifest, input, image.create_input));
+  return ComparedPicture{compute_input_checksum(input), std::move(sketch)};
+}
+
+// A file whose window is refused still has a picture.
+Result<ComparedPicture> decode_with_any_window(const AcquiredImage& image, const model::Manifest& manifest) {
+  Result<ComparedPicture> picture = decode_picture(image, manifest);
+  if (picture.is_ok() || picture.get_error().code == ErrorCode::kUnavailable) {
+    return picture;
+  }
+  model::Manifest unwindowed = manifest;
+  unwindowed.preprocessing.windowing = imaging::Windowing::kMinMax;
+  return decode_picture(image, unwindowed);
+}
 
 // A device's copy may lack the issuer that the PACS adds to its own.
 bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
@@ -62,6 +82,21 @@ bool may_be_copy(const wire::SpooledRequest& stored) {
 
 bool are_times_compatible(const std::string& first, const std::string& second) {
   return first.empty() || second.empty() || first == second;
+}
+
+bool may_be_copies(const wire::SpooledRequest& first, const wire::SpooledRequest& second) {
+  const wire::ImageIdentifiers& first_image = first.origin().identifiers();
+  const wire::ImageIdentifiers& second_image = second.origin().identifiers();
+  return may_be_copy(first) && may_be_copy(second) && has_other_instance_and_patient(first_image, second_image) &&
+         are_times_compatible(first_image.acquisition_time(), second_image.acquisition_time());
+}
+
+// The study's time stands in if either image lacks an acquisition time.
+bool has_equal_time(const wire::ImageIdentifiers& image, const std::string& acquisition_time,
+                    const std::string& study_time) {
+  return acquisition_time.empty() || image.acquisition_time().empty()
+             ? !study_time.empty() && study_time == image.study_time()
+             : acquisition_time == image.acquisition_time();
 }
 
 bool may_be_outdated(Transaction& transaction, const std::optional<Receipt>& receipt) {
@@ -89,11 +124,14 @@ std::shared_ptr<const StoredPicture> convert_picture(Transaction& transaction, c
                            .version = may_be_copy(*stored) ? transaction.read_version(stored->version_id()) : nullptr,
                            .patient_tag = compute_patient_tag(transaction, image),
                            .acquisition_time = image.acquisition_time(),
+                           .study_time = image.study_time(),
                            .input_checksum = stored->input_checksum(),
                            .sketch = stored->picture_sketch()};
   const std::string context = transaction.get_key().open_value("reports", id, row[2].bytes).value_or("");
-  if (picture.sketch.empty() && is_former_delivery_context(context)) {
-    if (const auto attributes = decode_delivery_context(context); attributes.is_ok()) {
+  if (const auto attributes = decode_delivery_context(context); attributes.is_ok()) {
+    picture.modality = attributes->modality;
+    if (is_former_delivery_context(context)) {
+      picture.is_from_earlier_format = picture.sketch.empty();
       picture.study_time = get_image_identifiers(*attributes).study_time();
     }
   }
@@ -128,7 +166,9 @@ std::vector<std::string> list_candidate_ids(Transaction& transaction, const Acqu
 // Without a sketch, only the study time shows a copy whose pixels have changed. One that several patients share is a
 // placeholder.
 StoredPictures select_same_study_time(StoredPictures candidates, const std::string& study_time) {
-  std::erase_if(candidates, [&](const auto& stored) { return study_time.empty() || stored->study_time != study_time; });
+  std::erase_if(candidates, [&](const auto& stored) {
+    return !stored->is_from_earlier_format || study_time.empty() || stored->study_time != study_time;
+  });
   const bool is_placeholder = std::ranges::any_of(
       candidates, [&](const auto& stored) { return stored->patient_tag != candidates[0]->patient_tag; });
   return is_placeholder ? StoredPictures() : candidates;
@@ -141,7 +181,7 @@ Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(con
   std::map<ModelVersionId, std::optional<ComparedPicture>> pictures;  // Absent: the image cannot be decoded.
   // A time that only one other patient has also links pictures that cannot be compared, as after a narrow window.
   const auto has_same_time = [&](const auto& stored) {
-    return !stored->acquisition_time.empty() && stored->acquisition_time == image.identifiers.acquisition_time();
+    return has_equal_time(image.identifiers, stored->acquisition_time, stored->study_time);
   };
   std::set<std::string_view> simultaneous_patient_tags;
   for (const auto& stored : candidates) {
@@ -154,16 +194,22 @@ Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(con
     const auto [position, is_new] = pictures.try_emplace(stored->version->id);
     std::optional<ComparedPicture>& picture = position->second;
     if (is_new) {
-      const Result<RingArray> input = image.create_input(manifest);
-      if (input.is_ok()) {
-        picture = {compute_input_checksum(*input), PictureSketch(model::get_input_shape(manifest), *input)};
-      } else if (input.get_error().code == ErrorCode::kUnavailable) {
-        return input.get_error();
+      Result<ComparedPicture> decoded = decode_with_any_window(image, manifest);
+      if (decoded.is_ok()) {
+        picture = *std::move(decoded);
+      } else if (decoded.get_error().code == ErrorCode::kUnavailable) {
+        return decoded.get_error();
       }
     }
-    if (picture && (picture->is_nearly_equal(stored->input_checksum, stored->sketch) ||
-                    (simultaneous_patient_tags.size() == 1 && has_same_time(stored) && !picture->sketch.is_empty() &&
-                     picture->sketch.compare_signs(stored->sketch) == PictureRelation::kUnknown))) {
+    // A PACS forwards many undecodable instances of other modalities, such as videos and documents.
+    const auto is_incomparable = [&] {
+      return picture ? !picture->sketch.is_empty() &&
+                           picture->sketch.compare_signs(stored->sketch) == PictureRelation::kUnknown
+                     : stored->modality == image.modality;
+    };
+    if ((picture &&
+         is_nearly_equal(picture->input_checksum, picture->sketch, stored->input_checksum, stored->sketch)) ||
+        (simultaneous_patient_tags.size() == 1 && has_same_time(stored) && is_incomparable())) {
       ids[stored->event_number] = stored->id;
     }
   }
@@ -252,18 +298,42 @@ void PictureCache::evict_unused_pictures(uint64_t clock_us) {
 
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second) {
-  const wire::ImageIdentifiers& first_image = first.origin().identifiers();
-  const wire::ImageIdentifiers& second_image = second.origin().identifiers();
-  if (!may_be_copy(first) || !may_be_copy(second) || !has_other_instance_and_patient(first_image, second_image) ||
-      !are_times_compatible(first_image.acquisition_time(), second_image.acquisition_time())) {
+  return may_be_copies(first, second) && is_other_patients_copy(first, load_sketch(transaction, first), second);
+}
+
+bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSketch& first_sketch,
+                            const wire::SpooledRequest& second) {
+  return may_be_copies(first, second) &&
+         is_nearly_equal(first.input_checksum(), first_sketch, second.input_checksum(), second.picture_sketch());
+}
+
+PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored) {
+  const auto version = transaction.read_version(stored.version_id());
+  return version != nullptr ? PictureSketch(model::get_input_shape(version->manifest), stored.picture_sketch())
+                            : PictureSketch();
+}
+
+std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
+                                     const std::optional<PictureSketch>& file_sketch) {
+  if (image.is_anonymized() || !has_other_instance_and_patient(exclusion.identifiers(), image)) {
     return false;
   }
-  const auto version = transaction.read_version(first.version_id());
-  const PictureSketch sketch = version != nullptr
-                                   ? PictureSketch(model::get_input_shape(version->manifest), first.picture_sketch())
-                                   : PictureSketch();
-  return ComparedPicture{first.input_checksum(), sketch}.is_nearly_equal(second.input_checksum(),
-                                                                         second.picture_sketch());
+  for (const wire::RefusedPicture& picture : exclusion.pictures()) {
+    if (!are_times_compatible(picture.acquisition_time(), image.acquisition_time())) {
+      continue;
+    }
+    if (!file_sketch) {
+      return std::nullopt;
+    }
+    const PictureRelation relation =
+        file_sketch->is_empty() ? PictureRelation::kUnknown : file_sketch->compare_signs(picture.sketch());
+    if (relation == PictureRelation::kNearlyEqual ||
+        (relation == PictureRelation::kUnknown &&
+         has_equal_time(image, picture.acquisition_time(), exclusion.identifiers().study_time()))) {
+      return true;
+    }
+  }
+  return false;
 }
 
 Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, PictureCache& cache,

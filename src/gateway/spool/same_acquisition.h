@@ -1,10 +1,12 @@
 // A PACS may give an image new UIDs when it corrects the patient. Only the picture then links the two. Two images are
 // copies if they have other instances, other patients and nearly equal pictures, unless one is anonymised or they state
-// different acquisition times. Either may be the right one, so a report is held, and never withdrawn.
+// different acquisition times. If the pictures cannot be compared, an equal time decides. Either image may be the right
+// one, so a report is held, and never withdrawn.
 #pragma once
 
 #include <unordered_map>
 
+#include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/spool_database.h"
 
 namespace twinfer::gateway {
@@ -14,6 +16,7 @@ struct AcquiredImage {
   std::optional<Receipt> receipt;
   // Whether or not the image is eligible. Called only for the versions of the requests that may be copies.
   std::function<Result<RingArray>(const model::Manifest&)> create_input;
+  std::string modality;
 };
 
 struct StoredPicture;
@@ -53,5 +56,12 @@ void hold_concurrent_copies(Transaction& transaction, const std::string& id, std
 // Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);
+// The same for many comparisons with `first`. `first_sketch` is from load_sketch().
+bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSketch& first_sketch,
+                            const wire::SpooledRequest& second);
+PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored);
+// Whether one of the exclusion's images is a copy of `image`. Absent if that depends on the absent `file_sketch`.
+std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
+                                     const std::optional<PictureSketch>& file_sketch);
 
 }  // namespace twinfer::gateway

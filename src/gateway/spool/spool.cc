@@ -115,13 +115,18 @@ Spool::Spool(SpoolOptions options, std::unique_ptr<storage::SqlConnection> conne
 Result<Acceptance> Spool::add_request(const NewRequest& request) {
   std::string preview;
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, request.create_input(request.record.version->manifest, &preview));
-  InputSummary summary = summarize_input(request.resend_key, request.record.version->manifest, input);
+  const auto create_compared_input = [&](const model::Manifest& manifest) {
+    return request.create_input(manifest, nullptr);
+  };
+  TWINFER_ASSIGN_OR_RETURN(InputSummary summary, summarize_input(request.resend_key, request.record.version->manifest,
+                                                                 input, create_compared_input));
   summary.preview_digest = compute_preview_digest(preview);
   RequestContents contents = create_contents(request, input, summary);
   contents.preview = std::move(preview);
   InputDigests input_digests = {{contents.stored.version_id(), summary}};
   std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
   bool is_key_known = false;  // Otherwise no request is equal, whatever its preview.
+  std::optional<PictureSketch> file_sketch;
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
     ResendMatch match;
     if (may_be_resend(transaction, request.resend_key)) {
@@ -153,7 +158,12 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
-    TWINFER_RETURN_IF_ERROR(check_exclusion_order(transaction, contents, request.receipt));
+    TWINFER_ASSIGN_OR_RETURN(const bool is_order_known,
+                             check_exclusion_order(transaction, contents, request.receipt, file_sketch));
+    if (!is_order_known) {
+      missing_versions.clear();
+      return std::optional<Acceptance>();
+    }
     TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_concurrent_copies(transaction, contents.stored, request.receipt,
                                                                          request.compared_event_count));
     inherit_priority(transaction, match, contents.stored);
@@ -174,13 +184,18 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     if (acceptance) {
       return *std::move(acceptance);
     }
+    if (missing_versions.empty()) {
+      TWINFER_ASSIGN_OR_RETURN(file_sketch, request.create_file_sketch());
+    }
     for (const auto& version : missing_versions) {
       const Result<RingArray> other_input = request.create_input(version->manifest, nullptr);
       if (!other_input.is_ok() && other_input.get_error().code == ErrorCode::kUnavailable) {
         return other_input.get_error();
       }
-      input_digests[version->id.to_bytes()] =
-          other_input.is_ok() ? summarize_input(request.resend_key, version->manifest, *other_input) : InputSummary();
+      TWINFER_ASSIGN_OR_RETURN(input_digests[version->id.to_bytes()],
+                               other_input.is_ok() ? summarize_input(request.resend_key, version->manifest,
+                                                                     *other_input, create_compared_input)
+                                                   : InputSummary());
       if (is_key_known && other_input.is_ok() && request.create_preview) {
         TWINFER_ASSIGN_OR_RETURN(const std::string other_preview, request.create_preview(version->manifest));
         input_digests[version->id.to_bytes()].preview_digest = compute_preview_digest(other_preview);
@@ -192,6 +207,12 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
 Status Spool::apply_refused_image(const RefusedImage& image) {
   InputDigests input_digests;
   std::set<std::string> ineligible_version_ids;
+  const auto create_compared_input = [&](const model::Manifest& manifest) -> Result<RingArray> {
+    if (std::optional<RingArray> input = image.inspect_image(manifest).input) {
+      return *std::move(input);
+    }
+    return Error{ErrorCode::kUnavailable, "a decoder has failed; send the instance again"};
+  };
   for (;;) {
     std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
@@ -205,8 +226,10 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
     }
     for (const auto& version : missing_versions) {
       const ImageInspection inspection = image.inspect_image(version->manifest);
-      input_digests[version->id.to_bytes()] =
-          inspection.input ? summarize_input(image.resend_key, version->manifest, *inspection.input) : InputSummary();
+      TWINFER_ASSIGN_OR_RETURN(input_digests[version->id.to_bytes()],
+                               inspection.input ? summarize_input(image.resend_key, version->manifest,
+                                                                  *inspection.input, create_compared_input)
+                                                : InputSummary());
       if (inspection.is_ineligible) {
         ineligible_version_ids.insert(version->id.to_bytes());
       }

@@ -25,6 +25,8 @@ struct NewRequest {
   std::function<Result<RingArray>(const model::Manifest&, std::string* preview)> create_input;
   // What the first call of `create_input` would give as `preview` under another version. May be null.
   std::function<Result<std::string>(const model::Manifest&)> create_preview;
+  // Under kSketchPreprocessing. Called only if check_exclusion_order() needs it.
+  std::function<Result<PictureSketch>()> create_file_sketch;
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
   std::optional<uint64_t> compared_event_count;  // From hold_reports_of_same_acquisition().
