@@ -11,7 +11,11 @@ any model. It does not withdraw it, since the gateway cannot know which patient 
 Identity Removed, or if the two images state different acquisition times: Acquisition Date and Time, or else Acquisition DateTime, to the
 second. Study Time and Content Time do not count, since a correction may change them.
 
-A report of an earlier release has no sketch. It is held for an equal input, or for a study time that no other patient's such report has.
+A report of an earlier release gets a sketch at the upgrade, from its overlay's preview or its pending input. It is also held for an
+equal input, or for a study time that no other patient's such report has.
+
+A file whose window is refused is compared without that window. One that cannot be decoded at all is not comparable, so the time decides:
+the study's if either image lacks an acquisition time. It must have the report's modality, or each forwarded video would hold the reports of its second.
 
 **Failed attempts.** The first fix required an equal time, and skipped one that over 64 undelivered reports shared, since decrypting them
 all for each image makes a backlog quadratic. That left images without a time, placeholder times and the reports of earlier releases
@@ -35,14 +39,18 @@ A third tester (a model) found three more misses:
 - A narrow window left too few signs. Pictures that cannot be compared now hold the report if only that patient's has the same second.
 - A move compared the inputs of two versions. It now holds both reports for an equal time that is no placeholder.
 
-**Open.** A report of an earlier release, if the correction keeps no distinctive study time, and either changes the pixels or the
-release is 0.1.0. That release kept nothing of a scored picture that another file can be compared with, and 0.2.0 only a checksum and, with
-overlays, a reduced copy in another geometry. Holding every such report at an upgrade would need a person for ordinary traffic. Two separate spools
-cannot compare their images. A move compares each with the newest 16 of its time and of its input.
+**No fix exists** where one of the two images has no picture, and they share no distinctive time. Two cases remain after the attempts above:
 
-A correction that cannot be decoded holds nothing. The time alone would hold reports for each unreadable image of the same second.
+- The correction cannot be decoded.
+- An earlier release has scored the original, and kept no preview. 0.1.0 then has only the scores, and 0.2.0 also a checksum, which other pixels do not match.
 
-**Cost.** Another patient's mostly saturated image of the same second holds a report. One more transaction for each image, and a second decoding if another patient's undelivered report has a compatible time. An
+The UIDs and the patient differ too. So the gateway has the same evidence as for any other patient's scan from that device, and a rule that holds this
+report holds all. Then one damaged file, or the first image after an upgrade, would need a person for every undelivered report. Equal scores are no
+substitute: they exist only after the evaluation, when the old report may have left, and distinct scans can share them.
+
+Two separate spools cannot compare their images. A move compares each with the newest 16 of its time and of its input.
+
+**Cost.** The first start after an upgrade decodes each stored preview. Another patient's undecodable or mostly saturated image of the same second holds a report. One more transaction for each image, and a second decoding if another patient's undelivered report has a compatible time. An
 image without a time is compared with every undelivered report. The cache takes under 1 KiB for each. A load test that replays one file
 under several patients gets holds.
 
@@ -51,3 +59,4 @@ under several patients gets holds.
 `PlaceholderAcquisitionTimeOfABacklogCostsNoComparison`: that test asserted the bug. `test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second`
 and `test_move_holds_a_report_whose_copy_with_new_uids_has_another_version`. The script
 `correction_with_new_uids_recreates_wrong_patient`. `test_correction_without_a_study_time_holds_the_report_of_0_1_0` shows the open part.
+`test_undecodable_correction_with_new_uids_holds_the_report` and `ResendRuleTest.UpgradeComputesASketchFromThePreviewOrTheInput`.

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing read such a note.
 
-**Fix.** It holds the undelivered reports of its study. It does not withdraw them, since its list of instances is not read, and
+**Fix.** It holds the undelivered reports of its study. It does not withdraw them, since
 other images of the study may be right.
 
 **Cost.** Those other images must be sent again.

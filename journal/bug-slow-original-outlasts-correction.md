@@ -7,6 +7,17 @@ got 200 instead of 503, and a report under the wrong patient. A refused correcti
 
 **Cause.** Only the correction's request records its picture, and the original shares no UID with it.
 
-**Fix.** Open. None has been tried.
+**Fix.** An exclusion keeps the sketches of its last 32 images, which depend on no model. A delayed image is compared with those of the exclusions
+since its receipt, in the transaction that would accept it. An erasure must keep no picture, so it keeps a 16-bit tag of the acquisition time, and
+refuses each delayed image whose time is compatible. A temporary refusal keeps no sketch, since its sender repeats it.
 
-**Test.** `test_slow_first_upload_does_not_outlast_its_correction_with_new_uids`, an expected failure.
+Tags now also depend on the identifier's kind. Before, erasing patient 777 refused a slow upload with the accession number 777.
+
+**Rejected.** The time alone for refused images. In a backfill without acquisition times, each lateral view would refuse every slow upload, without end.
+
+**Cost.** A finally refused image is decoded once more, unless its modality is ineligible, and keeps about 400 bytes. After an erasure, a slow
+upload of another patient gets 503 or `A700` once if either image lacks an acquisition time.
+
+**Test.** `test_slow_first_upload_does_not_outlast_its_correction_with_new_uids`,
+`test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original`,
+`ResendRuleTest.SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids` and `ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber`.

@@ -41,12 +41,15 @@ def send_scan(gateway, scan):
         return association.send_c_store(scan).Status
 
 
-def send_note(gateway, scan, title):
+def send_note(gateway, scan, title, listed_uids=()):
+    references = [change_scan(Dataset(), ReferencedSOPInstanceUID=listed_uid) for listed_uid in listed_uids]
+    series = change_scan(Dataset(), ReferencedSOPSequence=references)
     note = change_scan(
         scan,
         SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
         SOPInstanceUID=uid.generate_uid(),
         Modality="KO",
+        CurrentRequestedProcedureEvidenceSequence=[change_scan(Dataset(), ReferencedSeriesSequence=[series])],
         ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
     )
     with gateway.open_association(sop_class=note.SOPClassUID) as association:
@@ -313,6 +316,20 @@ def test_note_that_rejects_an_image_of_the_wrong_patient_holds_its_report(gatewa
     assert len(list_patients(gateway, scan)) == instance_count
     gateway.store_scans([scan])
     assert len(list_patients(gateway, scan)) == 2
+
+
+@pytest.mark.parametrize(("further_uid_count", "unlisted_instance_count"), [(2, 2), (40, 0)])
+def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
+    gateway, further_uid_count, unlisted_instance_count
+):
+    scan = create_scan()
+    send_note(gateway, scan, "113037", [*(uid.generate_uid() for _ in range(further_uid_count)), scan.SOPInstanceUID])
+    gateway.store_scans([scan])
+    assert list_patients(gateway, scan) == []
+    gateway.store_scans([unlisted := change_scan(scan, SOPInstanceUID=uid.generate_uid())])
+    assert len(list_patients(gateway, scan)) == unlisted_instance_count
+    gateway.store_scans([scan, unlisted])
+    assert len(list_patients(gateway, scan)) == 4
 
 
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):

@@ -30,6 +30,7 @@ struct Submission {
   // They find the request. For an upload of a DICOM file, the file's own values take precedence.
   wire::ImageIdentifiers identifiers;
   std::string modality;                          // Of a DICOM instance.
+  std::vector<std::string> rejected_uids;        // Of a rejection note. See wire::Exclusion.
   std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
 };
 

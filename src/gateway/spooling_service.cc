@@ -283,6 +283,7 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   exclusion.set_client_name(submission.caller.name);
   exclusion.set_message_id(submission.receipt ? submission.receipt->message_id : 0);
   *exclusion.mutable_identifiers() = submission.identifiers;
+  exclusion.mutable_rejected_uids()->Assign(submission.rejected_uids.begin(), submission.rejected_uids.end());
   // A correction keeps the modality, so the original of an image that is ineligible for it gets no request either.
   if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized() &&
       imaging::find_ineligibility_cause(cause) != imaging::IneligibilityCause::kModality) {

@@ -8,6 +8,8 @@
 
 namespace twinfer::imaging {
 
+inline constexpr const char* kAllInstances = "*";
+
 // These identify a patient: none belongs in a log, a metric or an error message. An absent attribute is empty.
 struct DicomAttributes {
   std::string sop_class_uid;
@@ -48,6 +50,8 @@ struct DicomAttributes {
   std::string document_title;    // The code sequence that tells a rejection note from other key object selections.
   std::string acquisition_time;  // YYYYMMDDHHMMSS, or empty.
   std::string patient_identity_removed;
+  // The instances that a document refers to, separated by backslashes. kAllInstances if they are too many.
+  std::string evidence_uids;
 
   bool operator==(const DicomAttributes&) const = default;
 };

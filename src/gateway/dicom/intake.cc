@@ -1,5 +1,6 @@
 #include "gateway/dicom/intake.h"
 
+#include <absl/strings/str_split.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/dicom/image_identifiers.h"
@@ -96,6 +97,7 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
         service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment}, file_contents);
   } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered &&
              is_wrong_patient_note(*attributes)) {
+    submission.rejected_uids = absl::StrSplit(attributes->evidence_uids, '\\', absl::SkipEmpty());
     correction_status =
         service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)}, {});
   }

@@ -1,5 +1,9 @@
 #include "gateway/spool/identifier_index.h"
 
+#include <set>
+
+#include "imaging/dicom_attributes.h"
+
 namespace twinfer::gateway {
 namespace {
 
@@ -22,6 +26,12 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
   return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
 }
 
+std::string compute_rejection_digest(Transaction& transaction, const wire::ImageIdentifiers& study,
+                                     std::string_view uid) {
+  return compute_identifier_digest(transaction, IdentifierKind::kRejectedInstance,
+                                   fmt::format("{}\\{}\\{}", uid, study.study_instance_uid(), study.patient_id()));
+}
+
 void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclusion) {
   auto uids = previous.earlier_sop_instance_uids();
   *uids.Add() = previous.identifiers().sop_instance_uid();
@@ -36,6 +46,12 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
   pictures.MergeFrom(exclusion.pictures());
   pictures.DeleteSubrange(0, std::max(pictures.size() - kMaxEarlierImageCount, 0));
   *exclusion.mutable_pictures() = std::move(pictures);
+  std::set<std::string> rejected_uids(previous.rejected_uids().begin(), previous.rejected_uids().end());
+  rejected_uids.insert(exclusion.rejected_uids().begin(), exclusion.rejected_uids().end());
+  if (std::ssize(rejected_uids) > kMaxEarlierImageCount) {
+    rejected_uids = {imaging::kAllInstances};
+  }
+  exclusion.mutable_rejected_uids()->Assign(rejected_uids.begin(), rejected_uids.end());
 }
 
 }  // namespace
@@ -61,7 +77,11 @@ void index_acquisition(Transaction& transaction, const std::string& id, const wi
 void index_former_acquisitions(Transaction& transaction) {
   if (!transaction.get_state().has_acquisition_index()) {
     transaction.get_state().set_has_acquisition_index(true);
-    for (const SqlRow& row : transaction.query_rows("SELECT request_id FROM reports")) {
+    const SqlRows rows = transaction.query_rows("SELECT request_id FROM reports");
+    transaction.get_state().set_has_former_sketches(
+        rows.empty() &&
+        (transaction.get_connection().is_shared() || !transaction.get_connection().has_table("format1_requests")));
+    for (const SqlRow& row : rows) {
       index_acquisition(transaction, row[0].bytes, {});
     }
   }
@@ -106,10 +126,23 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
     exclusion.set_submission_count(exclusion.submission_count() + previous->submission_count());
     add_earlier_images(*previous, exclusion);
   }
+  for (const std::string& uid : exclusion.rejected_uids()) {
+    transaction.execute_statement(kInsertStatement,
+                                  {compute_rejection_digest(transaction, exclusion.identifiers(), uid), id});
+  }
   transaction.execute_statement(
       "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
       {id, state.exclusion_count(), transaction.get_clock_us(),
        transaction.get_key().seal_value("exclusions", id, exclusion.SerializeAsString())});
+}
+
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image) {
+  return transaction.get_state().exclusion_count() > 0 &&
+         !transaction
+              .query_rows("SELECT 1 FROM identifiers WHERE digest IN (?1, ?2) LIMIT 1",
+                          {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
+                           compute_rejection_digest(transaction, image, imaging::kAllInstances)})
+              .empty();
 }
 
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id,

@@ -11,8 +11,9 @@ enum class IdentifierKind : uint8_t {
   kStudyInstanceUid = 1,
   kAccessionNumber = 2,
   kRequestId = 3,
-  kAcquisitionTime = 4,       // While the report is undelivered. The value may be empty.
-  kFormerAcquisitionTime = 5  // Afterwards.
+  kAcquisitionTime = 4,        // While the report is undelivered. The value may be empty.
+  kFormerAcquisitionTime = 5,  // Afterwards.
+  kRejectedInstance = 6        // Of the exclusion of a rejection note.
 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
@@ -34,6 +35,8 @@ std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKi
 
 // Adds it to the stored one. Without a count, it is one submission at the present time.
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
+// Whether a rejection note of the same patient and study lists the instance.
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image);
 // Absent if it is damaged.
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);
 void delete_exclusion(Transaction& transaction, const std::string& id);

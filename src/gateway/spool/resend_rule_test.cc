@@ -2,6 +2,7 @@
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/same_acquisition.h"
 #include "gateway/testing/spool_fixture.h"
+#include "imaging/overlay/preview.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -490,6 +491,40 @@ TEST_F(ResendRuleTest, ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber) {
     accepted_count += spool_->add_request(request).is_ok() ? 1 : 0;
   }
   EXPECT_GE(accepted_count, 2);  // Tags of 16 bits may collide under the random key.
+}
+
+TEST_F(ResendRuleTest, UpgradeComputesASketchFromThePreviewOrTheInput) {
+  NewRequest ended = compare_new_instance({"A", 1}, "");
+  ended.create_input = [](const model::Manifest& manifest, std::string* preview) -> Result<RingArray> {
+    RingArray input = ImageVersion{"A", 1}.generate_input(manifest);
+    const std::vector<int32_t> values(input.begin(), input.end());
+    const auto [minimum, maximum] = std::ranges::minmax(values);
+    imaging::Image image = imaging::allocate_image(kPictureSideLength, kPictureSideLength, 1);
+    for (size_t index = 0; index < values.size(); ++index) {
+      image.samples.at(index) = uint8_t(255 * int64_t{values[index] - minimum} / (maximum - minimum));
+    }
+    *preview =
+        imaging::encode_preview({image, kPictureSideLength, kPictureSideLength}, imaging::PreviewCoding::kJpegLs);
+    return input;
+  };
+  std::vector<RequestId> ids = {spool_->add_request(ended)->record.id};
+  store_results();
+  ids.push_back(spool_->add_request(compare_new_instance({"B", 2}, ""))->record.id);
+  ids.push_back(spool_->add_request(compare_new_instance({"C", 3}, ""))->record.id);
+  run_in_transaction([&](Transaction& transaction) {
+    transaction.get_state().clear_has_former_sketches();
+    for (const RequestId& id : ids) {
+      wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
+      const size_t previous_size = stored.ByteSizeLong();
+      stored.clear_picture_sketch();
+      update_request(transaction, id.to_bytes(), stored, previous_size);
+    }
+  });
+  reopen_spool();
+  for (const uint64_t seed : {1, 2}) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"D", seed, 1}, "")).is_ok());
+  }
+  EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("C", "D", "D"));
 }
 
 TEST_F(ResendRuleTest, StoredSketchRecognisesAMirroredPicture) {

@@ -9,6 +9,8 @@
 #include "gateway/spool/picture_sketch.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/resend_rule.h"
+#include "imaging/overlay/preview.h"
+#include "imaging/resize.h"
 
 namespace twinfer::gateway {
 
@@ -21,7 +23,7 @@ struct StoredPicture {
   std::string acquisition_time;
   std::string study_time;
   std::string modality;                 // Empty if the report has left.
-  bool is_from_earlier_format = false;  // Before format 4. It then has no sketch and no acquisition time.
+  bool is_from_earlier_format = false;  // Before format 4. It then has no acquisition time, and may lack a sketch.
   std::string input_checksum;
   std::string sketch;
 };
@@ -35,6 +37,8 @@ constexpr size_t kMaxCopyCount = 64;
 // The requests before a delayed image's receipt that it is compared with, also if their reports are delivered.
 constexpr uint64_t kRecentEventCount = 1024;
 constexpr size_t kLoadBatchSize = 256;
+// Small, since running gateways wait while a batch's previews are decoded.
+constexpr size_t kSketchBatchSize = 16;
 constexpr Duration kEvictionInterval = std::chrono::minutes(5);
 
 struct ComparedPicture {
@@ -74,6 +78,10 @@ bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const w
           (first.has_patient_digest() && second.has_patient_digest()
                ? first.patient_digest() != second.patient_digest()
                : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid()));
+}
+
+const std::string& get_sketch(const wire::SpooledRequest& stored) {
+  return stored.picture_sketch().empty() ? stored.former_sketch() : stored.picture_sketch();
 }
 
 bool may_be_copy(const wire::SpooledRequest& stored) {
@@ -126,12 +134,12 @@ std::shared_ptr<const StoredPicture> convert_picture(Transaction& transaction, c
                            .acquisition_time = image.acquisition_time(),
                            .study_time = image.study_time(),
                            .input_checksum = stored->input_checksum(),
-                           .sketch = stored->picture_sketch()};
+                           .sketch = get_sketch(*stored)};
   const std::string context = transaction.get_key().open_value("reports", id, row[2].bytes).value_or("");
   if (const auto attributes = decode_delivery_context(context); attributes.is_ok()) {
     picture.modality = attributes->modality;
     if (is_former_delivery_context(context)) {
-      picture.is_from_earlier_format = picture.sketch.empty();
+      picture.is_from_earlier_format = stored->picture_sketch().empty();
       picture.study_time = get_image_identifiers(*attributes).study_time();
     }
   }
@@ -243,6 +251,48 @@ bool has_undelivered_report(const wire::SpooledRequest& stored) {
   return stored.report_outcome() == wire::REPORT_OUTCOME_UNSPECIFIED;
 }
 
+PictureSketch compute_former_sketch(Transaction& transaction, const RequestRecord& record) {
+  const std::string id = record.id.to_bytes();
+  const ring::Shape& shape = model::get_input_shape(record.version->manifest);
+  if (auto preview =
+          imaging::decode_preview(ReportQueue::load_preview(transaction, id), imaging::PreviewCoding::kJpegLs);
+      preview.is_ok()) {
+    const imaging::Image image =
+        imaging::resize_image(imaging::convert_to_gray(std::move(preview->image)), {shape.height, 0, shape.height},
+                              {shape.width, 0, shape.width}, imaging::ResizeFilter::kPillowBilinear);
+    return {{shape.height, shape.width}, std::vector<uint32_t>(image.samples.begin(), image.samples.end())};
+  }
+  for (const SqlRow& row : transaction.query_rows("SELECT input FROM inputs WHERE request_id = ?1", {id})) {
+    const std::string encoded = transaction.get_key().open_value("inputs", id, row[0].bytes).value_or("");
+    if (const Result<RingArray> input = decode_input(record, model::view_as_bytes(encoded)); input.is_ok()) {
+      return {shape, *input};
+    }
+  }
+  return {};
+}
+
+// For the first report after `after_id`. Returns its request id, which is empty if there is none.
+std::string add_former_sketch(Transaction& transaction, const std::string& after_id) {
+  if (transaction.get_state().has_former_sketches()) {
+    return "";
+  }
+  const SqlRows rows = transaction.query_rows(
+      "SELECT request_id FROM reports WHERE request_id > ?1 ORDER BY request_id LIMIT 1", {after_id});
+  if (rows.empty()) {
+    transaction.get_state().set_has_former_sketches(true);
+    transaction.renew_leases();  // Stores the state.
+    return "";
+  }
+  const std::string& id = rows[0][0].bytes;
+  Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  if (const auto record = convert_request(transaction, id, stored); record.is_ok() && get_sketch(*stored).empty()) {
+    const size_t previous_size = stored->ByteSizeLong();
+    stored->set_former_sketch(compute_former_sketch(transaction, *record).serialize_signs());
+    update_request(transaction, id, *stored, previous_size);
+  }
+  return id;
+}
+
 }  // namespace
 
 Result<StoredPictures> PictureCache::load_pictures(SpoolDatabase& database, std::span<const std::string> ids) {
@@ -304,12 +354,12 @@ bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest
 bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSketch& first_sketch,
                             const wire::SpooledRequest& second) {
   return may_be_copies(first, second) &&
-         is_nearly_equal(first.input_checksum(), first_sketch, second.input_checksum(), second.picture_sketch());
+         is_nearly_equal(first.input_checksum(), first_sketch, second.input_checksum(), get_sketch(second));
 }
 
 PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored) {
   const auto version = transaction.read_version(stored.version_id());
-  return version != nullptr ? PictureSketch(model::get_input_shape(version->manifest), stored.picture_sketch())
+  return version != nullptr ? PictureSketch(model::get_input_shape(version->manifest), get_sketch(stored))
                             : PictureSketch();
 }
 
@@ -334,6 +384,19 @@ std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wir
     }
   }
   return false;
+}
+
+Status add_former_sketches(SpoolDatabase& database) {
+  for (std::string id(1, '\0'); !id.empty() && !database.get_initial_state().has_former_sketches();) {
+    TWINFER_ASSIGN_OR_RETURN(id, database.run_write([&](Transaction& transaction) -> Result<std::string> {
+      std::string last_id = id;
+      for (size_t count = 0; count < kSketchBatchSize && !last_id.empty(); ++count) {
+        last_id = add_former_sketch(transaction, last_id);
+      }
+      return last_id;
+    }));
+  }
+  return {};
 }
 
 Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, PictureCache& cache,

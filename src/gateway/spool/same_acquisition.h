@@ -41,6 +41,9 @@ class PictureCache {
   uint64_t eviction_clock_us_ = 0;
 };
 
+// Once for each spool: gives a sketch to the undelivered reports from before format 4 that have a preview or an input.
+Status add_former_sketches(SpoolDatabase& database);
+
 // Holds the undelivered reports, of any model, of the image's copies. Returns the event number up to which it has
 // compared requests. kUnavailable if the image is delayed or abandoned, and may be older than a copy, also one whose
 // report is delivered.

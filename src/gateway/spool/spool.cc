@@ -1,5 +1,7 @@
 #include "gateway/spool/spool.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/log_origin.h"
@@ -53,6 +55,7 @@ Result<std::shared_ptr<Spool>> create_spool(const SpoolOptions& options) {
   TWINFER_RETURN_IF_ERROR(spool->get_database().initialize_tables(options, creation_permission));
   TWINFER_RETURN_IF_ERROR(convert_format1_rows(spool->get_database()));
   TWINFER_RETURN_IF_ERROR(index_undelivered_reports(spool->get_database()));
+  TWINFER_RETURN_IF_ERROR(add_former_sketches(spool->get_database()));
   return spool;
 }
 
@@ -175,6 +178,10 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
     hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
+    if (!request.delivery_context.empty() && is_rejected_instance(transaction, request.origin.identifiers())) {
+      spdlog::warn("an earlier rejection note holds the report of request {}", request.record.id.to_hex());
+      ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
+    }
     ReportQueue::hold_possible_replay(transaction, contents.id);
     TWINFER_ASSIGN_OR_RETURN(RequestRecord record, convert_request(transaction, contents.id, contents.stored));
     return std::optional(Acceptance{std::move(record)});

@@ -37,7 +37,25 @@ std::string read_acquisition_time(DcmItem& dataset) {
   return "";
 }
 
+std::string read_evidence_uids(DcmItem& dataset) {
+  DcmSequenceOfItems* studies = nullptr;
+  if (dataset.findAndGetSequence(DCM_CurrentRequestedProcedureEvidenceSequence, studies).bad()) {
+    return "";
+  }
+  std::string uids;
+  for (DcmStack stack; studies->nextObject(stack, OFTrue).good() && uids.size() <= kMaxValueByteCount;) {
+    if (OFString uid; stack.top()->getTag() == DCM_ReferencedSOPInstanceUID && stack.top()->isLeaf() &&
+                      static_cast<DcmElement*>(stack.top())->getOFString(uid, 0).good()) {
+      uids += (uids.empty() ? "" : "\\") + uid;
+    }
+  }
+  return uids.size() > kMaxValueByteCount ? kAllInstances : uids;
+}
+
 std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
+  if (tag == DCM_CurrentRequestedProcedureEvidenceSequence) {
+    return read_evidence_uids(dataset);
+  }
   if (tag == DCM_AcquisitionDateTime) {
     return read_acquisition_time(dataset);
   }
@@ -82,6 +100,7 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_ConceptNameCodeSequence, &DicomAttributes::document_title},
       {DCM_AcquisitionDateTime, &DicomAttributes::acquisition_time},
       {DCM_PatientIdentityRemoved, &DicomAttributes::patient_identity_removed},
+      {DCM_CurrentRequestedProcedureEvidenceSequence, &DicomAttributes::evidence_uids},
       {DCM_SpecificCharacterSet, &DicomAttributes::character_set, true},
       {DCM_StudyInstanceUID, &DicomAttributes::study_instance_uid, true},
       {DCM_PatientName, &DicomAttributes::patient_name, true},
