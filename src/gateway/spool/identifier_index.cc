@@ -1,5 +1,9 @@
 #include "gateway/spool/identifier_index.h"
 
+#include <set>
+
+#include "imaging/dicom_attributes.h"
+
 namespace twinfer::gateway {
 namespace {
 
@@ -22,6 +26,12 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
   return transaction.get_key().compute_keyed_digest(text + image.patient_digest());
 }
 
+std::string compute_rejection_digest(Transaction& transaction, const wire::ImageIdentifiers& study,
+                                     std::string_view uid) {
+  return compute_identifier_digest(transaction, IdentifierKind::kRejectedInstance,
+                                   fmt::format("{}\\{}\\{}", uid, study.study_instance_uid(), study.patient_id()));
+}
+
 void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclusion) {
   auto uids = previous.earlier_sop_instance_uids();
   *uids.Add() = previous.identifiers().sop_instance_uid();
@@ -32,6 +42,16 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
     }
   }
   earlier_uids.DeleteSubrange(0, std::max(earlier_uids.size() - kMaxEarlierImageCount, 0));
+  auto pictures = previous.pictures();
+  pictures.MergeFrom(exclusion.pictures());
+  pictures.DeleteSubrange(0, std::max(pictures.size() - kMaxEarlierImageCount, 0));
+  *exclusion.mutable_pictures() = std::move(pictures);
+  std::set<std::string> rejected_uids(previous.rejected_uids().begin(), previous.rejected_uids().end());
+  rejected_uids.insert(exclusion.rejected_uids().begin(), exclusion.rejected_uids().end());
+  if (std::ssize(rejected_uids) > kMaxEarlierImageCount) {
+    rejected_uids = {imaging::kAllInstances};
+  }
+  exclusion.mutable_rejected_uids()->Assign(rejected_uids.begin(), rejected_uids.end());
 }
 
 }  // namespace
@@ -57,33 +77,21 @@ void index_acquisition(Transaction& transaction, const std::string& id, const wi
 void index_former_acquisitions(Transaction& transaction) {
   if (!transaction.get_state().has_acquisition_index()) {
     transaction.get_state().set_has_acquisition_index(true);
-    for (const SqlRow& row : transaction.query_rows("SELECT request_id FROM reports")) {
+    const SqlRows rows = transaction.query_rows("SELECT request_id FROM reports");
+    transaction.get_state().set_has_former_sketches(
+        rows.empty() &&
+        (transaction.get_connection().is_shared() || !transaction.get_connection().has_table("format1_requests")));
+    for (const SqlRow& row : rows) {
       index_acquisition(transaction, row[0].bytes, {});
     }
   }
 }
 
-const std::string& get_former_acquisition_key(const wire::SpooledRequest& stored) {
-  const std::string& time = stored.origin().identifiers().acquisition_time();
-  return time.empty() ? stored.input_checksum() : time;
-}
-
 void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
+  const std::string& time = stored.origin().identifiers().acquisition_time();
   transaction.execute_statement("UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
-                                {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime,
-                                                           stored.origin().identifiers().acquisition_time()),
-                                 id,
-                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime,
-                                                           get_former_acquisition_key(stored))});
-}
-
-SqlRows list_unqueued_requests(Transaction& transaction, IdentifierKind kind, std::string_view value,
-                               size_t max_count) {
-  return transaction.query_rows(
-      "SELECT requests.id, record, number FROM identifiers JOIN requests ON requests.id = identifiers.id "
-      "LEFT JOIN reports ON request_id = requests.id WHERE digest = ?1 AND "
-      "(request_id IS NULL OR hold_cause IS NOT NULL) ORDER BY number + 0 DESC LIMIT ?2",
-      {compute_identifier_digest(transaction, kind, value), max_count});
+                                {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
+                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime, time)});
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
@@ -118,10 +126,23 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
     exclusion.set_submission_count(exclusion.submission_count() + previous->submission_count());
     add_earlier_images(*previous, exclusion);
   }
+  for (const std::string& uid : exclusion.rejected_uids()) {
+    transaction.execute_statement(kInsertStatement,
+                                  {compute_rejection_digest(transaction, exclusion.identifiers(), uid), id});
+  }
   transaction.execute_statement(
       "INSERT INTO exclusions VALUES (?1, ?2, ?3, ?4) ON CONFLICT (id) DO UPDATE SET time_us = ?3, record = ?4",
       {id, state.exclusion_count(), transaction.get_clock_us(),
        transaction.get_key().seal_value("exclusions", id, exclusion.SerializeAsString())});
+}
+
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image) {
+  return transaction.get_state().exclusion_count() > 0 &&
+         !transaction
+              .query_rows("SELECT 1 FROM identifiers WHERE digest IN (?1, ?2) LIMIT 1",
+                          {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
+                           compute_rejection_digest(transaction, image, imaging::kAllInstances)})
+              .empty();
 }
 
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id,

@@ -2,6 +2,7 @@
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/same_acquisition.h"
 #include "gateway/testing/spool_fixture.h"
+#include "imaging/overlay/preview.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -439,6 +440,91 @@ TEST_F(ResendRuleTest, SearchKeepsTheHeldCopyOfAnotherPatient) {
   ASSERT_TRUE(spool_->get_reports().drop_report(held_id).is_ok());
   EXPECT_THAT(find_patient("B").list_request_ids(), UnorderedElementsAre(held_id, copy_id));
   EXPECT_THAT(find_patient("A").list_request_ids(), ElementsAre(held_id));
+}
+
+TEST_F(ResendRuleTest, SearchNamesADeliveredOriginalUnlessTheTimesDiffer) {
+  uint64_t seed = 0;
+  for (const std::string original_time : {"", "1"}) {
+    for (const std::string time : {"", "1", "2"}) {
+      const std::string patient = std::to_string(++seed);
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({"wrong", seed}, original_time)).is_ok());
+      deliver_to_patients();
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({patient, seed, 1}, time)).is_ok());
+      EXPECT_EQ(find_patient(patient).kept_copy_ids.size(), original_time == "1" && time == "2" ? 0 : 1) << seed;
+    }
+  }
+}
+
+TEST_F(ResendRuleTest, SearchComparesMoreThanOneBatchOfRequests) {
+  constexpr size_t kCopyCount = 260;
+  for (size_t index = 0; index < kCopyCount; ++index) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"wrong"}, "1")).is_ok());
+    deliver_to_patients();
+  }
+  for (const std::string time : {"1", ""}) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"right" + time}, time)).is_ok());
+    EXPECT_GE(find_patient("right" + time).kept_copy_ids.size(), kCopyCount);
+  }
+}
+
+TEST_F(ResendRuleTest, SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids) {
+  for (const char* original_time : {"", "1"}) {
+    for (const char* time : {"", "1"}) {
+      NewRequest original = compare_new_instance({"A"}, original_time);
+      original.receipt = create_receipt();
+      ASSERT_TRUE(spool_->add_request(compare_new_instance({"B"}, time)).is_ok());
+      ASSERT_TRUE(erase_requests(spool_->get_database(), find_patient("B")).is_ok());
+      advance_clock(3s);
+      EXPECT_FALSE(spool_->add_request(original).is_ok());
+    }
+  }
+}
+
+TEST_F(ResendRuleTest, ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber) {
+  size_t accepted_count = 0;
+  for (const std::string value : {"777", "778", "779"}) {
+    NewRequest request = compare_new_instance({"A"}, value);
+    request.origin.mutable_identifiers()->set_accession_number(value);
+    request.receipt = create_receipt();
+    ASSERT_TRUE(record_selector_change(spool_->get_database(), {IdentifierKind::kPatientId, value}).is_ok());
+    advance_clock(3s);
+    accepted_count += spool_->add_request(request).is_ok() ? 1 : 0;
+  }
+  EXPECT_GE(accepted_count, 2);  // Tags of 16 bits may collide under the random key.
+}
+
+TEST_F(ResendRuleTest, UpgradeComputesASketchFromThePreviewOrTheInput) {
+  NewRequest ended = compare_new_instance({"A", 1}, "");
+  ended.create_input = [](const model::Manifest& manifest, std::string* preview) -> Result<RingArray> {
+    RingArray input = ImageVersion{"A", 1}.generate_input(manifest);
+    const std::vector<int32_t> values(input.begin(), input.end());
+    const auto [minimum, maximum] = std::ranges::minmax(values);
+    imaging::Image image = imaging::allocate_image(kPictureSideLength, kPictureSideLength, 1);
+    for (size_t index = 0; index < values.size(); ++index) {
+      image.samples.at(index) = uint8_t(255 * int64_t{values[index] - minimum} / (maximum - minimum));
+    }
+    *preview =
+        imaging::encode_preview({image, kPictureSideLength, kPictureSideLength}, imaging::PreviewCoding::kJpegLs);
+    return input;
+  };
+  std::vector<RequestId> ids = {spool_->add_request(ended)->record.id};
+  store_results();
+  ids.push_back(spool_->add_request(compare_new_instance({"B", 2}, ""))->record.id);
+  ids.push_back(spool_->add_request(compare_new_instance({"C", 3}, ""))->record.id);
+  run_in_transaction([&](Transaction& transaction) {
+    transaction.get_state().clear_has_former_sketches();
+    for (const RequestId& id : ids) {
+      wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
+      const size_t previous_size = stored.ByteSizeLong();
+      stored.clear_picture_sketch();
+      update_request(transaction, id.to_bytes(), stored, previous_size);
+    }
+  });
+  reopen_spool();
+  for (const uint64_t seed : {1, 2}) {
+    ASSERT_TRUE(spool_->add_request(compare_new_instance({"D", seed, 1}, "")).is_ok());
+  }
+  EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("C", "D", "D"));
 }
 
 TEST_F(ResendRuleTest, StoredSketchRecognisesAMirroredPicture) {
