@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `ALiveBacklogOnASlowSupplyDoesNotBlockTheRollbackToItsVersion` in `tests/simulation/simulated_lifecycle_test.cc`. It replaces the tester's script, which took a minute.
+An independent reviewer (a model) found it stricter.

@@ -12,3 +12,4 @@ next hello replaces the session.
 **Cost.** One connection per refusal. If a firewall keeps the follower from the port at which hospitals reach the leader, the copy keeps the session as before.
 
 **Test.** `test_a_leader_gets_its_session_back_from_a_copy` in `tests/test_recovery.py`.
+An independent reviewer (a model) agreed that the answer reveals nothing.

@@ -28,3 +28,4 @@ the check itself is also in that memory. Comparing two evaluations at the client
 **Test.** `AFlippedBitInAnInputShareAnOutputShareOrADealersChunk…` and `AFlippedBitInAnyArrayOfATripleJobFailsIt` in `tests/simulation/wrong_result_test.cc`, and `FailsAScanThatChangesInMemory…`
 in `src/client/client_test.cc`. The simulator's hook now corrects an edited output share's sum, as a deviating server would. No test flips a bit of a guard gate's state, of a digest's
 sum, or of an output share that waits at its server.
+An independent reviewer (a model) agreed to the hook's change, and that no sum reveals anything.

@@ -13,3 +13,4 @@ and no warning. After the cut, scans failed. It is the rest of [an earlier bug](
 
 **Test.** `test_outage_during_the_whole_preparation_confirms_no_activation`. `APairThatServesNothingDoesNotCountAsPrepared` had required this bug's confirmation, and now requires the refusal and
 the forced activation.
+Two tests of retirements now force their update during a dealer outage. An independent reviewer (a model) agreed to these changes.
