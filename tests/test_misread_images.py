@@ -112,6 +112,13 @@ def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
     assert "contradicts the pixels" in model.read_error(write_scan(samples, 8, Rows=shape[1], Columns=shape[0]))
 
 
+@pytest.mark.parametrize("bits_stored", [9, 10])
+def test_values_in_the_high_byte_above_bits_stored_are_refused(model, write_scan, bits_stored):
+    samples, window = GRAY.astype(np.uint16) * 256, create_window(0, 255 * 256)
+    assert "pixel values have more bits" in model.read_error(write_scan(samples, bits_stored))
+    assert_picture(model, write_scan(samples, 16, **window))
+
+
 def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
     samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(
         200, size=(95, 96), dtype=np.uint16

@@ -88,6 +88,15 @@ AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
     ],
     {"ViewPosition": "", "SeriesDescription": "Chest PA Profile 2", "PatientOrientation": "A\\F"},
 ]
+JOINED_WORDS_OF_LATERAL_IMAGES = [
+    {"ViewPosition": "", "SeriesDescription": text}
+    for text in ("TORAXLAT", "ChestLtLat", "ChestLateralErect", "ChestLatL", "CHEST_PA_LAT_AND_OBL")
+]
+JOINED_WORDS_OF_FRONTAL_IMAGES = [
+    *[{"ViewPosition": "", "SeriesDescription": text} for text in ("TORAXPA", "ChestAPSupine", "ChestBilateralErect")],
+    {"ViewPosition": "AP", "BodyPartExamined": "TORAXABDOMEN"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST_PA_LAT_AND_OBL"},
+]
 
 
 @pytest.mark.parametrize(
@@ -98,6 +107,8 @@ AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
         (FRONTAL_IMAGES, True),
         (AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES, True),
         (AMBIGUOUS_WORDS_OF_LATERAL_IMAGES, False),
+        (JOINED_WORDS_OF_LATERAL_IMAGES, False),
+        (JOINED_WORDS_OF_FRONTAL_IMAGES, True),
     ],
 )
 def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eligible):
@@ -112,5 +123,12 @@ def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eli
 def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_path):
     description = "CHEST PA, LATERAL, DECUBITUS"
     dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription=description)
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the word REPORT marks a document")
+def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
+    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription="Chest AP for report")
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
     assert result["status"] == "succeeded"

@@ -298,6 +298,10 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
   if (format.low_bit > 0 || (!has_excess_bits && !format.is_signed)) {
     return {};
   }
+  // 8-bit values in the high byte have steps too large to count as carries below.
+  if (has_excess_bits && std::ranges::all_of(image.samples, [](uint16_t sample) { return sample % 256 == 0; })) {
+    return make_bit_count_error();
+  }
   const size_t row_size = size_t{image.width} * image.channel_count;
   const JumpFractions jumps = measure_jumps(image, format, list_unclamped_values(format, whole_bit_count), mask / 4);
   // The unused bits may hold an overlay, which makes the image rougher. The high bits of the value make it smoother,

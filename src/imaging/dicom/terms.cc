@@ -84,8 +84,10 @@ const TermSet kKnownBodyParts = {
     "LUNG",    "NECK",  "PELVIS",  "SHOULDER", "SKULL",  "SPINE", "THIGH",    "THORAX", "TOE",   "TSPINE",    "WRIST"};
 
 // The other words that devices join to a body part without a separator.
-const TermSet kQualifiers = {"ABD",    "AP",  "CXR",     "DECUB", "FRONTAL", "LAT",      "LATERAL", "LEFT",
-                             "MOBILE", "OBL", "OBLIQUE", "PA",    "PORT",    "PORTABLE", "RIGHT",   "XR"};
+const TermSet kQualifiers = {"ABD",   "AP",     "CXR",   "DECUB",   "FRONTAL", "LAT",      "LATERAL",
+                             "LEFT",  "MOBILE", "OBL",   "OBLIQUE", "PA",      "PORT",     "PORTABLE",
+                             "RIGHT", "XR",     "TORAX", "TORACE",  "LT",      "RT",       "LATL",
+                             "LLAT",  "RLAT",   "ERECT", "UPRIGHT", "SUPINE",  "STANDING", "SITTING"};
 
 const Synonyms kViewSynonyms = {
     {"R10206", "AP"},      {"399348003", "AP"},      {"R40888", "PA"},      {"272479007", "PA"},
@@ -149,10 +151,10 @@ std::string split_compound_word(const std::string& word) {
 // The words of all values of `text`, followed by their parts, and by the synonyms of its values and words.
 std::string expand_synonyms(std::string_view text, const Synonyms& synonyms) {
   std::string words = normalize_words(text);
-  std::vector<std::string> keys = split_text(words, ' ');
-  for (const std::string& word : keys) {
+  for (const std::string& word : split_text(words, ' ')) {
     words += word.size() <= kMaxCompoundLength ? split_compound_word(word) : "";
   }
+  std::vector<std::string> keys = split_text(words, ' ');
   std::ranges::transform(split_text(std::string(text), '\\'), std::back_inserter(keys), remove_punctuation);
   for (const std::string& key : keys) {
     if (const auto synonym = synonyms.find(key); synonym != synonyms.end()) {
@@ -230,8 +232,9 @@ std::string remove_numbered_profile(std::string_view text) {
 std::vector<TermSet> list_enumerated_views(std::string_view text, std::string_view words) {
   const bool may_be_one_view =
       contains_phrase(words, {"LAT DECUB", "LAT DECUBITUS", "LATERAL DECUB", "LATERAL DECUBITUS"});
-  const std::string list = absl::StrReplaceAll(absl::AsciiStrToUpper(std::string(text)),
-                                               {{" AND ", "/"}, {" WITH ", "/"}, {" W ", "/"}, {"&", "/"}, {"+", "/"}});
+  const std::string list =
+      absl::StrReplaceAll(absl::AsciiStrToUpper(absl::StrReplaceAll(std::string(text), {{"_", " "}})),
+                          {{" AND ", "/"}, {" WITH ", "/"}, {" W ", "/"}, {"&", "/"}, {"+", "/"}});
   const std::vector<std::string> items = absl::StrSplit(list, absl::ByAnyChar(may_be_one_view ? ";/" : ",;/"));
   std::vector<TermSet> views;
   for (const std::string& item : std::span(items).first(items.size() - 1)) {

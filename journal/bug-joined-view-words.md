@@ -1,0 +1,19 @@
+# Joined words hid a view
+
+**Found by.** Independent testers of the clients and of earlier fixes (models).
+
+**Symptom.** Without View Position, lateral images described as `TORAXLAT`, `ChestLtLat`, `ChestLateralErect` or `ChestLatL` were
+scored. The PA image of `CHEST_PA_LAT_AND_OBL` was skipped.
+
+**Cause.** A word is split only if all its parts are listed, and the list lacked sides, postures and two names of the chest.
+A list of views needed spaces around `AND`.
+
+**Fix.** The list has these parts, and synonyms apply to parts too, so that `TORAXABDOMEN` includes the chest. In a list of views,
+an underscore is a space.
+
+**Cost.** None known.
+
+**Open.** A word with any other part is not split, since `BILATERAL` and `PLATE` name no view. `Chest AP for report` is skipped as a
+document. No fix of either was attempted.
+
+**Test.** `test_further_words_keep_the_eligibility`.
