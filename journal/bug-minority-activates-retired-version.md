@@ -7,12 +7,11 @@ with 1. Once all servers were up, no hospital got a result, while `twinfer statu
 
 **Cause.** A retirement reserves no sequence of the name's activation. The minority's activation therefore replaces the confirmed one on every server.
 
-**Fix.** A retirement that reaches a majority also [renews](bug-unreserved-sequences-tie.md) the activation of another version, which supersedes every unconfirmed activation. An
-activation that reserves its sequence later is at least ten renewals ahead, and an earlier reservation makes an unforced retirement fail. A server that holds a version that is both
-activated and retired, as commands of 0.2.0 can cause, counts its name as unserved. So `status` fails, and `TwinferModelNotServed` fires.
+**Failed attempt.** A retirement also signed the activation in force again, [above every unconfirmed one](bug-unreserved-sequences-tie.md). That fixed both orders. An independent tester (a model)
+then showed that it undid a simultaneous, confirmed rollback, and that it kept a stolen key's activation in force after that key's revocation. It was undone. A retirement that signs no activation
+cannot supersede one, and a minority must still accept a rollback.
 
-**Cost.** The activation then depends on the retirement's certificate, and a stale minority's rollback to any version yields to the retirement.
-`retire --force` still works without a majority or after an interrupted command, and then renews nothing.
+**Partly fixed.** A server that holds a version that is both activated and retired counts its name as unserved, so `status` fails and `TwinferModelNotServed` fires. Activating another version restores the service.
 
-**Test.** `AStaleMinoritysActivationYields…`, `ARetirementUndoesNoActivationOfAThirdVersion` and `AServerReportsAnActivatedVersion…` in `tests/model_lifecycle_test.cc`, and
-`test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement`.
+**Test.** `test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement`, an expected failure. `AServerReportsAnActivatedVersion…`, `ARetirementUndoesNoActivationOfAThirdVersion` and
+`ARetirementLeavesTheActivationToItsOwnCertificate` in `tests/model_lifecycle_test.cc` pass.

@@ -7,6 +7,6 @@ active version, and `twinfer status` still exits with 0.
 
 **Cause.** The activation spreads and replaces the confirmed one. The retirement's majority could not see it.
 
-**Fix and cost.** Those of [the other order](bug-minority-activates-retired-version.md): the retirement renews the activation in force.
+**Still open.** [The other order](bug-minority-activates-retired-version.md) has the failed attempt. `status` now fails, and an alert fires.
 
-**Test.** `AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService` in `tests/model_lifecycle_test.cc`.
+**Test.** `DISABLED_AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService` in `tests/model_lifecycle_test.cc`.

@@ -8,20 +8,15 @@ no hospital was served. Likewise, an activation on one pair superseded the later
 **Cause.** Since [the fix for stale minorities](bug-stale-minority-undoes-change.md), all those records take the sequence directly after the one that they
 replace. The greater version id or list of hospitals then wins.
 
-**Fix.** Sequences are now nanoseconds, and a majority's activations and restrictions take multiples of 10^8. A renewal takes the next multiple above the name's claim.
-A change without a majority stays below that multiple, at an offset that grows with the vendor's clock: the square root of the replaced record's age in microseconds.
-Only the vendor's command changed, so servers and gateways of every release agree on the order.
+**Failed attempt.** Sequences became nanoseconds, and a majority's changes took multiples of 10^8. A renewal took the next multiple above the name's claim. A change without a
+majority stayed below it, at an offset that grew with the vendor's clock. Both tests passed. An independent tester (a model) then undid **confirmed** changes on real processes:
 
-A claim whose sequence no record has belongs to a command that is running or was interrupted. A renewal above it could undo a change that is then confirmed, and one below it
-could lose to an unconfirmed one. So the renewal is refused until that command has been repeated.
+- The command of 0.2.0 counts milliseconds, so it always took the highest sequence plus 1. Its confirmed rollback and restriction lost to an earlier minority's offset, and to a simultaneous renewal.
+- With a simultaneous `activate`, `restrict` and renewal, the renewal signed the former activation above the one that was then confirmed.
 
-**Rejected.** A signing time in the record: earlier releases refuse unknown fields. A linear offset: 10^8 numbers cover either seconds or years.
+That is worse than a tie among commands of which one has failed, so the attempt was undone. A signing time in the record is no way out, since earlier releases refuse unknown fields. With wrong clocks,
+no fix exists for two minorities that share no server.
 
-**Left.** Two minorities that share no server have only the vendor's clocks to order their changes, so no fix exists for wrong clocks. The resolution is 11 s if the replaced record is a year old,
-and 85 s if there is none. Above a record of 0.2.0, two such changes can still tie until the next confirmed change or renewal. Both commands exit with 1.
+**Still open.** Repeat each unconfirmed command until it exits with 0.
 
-**Cost.** That refusal.
-
-**Test.** `TheLaterOfTwoActivations…`, `EachRenewalSupersedes…` and `AReservedSequenceWithoutItsRecord…` in `tests/model_lifecycle_test.cc`, and `tests/test_known_issues_of_models.py`.
-The sequences and clock offsets in the other tests were multiplied by 10^6.
-An independent reviewer (a model) found them as strict.
+**Test.** `test_restriction_without_a_majority_yields_to_a_confirmed_renewal` and `test_later_of_two_activations_without_a_majority_stays`, both expected failures.

@@ -47,6 +47,7 @@ def list_active_versions(cluster):
     return [entry["model_version"] for entry in versions if entry["state"] == "active"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         old_version, new_version = map(cluster.publish_model, models)
@@ -59,6 +60,7 @@ def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_c
         assert list_active_versions(cluster) == [new_version]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_later_of_two_activations_without_a_majority_stays(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         smaller_version, greater_version = sorted(map(cluster.publish_model, models))
@@ -72,6 +74,7 @@ def test_later_of_two_activations_without_a_majority_stays(start_cluster, models
         assert list_active_versions(cluster) == [smaller_version]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restriction_without_a_majority_yields_to_a_confirmed_renewal(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         cluster.publish_model(models[0])

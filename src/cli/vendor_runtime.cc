@@ -81,7 +81,7 @@ Result<client::ModelListing> VendorRuntime::list_models() {
 
 Result<client::ServerReport> VendorRuntime::change_version(const client::ModelListing& listing,
                                                            model::LifecycleRecord change, bool requires_bundles) {
-  change.sequence = std::chrono::system_clock::now().time_since_epoch() / std::chrono::nanoseconds(1);
+  change.sequence = std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   return wait_for_result<client::ServerReport>(
       [&](auto on_done) { publisher_->change_version(listing, change, on_done, requires_bundles); });
 }

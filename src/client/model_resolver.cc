@@ -172,6 +172,10 @@ bool ModelResolver::needs_more_pairs() const {
     if (entry.resolution && entry.resolution->first_answer_time && find_blocking_record(query) != nullptr) {
       return true;
     }
+    if (entry.resolution && entry.resolution->answered_pair_count > 0 && !entry.resolution->can_prove_absence &&
+        !query.second && records_.find_activation(query.first) == nullptr) {
+      return true;
+    }
     return entry.resolution && (entry.resolution->unavailability || entry.resolution->is_share_missing) &&
            select_version(query).is_ok() && !is_current(query, entry) &&
            loop_.get_time() >= entry.resolution->deadline - kResolveTimeout + kSearchDelay;
@@ -439,7 +443,7 @@ void ModelResolver::start_round_if_due(const Query& query, Resolution& resolutio
   // A confirmed publication is on two servers of each party, and a confirmed activation also on a majority.
   const bool can_prove_absence =
       std::max(leader_count, servers.size() - leader_count) + 1 >= pool_.count_listed_pairs() ||
-      (!query.second && servers.size() > channels.size());
+      (!query.second && servers.size() > pool_.count_listed_pairs());
   resolution.round = {.start_time = loop_.get_time(),
                       .server_count = servers.size(),
                       .pair_count = static_cast<size_t>(std::ranges::count_if(channels, is_settled)),

@@ -58,7 +58,7 @@ class ModelResolver {
   // Sends the queries that are due, and applies the timeouts. Called periodically.
   void advance_queries();
   // Whether a resolution has waited for kSearchDelay because the connected servers lack the version's share, or
-  // they are too few to refute an unconfirmed record.
+  // they are too few to refute an unconfirmed record or to deny a name.
   bool needs_more_pairs() const;
   void handle_answer(const Server& server, const wire::ModelAnswer& answer, Bytes description);
   // Exchanges the records of `version` with a server that does not hold it.

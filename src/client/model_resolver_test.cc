@@ -260,6 +260,20 @@ TEST_F(ModelResolverTest, AModelIsUnavailableAndNotUnknownWhileUnreachablePairsC
   }
 }
 
+TEST_F(ModelResolverTest, OnlyAMajorityOfALargeFleetDeniesAName) {
+  start_fleet(15);
+  for (size_t index = 0; index < 2 * entries_.size(); ++index) {
+    inject_error(entries_[index / 2].servers[index % 2].identity.name, ErrorCode::kNotFound);
+  }
+  expect_error(resolve_with_new_client(1s), ErrorCode::kNotFound);
+  for (size_t index = 0; index < 8; ++index) {
+    pairs_.pop_back();
+  }
+  for (size_t run_index = 0; run_index < 20; ++run_index) {
+    expect_error(resolve_with_new_client(7s), ErrorCode::kUnavailable);
+  }
+}
+
 TEST_F(ModelResolverTest, AnUnconfirmedActivationHoldsAgainstAStalePairUntilAServerSendsIt) {
   start_fleet(3);
   pairs_[2].activation_sequence = 1;

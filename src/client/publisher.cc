@@ -1,7 +1,6 @@
 #include "client/publisher.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace twinfer::client {
 namespace {
@@ -17,11 +16,8 @@ constexpr Duration kPreparationPollInterval = std::chrono::milliseconds(100);
 // An activation does not wait for the slowest of this many pairs, which clients then avoid.
 constexpr size_t kPairsPerUnpreparedPair = 8;
 constexpr size_t kMinCopiesPerOperator = 2;
-// An activation or a restriction that a majority has ordered has a multiple of this number. Changes without a majority
-// take the numbers in between.
-constexpr uint64_t kSequenceAlignment = 100'000'000;
-// The least distance of reserved sequence numbers. Renewals take the multiples of kSequenceAlignment in between.
-constexpr uint64_t kReservedSequenceStep = 10 * kSequenceAlignment;
+// The least distance of reserved sequence numbers. Renewals and changes without a reservation take those in between.
+constexpr uint64_t kReservedSequenceStep = 1000;
 
 bool is_transient(ErrorCode code) {
   return code == ErrorCode::kUnavailable || code == ErrorCode::kDataLoss || code == ErrorCode::kFailedPrecondition;
@@ -35,57 +31,6 @@ void set_upload(wire::Upload& upload, ModelVersionId version_id, size_t byte_cou
 // The smallest step, so that a later change that `listing` lacks still wins.
 uint64_t get_next_sequence(const ModelListing& listing, const model::LifecycleRecord& record) {
   return std::min(record.sequence, listing.max_sequences.at(record.model_name)) + 1;
-}
-
-uint64_t align_sequence(uint64_t sequence) { return sequence - sequence % kSequenceAlignment; }
-
-uint64_t add_saturating(uint64_t sequence, uint64_t step) { return sequence + std::min(step, UINT64_MAX - sequence); }
-
-// Minorities that share no server can be ordered only by the clock. The square root of the replaced record's age in
-// microseconds stays below kSequenceAlignment for 300 years.
-uint64_t compute_unreserved_sequence(const ModelListing& listing, const model::LifecycleRecord& change,
-                                     uint64_t time_ns) {
-  const auto previous = listing.records.get_records().find(model::get_record_key(change));
-  const uint64_t min_sequence =
-      previous == listing.records.get_records().end() ? 1 : get_next_sequence(listing, previous->second);
-  const uint64_t base = align_sequence(min_sequence);
-  const double age_us = static_cast<double>(std::max(time_ns, base) - base) / 1000;
-  return std::max(min_sequence, base + std::min(static_cast<uint64_t>(std::sqrt(age_us)), kSequenceAlignment - 1));
-}
-
-const model::VerifiedRecord* find_stored_record(const ModelListing& listing, model::RecordKind kind,
-                                                const std::string& model_name) {
-  const auto entry = listing.records.get_records().find(model::get_record_key({kind, model_name}));
-  return entry == listing.records.get_records().end() ? nullptr : &entry->second;
-}
-
-// Requires that `listing` is a majority's. The result supersedes every unconfirmed change that `listing` lacks, and no
-// change that reserves its sequence later. Fails if a reserved sequence has no record, since its command may yet be
-// confirmed.
-Result<model::LifecycleRecord> create_renewal(const ModelListing& listing, const model::LifecycleRecord& record) {
-  model::LifecycleRecord renewal = record;
-  renewal.sequence = get_next_sequence(listing, record);
-  if (!record.is_replaceable()) {
-    return renewal;
-  }
-  uint64_t max_sequence = record.sequence;
-  if (const model::VerifiedRecord* claim = find_stored_record(listing, model::RecordKind::kClaim, record.model_name)) {
-    const auto precedes_claim = [&](model::RecordKind kind) {
-      const model::VerifiedRecord* stored = find_stored_record(listing, kind, record.model_name);
-      return stored == nullptr || stored->sequence < claim->sequence;
-    };
-    if (!claim->signer.is_revoked && claim->sequence % kSequenceAlignment == 0 &&
-        precedes_claim(model::RecordKind::kActivation) && precedes_claim(model::RecordKind::kRestriction)) {
-      return make_error(ErrorCode::kFailedPrecondition,
-                        "a `model activate` or `model restrict` of {} is running or was interrupted, so this command "
-                        "changed nothing; wait for that one or repeat it",
-                        record.model_name);
-    }
-    max_sequence = std::max(max_sequence, claim->sequence);
-  }
-  max_sequence = std::min(max_sequence, listing.max_sequences.at(record.model_name));
-  renewal.sequence = add_saturating(align_sequence(max_sequence), kSequenceAlignment);
-  return renewal;
 }
 
 Error describe_failures(std::string summary, const ServerReport& report) {
@@ -360,7 +305,7 @@ Result<model::LifecycleRecord> Publisher::complete_change(const ModelListing& li
                       change.model_name);
   }
   change.sequence =
-      std::max(align_sequence(change.sequence), add_saturating(align_sequence(max_sequence), kReservedSequenceStep));
+      std::max(change.sequence, max_sequence + std::min(kReservedSequenceStep, UINT64_MAX - max_sequence));
   return change;
 }
 
@@ -370,18 +315,15 @@ void Publisher::post_error(const Error& error, ReportCallback on_done) {
 
 void Publisher::change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                                bool requires_bundles) {
-  const uint64_t time_ns = change.sequence;
   const Result<model::LifecycleRecord> record = complete_change(listing, std::move(change));
   if (!record.is_ok()) {
     post_error(record.get_error(), std::move(on_done));
     return;
   }
-  unreserved_sequence_ = compute_unreserved_sequence(listing, *record, time_ns);
+  const auto previous = listing.records.get_records().find(model::get_record_key(*record));
+  unreserved_sequence_ =
+      previous == listing.records.get_records().end() ? 1 : get_next_sequence(listing, previous->second);
   can_reserve_sequence_ = listing.has_majority;
-  renewed_activation_.reset();
-  if (record->is_forced && listing.has_majority) {
-    std::ignore = renew_activation(listing, *record);  // Nothing may prevent the deletion of a share.
-  }
   const auto is_replaced = [&](const auto& entry) {
     return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
   };
@@ -488,7 +430,7 @@ void Publisher::announce_change(const model::LifecycleRecord& record, ReportCall
                  });
 }
 
-Status Publisher::check_announced_change(const model::LifecycleRecord& record, ServerReport report) {
+Status Publisher::check_announced_change(const model::LifecycleRecord& record, ServerReport report) const {
   if (report.failures.size() == servers_.size()) {
     return describe_failures("no server answered", report);
   }
@@ -512,14 +454,6 @@ Status Publisher::check_announced_change(const model::LifecycleRecord& record, S
   if (listing.versions[record.version_id].is_active) {
     return make_error(ErrorCode::kFailedPrecondition, "version {} is active by now, so it is not retired",
                       record.version_id.to_hex());
-  }
-  return renew_activation(listing, record);
-}
-
-Status Publisher::renew_activation(const ModelListing& listing, const model::LifecycleRecord& retirement) {
-  const model::VerifiedRecord* activation = listing.records.find_activation(retirement.model_name);
-  if (activation != nullptr && activation->version_id != retirement.version_id) {
-    TWINFER_ASSIGN_OR_RETURN(renewed_activation_, create_renewal(listing, *activation));
   }
   return {};
 }
@@ -582,9 +516,6 @@ void Publisher::distribute_change(const model::LifecycleRecord& record, bool kee
     return;
   }
   outgoing_records_ = {model::sign_lifecycle_record(record, signer_, scope_)};
-  if (renewed_activation_) {  // It goes last, since a full disk refuses it and still applies a retirement.
-    outgoing_records_.push_back(model::sign_lifecycle_record(*renewed_activation_, signer_, scope_));
-  }
   uses_announcing_links_ = !announcing_links_.empty();
   distribute_records([=, this, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && keeps_active_version) {
@@ -619,7 +550,6 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
     return;
   }
   outgoing_records_.clear();
-  renewed_activation_.reset();
   std::string skipped_records;
   for (const auto& [key, record] : listing.records.get_records()) {
     if (record.signer.identity.organisation != organisation_) {
@@ -630,12 +560,9 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
       skipped_records += fmt::format("\n  {}, signed by {}", model::describe_record(record), record.signer.to_string());
       continue;
     }
-    const Result<model::LifecycleRecord> renewal = create_renewal(listing, record);
-    if (!renewal.is_ok()) {
-      post_error(renewal.get_error(), std::move(on_done));
-      return;
-    }
-    outgoing_records_.push_back(model::sign_lifecycle_record(*renewal, signer_, scope_));
+    model::LifecycleRecord renewal = static_cast<const model::LifecycleRecord&>(record);
+    renewal.sequence = get_next_sequence(listing, record);
+    outgoing_records_.push_back(model::sign_lifecycle_record(renewal, signer_, scope_));
   }
   if (outgoing_records_.empty() && skipped_records.empty()) {
     post_error(make_error(ErrorCode::kNotFound,
@@ -692,7 +619,7 @@ Status Publisher::check_records_in_force(Server& server) const {
       return make_error(ErrorCode::kProtocolViolation, "the server's inventory lacks {}",
                         model::describe_record(record));
     }
-    if (entry->second != record && record != renewed_activation_) {
+    if (entry->second != record) {
       server.has_superseding_record = true;
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is in force, with sequence {}; the change has sequence {}. Repeat the command with the "

@@ -44,10 +44,10 @@ class Publisher {
   }
 
   // Signs and sends `change`, after the records that `listing` has for its name. An activation or a retirement gets
-  // the name of its version. `change.sequence`, rounded down, is a minimum if a majority of the servers answer. It
-  // should be the Unix time in nanoseconds, which orders the record after those that the servers have lost or rejected.
-  // An activation that replaces another version first waits, for at most 30 s, until the pairs have bundles of the new
-  // one. With `requires_bundles`, it fails if none has any.
+  // the name of its version. `change.sequence` is a minimum if a majority of the servers answer. It should be the
+  // wall-clock time, which orders the record after those that the servers have lost or rejected. An activation that
+  // replaces another version first waits, for at most 30 s, until the pairs have bundles of the new one. With
+  // `requires_bundles`, it fails if none has any.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                       bool requires_bundles = true);
   // Signs again each of the organisation's records in `listing`, so that it outlives the previous certificate. Fails if
@@ -82,9 +82,7 @@ class Publisher {
   // Excludes a simultaneous activation and retirement of one version: of two commands that announce their changes to
   // one server, the later sees the other's announcement or its record. Then calls send_change().
   void announce_change(const model::LifecycleRecord& record, ReportCallback on_done);
-  Status check_announced_change(const model::LifecycleRecord& record, ServerReport report);
-  // Adds the activation in force to `retirement`, so that no unconfirmed activation of the retired version replaces it.
-  Status renew_activation(const ModelListing& listing, const model::LifecycleRecord& retirement);
+  Status check_announced_change(const model::LifecycleRecord& record, ServerReport report) const;
   // Stores the sequence of `record` in a claim, so that every later confirmed change exceeds it even if `record`
   // reaches only one server. Passes on whether a majority has it.
   void reserve_sequence(const model::LifecycleRecord& record, Callback<void(bool)> on_done);
@@ -122,8 +120,7 @@ class Publisher {
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;
   std::vector<wire::SignedRecord> outgoing_records_;
   bool can_reserve_sequence_ = false;
-  uint64_t unreserved_sequence_ = 0;  // Precedes every sequence that a majority assigns after the replaced record's.
-  std::optional<model::LifecycleRecord> renewed_activation_;
+  uint64_t unreserved_sequence_ = 0;  // Directly follows that of the record which the change replaces.
   // An announcement ends with its connection, so the announced record takes no other.
   std::map<const Server*, Result<std::unique_ptr<transport::ModelStoreLink>>> announcing_links_;
   bool uses_announcing_links_ = false;

@@ -98,7 +98,7 @@ class LifecycleSimulation {
   // The vendor's clock has an arbitrary offset.
   void confirm_change(model::LifecycleRecord change) {
     change.model_name = "tiny";
-    change.sequence = generator_.draw_index(1'000'000'000) * 1'000'000;
+    change.sequence = generator_.draw_index(1'000'000'000);
     repeat_until_confirmed([&]() -> Result<client::ServerReport> {
       TWINFER_ASSIGN_OR_RETURN(const auto listing, wait_for_result<client::ModelListing>(
                                                        [&](auto on_done) { publisher_->list_models(on_done); }));
