@@ -268,6 +268,7 @@ def test_commit_that_the_standby_lacks_is_neither_confirmed_nor_shown(hospital, 
                 wait_until(lambda: submit_and_count_requests() != "1", 60)
             for gateway in (first, second):
                 assert hospital.store_scan(gateway, instance).status == 503
+                assert hospital.store_scan(gateway, create_scan(1)).status == 503
                 assert gateway.submit_scan(scan, key="unreplicated").status == 503
                 assert "recent_requests" not in gateway.send_request("/v1/status").json
         finally:
