@@ -12,13 +12,16 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pynetdicom
 import pytest
 from conftest import wait_until
 from gateway_client import Gateway, compute_references, select_result
+from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database, start_postgres
+from harness.programs import Program
 from mock_pacs import OUT_OF_RESOURCES, MockPacs, create_scan
 from pydicom import uid
 from small_models import compile_linear_model, write_scans
@@ -342,3 +345,20 @@ def test_configuration_errors_name_their_cause_and_not_the_password(run_twinfer,
     config_file.write_text(text.replace("data_directory", "# data_directory"))
     hospital.cluster.restart_node("gateway0")
     assert hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202
+
+
+@pytest.mark.skipif("TWINFER_PREVIOUS_BINARY" not in os.environ, reason="needs a binary of release 0.2.0")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 answers 409 once its spool is converted")
+def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(twinfer_binary, tmp_path):
+    release = Program(Path(os.environ["TWINFER_PREVIOUS_BINARY"]))
+    cluster = Cluster(release, tmp_path / "cluster")
+    (scan,) = write_scans(tmp_path / "scans", 1).iterdir()
+    with start_postgres() as postgres:
+        setting = f"database_url={postgres.create_database()}"
+        with cluster.run_nodes("--dealers", 2, "--gateways", 2, "--gateway-set", setting):
+            cluster.publish_model(compile_linear_model(release.run_process, tmp_path, "chest"))
+            gateway = Gateway(cluster, "gateway1")
+            gateway.wait_for_result(gateway.submit_scan(scan).json["request_id"])
+            cluster.stop_nodes(["gateway0"], signal.SIGTERM)
+            Cluster(Program(twinfer_binary), cluster.directory).restart_node("gateway0")
+            assert gateway.submit_scan(scan, key="after-conversion").status in (202, 503)
