@@ -33,7 +33,9 @@ def pytest_collection_modifyitems(items):
     The slowest files move to the front, so that a parallel run does not end with one busy worker.
     """
     divided_files = re.compile("known_issues|faults|shared_spool|model_owners|random_graphs|runbook")
-    other_slow_files = re.compile("inference|compiler|promise_check|contract|mixed_builds")
+    other_slow_files = re.compile(
+        "inference|compiler|promise_check|contract|mixed_builds|spool_restore|gateway_corrections"
+    )
     for item in items:
         if not divided_files.search(item.path.name):
             item.add_marker(pytest.mark.xdist_group(item.path.stem))

@@ -68,11 +68,14 @@ class BundleReplayer {
       seed_ = response.seed();
     } else if (bundle_index == 0) {
       chunks_.emplace_back(message.payload.data(), message.payload.data() + message.payload.size());
+      chunk_checksums_.push_back(response.chunk_checksum());
     } else if (bundle_index == replaced_bundle_index && response.has_seed()) {
       *response.mutable_seed() = seed_;
       message.header = response.SerializeAsString();
     } else if (bundle_index == replaced_bundle_index) {
       std::ranges::copy(chunks_.at(response.chunk_index()), message.payload.data());
+      response.set_chunk_checksum(chunk_checksums_.at(response.chunk_index()));
+      message.header = response.SerializeAsString();
     }
   }
 
@@ -80,6 +83,7 @@ class BundleReplayer {
   std::map<std::string, size_t> bundle_indices_;
   wire::BundleSeed seed_;
   std::vector<std::vector<uint8_t>> chunks_;
+  std::vector<uint64_t> chunk_checksums_;
 };
 
 class WireTap {
