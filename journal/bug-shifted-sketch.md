@@ -11,6 +11,7 @@ reports left, and none at 128 x 128 or 224 x 224. With `--resize letterbox`, 16 
 
 **Rejected.** Correlating at several shifts. A sketch has only whole cells, and each further comparison adds false holds.
 
-**Cost.** A second decoding of each DICOM image, for a model that crops, pads or has another filter.
+**Cost.** A second decoding of each DICOM image, for a model that crops, pads or has another filter. Format 4 is unreleased, and keeps its number:
+such a model's sketches from earlier builds of 0.2.1 match no new one, so only an equal input links those requests. Their recent changes' tags match none either.
 
 **Test.** `test_mirrored_correction_holds_the_report_of_a_small_cropping_model`.

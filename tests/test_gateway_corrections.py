@@ -271,6 +271,35 @@ def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undeci
     assert f"--request-id {kept_request['request_id']}" in warnings
 
 
+REFUSED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused copy counts as a correction")
+
+
+@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, pytest.param({"ViewPosition": "LL"}, marks=REFUSED_COPY)])
+def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
+        send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
+    assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+
+
+def test_correction_with_another_window_names_the_delivered_report(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    list_patients(gateway, scan)
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT", WindowWidth=260)])
+    list_patients(gateway, scan)
+    reports = {report.PatientID: report for report in gateway.pacs.find_reports(scan) if report.Modality == "SR"}
+    uids = [element.value for element in reports["RIGHT"].iterall() if element.keyword == "ReferencedSOPInstanceUID"]
+    assert reports["WRONG"].SOPInstanceUID in uids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion does not name the request that it corrects")
+def test_search_finds_the_original_of_a_refused_correction(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    list_patients(gateway, scan)
+    send_scan(gateway, change_scan(scan, PatientID="LATERAL", ViewPosition="LL"))
+    assert len(run_command(gateway, "find", patient_id="LATERAL")) == 1
+
+
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
     scan = create_scan(PatientOrientation=["L", "F"], PixelData=draw_spots(WIDTH, HEIGHT, SPOT).tobytes())
     mirrored = change_scan(scan, PatientOrientation=["R", "F"], PixelData=scan.pixel_array[:, ::-1].tobytes())

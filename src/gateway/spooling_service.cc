@@ -287,10 +287,10 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   // A correction keeps the modality, so the original of an image that is ineligible for it gets no request either.
   if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized() &&
       imaging::find_ineligibility_cause(cause) != imaging::IneligibilityCause::kModality) {
-    TWINFER_ASSIGN_OR_RETURN(const PictureSketch sketch, create_file_sketch(submission, file_contents));
+    const Result<PictureSketch> sketch = create_file_sketch(submission, file_contents);
     wire::RefusedPicture& picture = *exclusion.add_pictures();
     picture.set_acquisition_time(submission.identifiers.acquisition_time());
-    picture.set_sketch(sketch.serialize_signs());
+    picture.set_sketch(sketch.is_ok() ? sketch->serialize_signs() : "");
   }
   return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));

@@ -383,6 +383,18 @@ void inherit_priority(Transaction& transaction, const ResendMatch& match, wire::
 
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor) {
   add_similar_ids(match, successor.stored);
+  for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (!request.is_nearly_equal || request.stored.has_similar_successor()) {
+      continue;
+    }
+    if (request.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
+      successor.stored.mutable_predecessor_references()->MergeFrom(request.stored.predecessor_references());
+    }
+    if (const std::string reference = find_report_reference(transaction, request.id, request.stored);
+        !reference.empty()) {
+      successor.stored.add_predecessor_references(reference);
+    }
+  }
   for (auto& [id, stored] : match.predecessors) {
     transaction.execute_statement(
         "UPDATE requests SET key_digest = NULL, instance_digest = NULL, input_digest = NULL WHERE id = ?1", {id});
