@@ -13,10 +13,14 @@ person has dropped or cancelled is a match. Any other is kept and named.
 that copy would then delete the right patient's only report, which cannot be undone.
 
 **Corrected after a review.** A reviewer (a model) found that the index by time or input missed a copy that had lost its time, or had none and
-other pixels. The search now uses the rule of the holds: it compares every request whose time is compatible, without the former limit of 256.
+other pixels. A match without a time is now compared with every request, and the former limit of 256 is gone.
 Storing the held ids in the copy would miss an original whose report had already left.
 
-**Cost.** A search reads all requests without an acquisition time, in batches of 256. For a match without one, it reads all requests.
+**Open.** A copy that adds an acquisition time and changes the pixels, once the original's report has left. One index value for all ended requests
+without a time found it, but failed `SqliteErasureTest`: an erased request's digest then stays in the file, in other patients' rows. Reading the whole
+spool for every search was not tried. `test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time` shows it.
+
+**Cost.** For a match without an acquisition time, as each one of 0.2.0 is, a search reads all requests, in batches of 256. That was not timed.
 
 **Test.** `ResendRuleTest.Search*`, `test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_time` and
 `test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one`.

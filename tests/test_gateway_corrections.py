@@ -256,6 +256,15 @@ def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_ti
     assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report without a time is indexed by its input")
+def test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time(gateway):
+    gateway.store_scans([wrong := create_scan(PatientID="UNTIMED", PixelData=create_noise(8), StudyTime="")])
+    list_patients(gateway, wrong)
+    gateway.store_scans([right := create_scan(PatientID="TIMED", PixelData=compress_lossily(wrong, 75))])
+    list_patients(gateway, right)
+    assert gateway.send_request("/v1/requests/find", '{"patient_id": "TIMED"}').json["other_patient_request_ids"]
+
+
 def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
     scans = [
         create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]

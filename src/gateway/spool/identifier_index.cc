@@ -87,11 +87,13 @@ void index_former_acquisitions(Transaction& transaction) {
   }
 }
 
+// Without an acquisition time, the new value is the input's checksum.
 void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const std::string& time = stored.origin().identifiers().acquisition_time();
   transaction.execute_statement("UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
                                 {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
-                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime, time)});
+                                 compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime,
+                                                           time.empty() ? stored.input_checksum() : time)});
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,

@@ -166,7 +166,7 @@ SqlRows list_unqueued_requests(Transaction& transaction, std::span<const std::st
   return rows;
 }
 
-// Compares each match with every request whose acquisition time is compatible.
+// Compares a match without an acquisition time with every request.
 Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
   std::set<std::string> known_ids;
   std::map<CandidateKey, std::vector<const FoundRequest*>> requests_by_key;
@@ -180,10 +180,11 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
       requests_by_key[std::nullopt].push_back(&request);
       continue;
     }
-    for (const IdentifierKind kind : {IdentifierKind::kAcquisitionTime, IdentifierKind::kFormerAcquisitionTime}) {
-      for (const std::string& time : {image.acquisition_time(), std::string()}) {
-        requests_by_key[std::pair(kind, time)].push_back(&request);
-      }
+    for (const std::string& time : {image.acquisition_time(), std::string()}) {
+      requests_by_key[std::pair(IdentifierKind::kAcquisitionTime, time)].push_back(&request);
+    }
+    for (const std::string& value : {image.acquisition_time(), request.stored.input_checksum()}) {
+      requests_by_key[std::pair(IdentifierKind::kFormerAcquisitionTime, value)].push_back(&request);
     }
   }
   SearchResult rejected;
