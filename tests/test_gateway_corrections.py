@@ -256,6 +256,15 @@ def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_ti
     assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report without a time is indexed by its input")
+def test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time(gateway):
+    gateway.store_scans([wrong := create_scan(PatientID="UNTIMED", PixelData=create_noise(8), StudyTime="")])
+    list_patients(gateway, wrong)
+    gateway.store_scans([right := create_scan(PatientID="TIMED", PixelData=compress_lossily(wrong, 75))])
+    list_patients(gateway, right)
+    assert gateway.send_request("/v1/requests/find", '{"patient_id": "TIMED"}').json["other_patient_request_ids"]
+
+
 def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undecided_one(gateway):
     scans = [
         create_scan(PatientID=name, PixelData=create_noise(3), StudyTime="") for name in ["SENT", "DROPPED", "OWN"]
@@ -269,6 +278,35 @@ def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undeci
     assert gateway.send_request(f"/v1/requests/{dropped_id}").status == 404
     (kept_request,) = run_command(gateway, "find", patient_id="SENT")
     assert f"--request-id {kept_request['request_id']}" in warnings
+
+
+REFUSED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused copy counts as a correction")
+
+
+@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, pytest.param({"ViewPosition": "LL"}, marks=REFUSED_COPY)])
+def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
+        send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
+    assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+
+
+def test_correction_with_another_window_names_the_delivered_report(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    list_patients(gateway, scan)
+    gateway.store_scans([change_scan(scan, PatientID="RIGHT", WindowWidth=260)])
+    list_patients(gateway, scan)
+    reports = {report.PatientID: report for report in gateway.pacs.find_reports(scan) if report.Modality == "SR"}
+    uids = [element.value for element in reports["RIGHT"].iterall() if element.keyword == "ReferencedSOPInstanceUID"]
+    assert reports["WRONG"].SOPInstanceUID in uids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion does not name the request that it corrects")
+def test_search_finds_the_original_of_a_refused_correction(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG")])
+    list_patients(gateway, scan)
+    send_scan(gateway, change_scan(scan, PatientID="LATERAL", ViewPosition="LL"))
+    assert len(run_command(gateway, "find", patient_id="LATERAL")) == 1
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
