@@ -11,6 +11,9 @@ A list of views needed spaces around `AND`.
 **Fix.** The list has these parts, and synonyms apply to parts too, so that `TORAXABDOMEN` includes the chest. In a list of views,
 an underscore is a space.
 
+The first form always took the longest part, so `ChestLatLeft` became `LATL` and `EFT`, and was scored. An independent tester of the fix (a model)
+found that. A part now counts only if the rest can be split too.
+
 **Cost.** None known.
 
 **Open.** A word with any other part is not split, since `BILATERAL` and `PLATE` name no view. `Chest AP for report` is skipped as a

@@ -90,12 +90,22 @@ AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
 ]
 JOINED_WORDS_OF_LATERAL_IMAGES = [
     {"ViewPosition": "", "SeriesDescription": text}
-    for text in ("TORAXLAT", "ChestLtLat", "ChestLateralErect", "ChestLatL", "CHEST_PA_LAT_AND_OBL")
+    for text in (
+        "TORAXLAT",
+        "ChestLtLat",
+        "ChestLateralErect",
+        "ChestLatL",
+        "ChestLatLeft",
+        "ChestLatLt",
+        "ChestAPLatLeftDecub",
+        "CHEST_PA_LAT_AND_OBL",
+    )
 ]
 JOINED_WORDS_OF_FRONTAL_IMAGES = [
     *[{"ViewPosition": "", "SeriesDescription": text} for text in ("TORAXPA", "ChestAPSupine", "ChestBilateralErect")],
     {"ViewPosition": "AP", "BodyPartExamined": "TORAXABDOMEN"},
     {"ViewPosition": "PA", "SeriesDescription": "CHEST_PA_LAT_AND_OBL"},
+    {"ViewPosition": "PA", "SeriesDescription": "ChestErect and lateral"},
 ]
 
 

@@ -260,7 +260,7 @@ bool Router::is_expiring(const Request& request) const {
 
 bool Router::is_starved(const Request& request) const {
   const TimePoint wait_start_time = std::max(request.late_time, queues_.at(request.version_id).outage_time);
-  return wait_start_time < routing_time_ - 2 * kMinBacklogAge;
+  return wait_start_time < routing_time_ - kMinBacklogAge;
 }
 
 void Router::update_queue_order(ModelVersionId version_id, Queue& queue) {

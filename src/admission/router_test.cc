@@ -156,6 +156,10 @@ TEST_F(RouterTest, LateRequestStartsWithinAMinuteBesideItsClientsNewerOnes) {
   add_request(0, Priority::kLive, 4s);
   for (RequestKey key = 1; key <= 300; ++key) {
     keys_.clear();
+    if (key % 150 == 0) {  // A gateway submits a request again every 30 s.
+      router_.remove_request(0);
+      add_request(0, Priority::kLive, 4s + key * 200ms);
+    }
     add_request(key);
     route_after(200ms);
     if (keys_.at(0) == 0) {

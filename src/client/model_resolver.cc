@@ -172,8 +172,9 @@ bool ModelResolver::needs_more_pairs() const {
     if (entry.resolution && entry.resolution->first_answer_time && find_blocking_record(query) != nullptr) {
       return true;
     }
-    if (entry.resolution && entry.resolution->answered_pair_count > 0 && !entry.resolution->can_prove_absence &&
-        !query.second && records_.find_activation(query.first) == nullptr) {
+    if (entry.resolution && entry.resolution->answered_pair_count > 0 &&
+        !can_prove_absence(item.first, *entry.resolution) && !query.second &&
+        records_.find_activation(query.first) == nullptr) {
       return true;
     }
     return entry.resolution && (entry.resolution->unavailability || entry.resolution->is_share_missing) &&
@@ -222,7 +223,7 @@ void ModelResolver::handle_answer(const Server& server, const wire::ModelAnswer&
         resolution.is_owner_unknown && rejection.get_error().code == ErrorCode::kFailedPrecondition;
     (is_conflict ? resolution.owner_conflict : resolution.rejection) = rejection.get_error();
   }
-  record_answer(resolution, answer, loop_.get_time());
+  record_answer(resolution, server, answer, loop_.get_time());
   if (!advance_entry(query, entry)) {
     entries_.erase(position);
   }
@@ -335,20 +336,28 @@ bool ModelResolver::is_current(const Query& query, const Entry& entry) const {
   return entry.version && version_id.is_ok() && entry.version->id == *version_id;
 }
 
-void ModelResolver::record_answer(Resolution& resolution, const wire::ModelAnswer& answer, TimePoint now) {
+bool ModelResolver::can_prove_absence(const Query& query, const Resolution& resolution) const {
+  const auto& [leader_ids, follower_ids] = resolution.answered_pair_ids;
+  // A confirmed publication is on two servers of each party, and a confirmed activation also on a majority.
+  return std::max(leader_ids.size(), follower_ids.size()) + 1 >= pool_.count_listed_pairs() ||
+         (!query.second && leader_ids.size() + follower_ids.size() > pool_.count_listed_pairs());
+}
+
+void ModelResolver::record_answer(Resolution& resolution, const Server& server, const wire::ModelAnswer& answer,
+                                  TimePoint now) {
   Round& round = resolution.round;
   if (answer.has_error() && decode_error(answer.error()).code == ErrorCode::kUnavailable) {
     resolution.unavailability = decode_error(answer.error());
     round.has_unavailable_server = true;
   } else {
     resolution.first_answer_time = resolution.first_answer_time.value_or(now);
+    resolution.answered_pair_ids[get_party_index(server.second)].insert(server.first->get_pair().id);
   }
   // The count is already 0 if the answer belongs to an earlier resolution.
   if (resolution.pending_query_count == 0 || --resolution.pending_query_count > 0) {
     return;
   }
   resolution.answered_pair_count = round.pair_count;
-  resolution.can_prove_absence = round.can_prove_absence;
   if (!round.has_unavailable_server) {
     resolution.unavailability.reset();
   }
@@ -376,7 +385,7 @@ std::optional<VersionResult> ModelResolver::select_result(const Query& query, co
   }
   const bool is_absent = query.second ? resolution.is_share_missing : records_.find_activation(query.first) == nullptr;
   const bool is_denied =
-      has_enough_answers && !resolution.unavailability && (!is_absent || resolution.can_prove_absence);
+      has_enough_answers && !resolution.unavailability && (!is_absent || can_prove_absence(query, resolution));
   if (const Result<ModelVersionId> version_id = select_version(query);
       !version_id.is_ok() && (is_denied || (query.second && version_id.get_error().code != ErrorCode::kUnavailable))) {
     const Error& error = version_id.get_error();
@@ -439,17 +448,11 @@ void ModelResolver::start_round_if_due(const Query& query, Resolution& resolutio
   const auto is_settled = [](const PairChannel* channel) {
     return channel->has_failed() || channel->is_reachable(Party::kLeader) || channel->is_reachable(Party::kFollower);
   };
-  const size_t leader_count = std::ranges::count(servers, Party::kLeader, &Server::second);
-  // A confirmed publication is on two servers of each party, and a confirmed activation also on a majority.
-  const bool can_prove_absence =
-      std::max(leader_count, servers.size() - leader_count) + 1 >= pool_.count_listed_pairs() ||
-      (!query.second && servers.size() > pool_.count_listed_pairs());
   resolution.round = {.start_time = loop_.get_time(),
                       .server_count = servers.size(),
                       .pair_count = static_cast<size_t>(std::ranges::count_if(channels, is_settled)),
                       .includes_all_servers = servers.size() == 2 * channels.size(),
-                      .includes_quorum = ready_pair_count >= kQuorumPairCount,
-                      .can_prove_absence = can_prove_absence};
+                      .includes_quorum = ready_pair_count >= kQuorumPairCount};
   resolution.pending_query_count += servers.size();
   for (const Server& server : servers) {
     send_query(query, server, /*cached_version=*/nullptr, /*is_poll=*/false);

@@ -94,7 +94,6 @@ class ModelResolver {
     size_t pair_count = 0;  // Includes the pairs that have failed.
     bool includes_all_servers = false;
     bool includes_quorum = false;
-    bool can_prove_absence = false;  // Its servers are too many to have all missed a confirmed change.
     bool has_unavailable_server = false;
   };
 
@@ -104,12 +103,12 @@ class ModelResolver {
     Round round;
     // Of all rounds. An answer does not name its round, so a round is complete only at 0.
     size_t pending_query_count = 0;
+    std::array<std::set<PairId>, 2> answered_pair_ids;  // By the party that answered.
     std::optional<TimePoint> first_answer_time;
     Duration answer_timeout = kNoQuorumTimeout;  // From `first_answer_time`.
     std::optional<Error> denial;
     bool is_share_missing = false;        // `denial` says only that one server lacks the version.
     size_t answered_pair_count = 0;       // Of the last complete round.
-    bool can_prove_absence = false;       // Of the last complete round.
     std::optional<Error> rejection;       // Of a record in an answer.
     std::optional<Error> owner_conflict;  // Requires `is_owner_unknown`.
     std::optional<Error> unavailability;  // Until a round is complete without kUnavailable.
@@ -149,7 +148,9 @@ class ModelResolver {
   // The version that the records select for `query`.
   Result<ModelVersionId> select_version(const Query& query) const;
   bool is_current(const Query& query, const Entry& entry) const;
-  static void record_answer(Resolution& resolution, const wire::ModelAnswer& answer, TimePoint now);
+  bool can_prove_absence(const Query& query, const Resolution& resolution) const;
+  static void record_answer(Resolution& resolution, const Server& server, const wire::ModelAnswer& answer,
+                            TimePoint now);
   // Empty while `resolution` needs more answers.
   std::optional<VersionResult> select_result(const Query& query, const Entry& entry,
                                              const Resolution& resolution) const;

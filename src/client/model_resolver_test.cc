@@ -260,6 +260,17 @@ TEST_F(ModelResolverTest, AModelIsUnavailableAndNotUnknownWhileUnreachablePairsC
   }
 }
 
+TEST_F(ModelResolverTest, AServerThatHasJustBecomeSilentPreventsNoDenial) {
+  start_fleet(3);
+  for (size_t index = 0; index < 2 * entries_.size(); ++index) {
+    inject_error(entries_[index / 2].servers[index % 2].identity.name, ErrorCode::kNotFound);
+  }
+  start_client();
+  loop_.run_for(1s);
+  internet_.set_isolated(entries_[2].servers[1].address.host, true);
+  expect_error(resolve_model(), ErrorCode::kNotFound);
+}
+
 TEST_F(ModelResolverTest, OnlyAMajorityOfALargeFleetDeniesAName) {
   start_fleet(15);
   for (size_t index = 0; index < 2 * entries_.size(); ++index) {

@@ -135,24 +135,30 @@ std::vector<std::string> split_text(const std::string& text, char separator) {
 // The body parts and qualifiers of which all of `word` consists, as in CHESTLAT, each followed by a space. Empty if it
 // has any other part, as BILATERAL has.
 std::string split_compound_word(const std::string& word) {
-  std::string parts;
-  for (size_t begin = 0, end = word.size(); begin < word.size();) {
-    if (const std::string part = word.substr(begin, end - begin);
-        kKnownBodyParts.contains(part) || kQualifiers.contains(part)) {
-      parts.append(part).append(" ");
-      begin = std::exchange(end, word.size());
-    } else if (--end == begin) {
-      return "";
+  if (word.size() > kMaxCompoundLength) {
+    return "";
+  }
+  // By the suffix's offset. Its first part is the longest one after which the rest can be split.
+  std::vector<std::string> suffix_parts(word.size() + 1);
+  for (size_t begin = word.size(); begin-- > 0;) {
+    for (size_t end = word.size(); end > begin && suffix_parts[begin].empty(); --end) {
+      if (end < word.size() && suffix_parts[end].empty()) {
+        continue;
+      }
+      if (const std::string part = word.substr(begin, end - begin);
+          kKnownBodyParts.contains(part) || kQualifiers.contains(part)) {
+        suffix_parts[begin].append(part).append(" ").append(suffix_parts[end]);
+      }
     }
   }
-  return parts;
+  return suffix_parts[0];
 }
 
 // The words of all values of `text`, followed by their parts, and by the synonyms of its values and words.
 std::string expand_synonyms(std::string_view text, const Synonyms& synonyms) {
   std::string words = normalize_words(text);
   for (const std::string& word : split_text(words, ' ')) {
-    words += word.size() <= kMaxCompoundLength ? split_compound_word(word) : "";
+    words += split_compound_word(word);
   }
   std::vector<std::string> keys = split_text(words, ' ');
   std::ranges::transform(split_text(std::string(text), '\\'), std::back_inserter(keys), remove_punctuation);
@@ -212,7 +218,8 @@ bool has_view_before_lateral(const std::string& words) {
     const std::string word = ' ' + list[index] + ' ';
     if ((contains_listed_phrase(word, kLateralPhrases) || contains_listed_phrase(word, kAmbiguousLateralPhrases)) &&
         contains_listed_phrase(' ' + list[index - 1] + ' ', kConjunctions)) {
-      return !has_known_body_part(list_body_parts(list[index - 2]));
+      const std::vector<std::string> parts = split_text(split_compound_word(list[index - 2]), ' ');
+      return !has_known_body_part(list_body_parts(parts.empty() ? list[index - 2] : parts.back()));
     }
   }
   return false;
