@@ -156,6 +156,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An activation and a retirement of one version both succeeded](bug-activation-of-retired-version.md)
 - [An activation waits 30 s for a share that the follower has lost](bug-activation-waits-for-lost-share.md)
 - [An activation ignored the outcome and the deadline of its preparation](bug-activation-without-bundles.md)
+- [Dealers that only the leader listed stopped a ready pair](bug-added-dealers-stop-pair.md)
+- [A reset connection let a retirement cross a rollback](bug-announcement-ends-with-connection.md)
+- [An anonymised copy withdrew the real patient's report](bug-anonymized-copy-withdraws-report.md)
 - [Any client could drop or release reports](bug-any-client-drops-reports.md)
 - [The audit took a copy of one operator's export for the other's](bug-audit-accepts-copied-export.md)
 - [The audit passed although an export lacked records](bug-audit-accepts-incomplete-export.md)
@@ -173,6 +176,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Further files whose attributes contradict their pixels were scored](bug-contradicted-pixel-attributes.md)
 - [The conversion kept a report that a later request of 0.1.0 corrected](bug-conversion-keeps-corrected-report.md)
 - [Converted requests were compared wrongly with later images](bug-converted-reports.md)
+- [A gateway of 0.2.0 answers 409 once its shared spool is converted](bug-converted-spool-refuses-uploads.md)
+- [A second copy of a leader kept the pair's session](bug-copy-keeps-leaders-session.md)
 - [A corrected margin kept the old overlay](bug-corrected-margin.md)
 - [A correction that the former version refused counted as another scan](bug-correction-after-new-version.md)
 - [A correction with new UIDs recreated the wrong patient](bug-correction-with-new-uids.md)
@@ -182,6 +187,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A padded convolution read cropped pixels](bug-cropped-convolution.md)
 - [A simultaneous activation and retirement took a model out of service](bug-crossing-commands.md)
 - [The daily audit read the first day's exports](bug-daily-audit-reads-first-export.md)
+- [A server with a damaged ledger page stayed ready](bug-damaged-ledger-stays-ready.md)
 - [A flipped bit in its schedule blocked a report](bug-damaged-report-schedule.md)
 - [A flipped bit in a ledger's watermark kept its pair out of service](bug-damaged-watermark-stops-pair.md)
 - [A damaged write-ahead log undid confirmed commits](bug-damaged-write-ahead-log.md)
@@ -190,6 +196,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A decoder outlived its file](bug-decoder-outlives-file.md)
 - [A suspended process blamed a valid file](bug-decoder-timeout.md)
 - [A deleted vendor's model blocked every upgrade](bug-deleted-vendor-blocks-upgrade.md)
+- [A denied first canary was repeated for ten minutes](bug-denied-canary-repeats.md)
 - [Disabled overlays were still sent](bug-disabled-overlays.md)
 - [A drain failed an attempt whose other share was in transit](bug-drain-fails-accepted-attempt.md)
 - [One drained pair confirmed a version that no pair could serve](bug-drained-pair-counts-as-prepared.md)
@@ -200,6 +207,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Empty and nearly empty heat maps missed their tolerance](bug-empty-heat-maps.md)
 - [A success with empty UIDs counted as a refusal](bug-empty-response-uids.md)
 - [An empty spool replaced a lost one silently](bug-empty-spool.md)
+- [An erasure misses the original of a refused correction](bug-erasure-misses-original-of-refused-correction.md)
 - [An erasure missed the original of a correction with new UIDs](bug-erasure-misses-original-with-other-uids.md)
 - [An erasure missed the image under its former patient](bug-erasure-misses-similar-request.md)
 - [An erasure deleted a second patient](bug-erasure-of-second-patient.md)
@@ -214,6 +222,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A failure in a restored spool became a 404](bug-failure-after-restore.md)
 - [Scores per zone were refused as an image](bug-flattened-scores.md)
 - [A flipped bit in a weight mask or a pooled bundle gave wrong results](bug-flipped-bundle-bit.md)
+- [A flipped bit in a share, a dealer's chunk or the generator's arrays gave a wrong result](bug-flipped-share-bit.md)
 - [A flipped bit in a tensor, a message or an unfinished bundle gave a wrong result](bug-flipped-tensor-bit.md)
 - [A flipped bit raised a usage count for good](bug-flipped-usage-count.md)
 - [One flipped bit in the weights made every later result of a pair wrong](bug-flipped-weight-bit.md)
@@ -227,17 +236,21 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The new view rules scored other views, and refused frontal images](bug-further-words-change-eligibility.md)
 - [The access log had gaps](bug-gaps-in-access-log.md)
 - [A gateway without the vendor's new CA kept a rolled-back version](bug-gateway-ignores-unverifiable-rollback.md)
+- [Generating pairs fall below their load on a host that withholds CPU time](bug-generation-on-starved-host.md)
 - [Sparse maps and many outputs missed their tolerance](bug-heat-map-precision.md)
 - [A crop or a second branch shifted the heat map](bug-heat-map-region.md)
 - [Results lost their heat maps before their retention ended](bug-heat-maps-expire-early.md)
 - [A backlog's heat maps overran the spool's limit and its volume](bug-heat-maps-overrun-limit.md)
 - [The corrected image did not replace a held report](bug-held-report-stays-held.md)
+- [8-bit values in the high byte were cut at Bits Stored](bug-high-byte-above-bits-stored.md)
 - [Views and body parts in further attributes were ignored](bug-ignored-view-attributes.md)
+- [An image that followed its rejection note got a report](bug-image-after-rejection-note.md)
 - [Crafted shares could overflow a model of 0.1.0](bug-input-bound-of-old-models.md)
 - [An interrupted recovery left a copy that no erasure reached](bug-interrupted-recovery-keeps-rows.md)
 - [The heat map of a falling score was inverted](bug-inverted-heat-map.md)
 - [A gateway without a pair kept its running scans](bug-isolated-gateway.md)
 - [The runbook made a dedicated CA's root trusted](bug-issuer-of-listed-ca-is-trusted.md)
+- [Joined words hid a view](bug-joined-view-words.md)
 - [JPEG frames were read in the wrong colour space](bug-jpeg-colour-space.md)
 - [A logits output exchanged the labels of two heads](bug-label-order.md)
 - [A black label under an overlay bit refused a valid file](bug-label-under-overlay-bit.md)
@@ -254,6 +267,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An outage of 30 s confirms a version that no pair can serve](bug-long-outage-confirms-activation.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
+- [Thousands of retirements block a server at its start and at each reload](bug-many-records-block-loop.md)
 - [`spool mark-restored` skipped a spool that awaited its move](bug-mark-skips-unmoved-spool.md)
 - [A follower's resident memory is twice its limit](bug-memory-outside-limit.md)
 - [Merged spools refused equal resends](bug-merged-idempotency-keys.md)
@@ -322,6 +336,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A refused upgrade left a spool that no release opened](bug-refused-upgrade.md)
 - [A rejection note left the wrong patient's report](bug-rejection-note.md)
 - [A release of all reports sent a failure over the scores](bug-release-sends-contradicting-failure.md)
+- [A reload soon after a dealer's restart ended the session](bug-reload-ends-session.md)
 - [A reload kept the session with a former partner](bug-reload-keeps-former-partner.md)
 - [The removal of a vendor's CA freed its names](bug-removed-ca-frees-name.md)
 - [A correction missed the report of a model that had left the list](bug-removed-model.md)
@@ -365,6 +380,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A server that kept crashing raised no alert](bug-silent-crash-loop.md)
 - [A silent gateway outlasted the outage timeout of a study](bug-silent-gateway-in-study.md)
 - [A refused reload raised no alert](bug-silent-refused-reload.md)
+- [A correction with another window named no predecessor](bug-similar-correction-names-no-predecessor.md)
 - [The simulator passed a server that takes the last activation to arrive](bug-simulator-misses-outdated-activation.md)
 - [An operator's only server blocked every vendor's change](bug-single-server-blocks-confirmation.md)
 - [CI skipped the tests on real scans, and two checks had wide exemptions](bug-skipped-checks.md)
@@ -373,9 +389,11 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A slow first upload undid a refused correction or a cancellation](bug-slow-first-upload.md)
 - [A slow original outlasts its erased or refused correction with new UIDs](bug-slow-original-outlasts-correction.md)
 - [Slow releases of associations blocked all reports](bug-slow-release.md)
+- [A slow start skipped the copy of missed records](bug-slow-start-skips-catch-up.md)
 - [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
 - [The witness missed a snapshot next to a move or a recognised restore](bug-snapshot-before-command.md)
 - [A fast pair leaves a sixth of its memory unused](bug-stacked-reserves.md)
+- [An earlier load error refused a single pair's activation](bug-stale-load-error.md)
 - [A command on a stale minority undid a confirmed change](bug-stale-minority-undoes-change.md)
 - [A failed scan kept an earlier overlay](bug-stale-overlay-file.md)
 - [A gateway answers 404 for a version that only unreachable pairs have](bug-stale-pair-denies-version.md)

@@ -39,6 +39,11 @@ None of these was timed.
 - `spool move` holds the reports of distinct scans that the two spools have with the same acquisition second and different versions.
 - An upload's CPU time rose 1.5 to 2.3 times, and for large images 2.8 to 4.3 times while an undelivered report lacks an acquisition time (two
   runs on a loaded machine).
+- A model that crops, pads or has a filter other than Pillow's bilinear one costs a second decoding of each DICOM image. So does a finally refused
+  image of an eligible modality. Each DICOM image with a report costs one more query.
+- A search reads the whole spool for a match without an acquisition time.
+- The first start after an upgrade decodes each stored preview.
+- Any erasure refuses a slow DICOM upload once, unless the acquisition times differ.
 
 ## The spool
 
@@ -81,11 +86,13 @@ None of these was timed.
 - A vendor's change exits with 1 while more than half of the servers are down. A restricted model is out of service after a
   transfer until it is restricted again.
 - `model retire` without `--force` and `renew-records` send nothing without a majority. An unconfirmed change yields to a confirmed one that its servers had
-  missed. An activation or a restriction takes one more round trip, and an activation takes 30 s while no pair serves any version.
+  missed. An activation or a restriction takes one more round trip, and an activation takes 30 s and needs `--force` while no pair serves any version.
 - The checksums of tensors, messages and unfinished bundles add 8 bytes per frame and two passes over that data. With `chest_small` and a dealer,
   a server's arithmetic takes about 20% longer. Without dealers the difference was within the noise. ResNet-18 was not measured.
 - A server's start takes up to 1 s longer if another server of its operator is silent. An upload needs twice its size in free
   disk space.
+- While two pairs are unreachable, an unknown version gets 503 after 6 s instead of 404.
+- The checksums of shares, dealers' chunks and the generator's arrays add 9 bytes per share and chunk, and up to three passes over each array.
 
 ## Servers
 
@@ -98,7 +105,8 @@ None of these was timed.
 - A pair that stays slow gets a scan every 20 s instead of every 30 s. A stalled dealer makes a model unready up to 5 s later.
 - While three hospitals' requests are expiring, all live scans wait. With two of three pairs of the fleet model down for 45 s, the median
   is 18 s instead of 5, and no request expires instead of 751 in 20 seeds.
-- A reload also drops good bundles whose dealer connection has closed. At a busy follower, a revocation can end the session.
+- A reload also drops good bundles whose dealer connection has closed.
+- A request that has been late for 15 s delays up to one new scan of its client per 3 s.
 
 ## Operations
 
