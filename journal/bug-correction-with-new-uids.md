@@ -60,3 +60,7 @@ under several patients gets holds.
 and `test_move_holds_a_report_whose_copy_with_new_uids_has_another_version`. The script
 `correction_with_new_uids_recreates_wrong_patient`. `test_correction_without_a_study_time_holds_the_report_of_0_1_0` shows the open part.
 `test_undecodable_correction_with_new_uids_holds_the_report` and `ResendRuleTest.UpgradeComputesASketchFromThePreviewOrTheInput`.
+
+An independent tester of these fixes (a model) found two more bugs. Another patient's CT dose screen with the same Study Time held a report, so
+incomparable pictures now need the same modality. And with a cropping model, the sketch of a pending input of 0.2.0 matched no whole image: 12 of 12 wrong
+reports left. Such a sketch is now also compared with the correction's input (`upgraded_cropping_model_delivers_wrong_report`).

@@ -14,3 +14,6 @@ or an equal resend.
 **Cost.** One more query for each DICOM image with a report. A note with a very long list holds the study's other later images too.
 
 **Test.** `test_note_holds_the_report_of_a_listed_image_that_arrives_later`.
+
+**Still open.** An independent tester of the fix (a model) sent the early note with the corrected Patient ID, and it held nothing
+(`test_early_note_with_the_corrected_patient_holds_the_report`). An index without the patient is left to try. It would also hold a correction that keeps its UIDs.

@@ -21,3 +21,6 @@ upload of another patient gets 503 or `A700` once if either image lacks an acqui
 **Test.** `test_slow_first_upload_does_not_outlast_its_correction_with_new_uids`,
 `test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original`,
 `ResendRuleTest.SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids` and `ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber`.
+
+**Still open.** An independent tester of the fix (a model) changed the correction's modality too, so it left no sketch
+(`test_slow_first_upload_does_not_outlast_its_correction_with_another_modality`). Sketching such instances is left to try. It would decode every forwarded CT slice.

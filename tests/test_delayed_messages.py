@@ -109,6 +109,16 @@ def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateway
         assert finish_uploads() == [503]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an image of another modality leaves no sketch")
+def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways):
+    scan = create_scan(PatientID="MISORDERED")
+    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF")
+    with contextlib.ExitStack() as stack:
+        finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
+        gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        assert finish_uploads() == [503]
+
+
 def test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original(gateways):
     scans = [
         create_large_scan(PatientID="UNTIMED", PixelData=create_noise(index), StudyTime=f"01010{index}")

@@ -235,6 +235,11 @@ def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gat
         ({"StudyTime": ""}, {"WindowCenter": 250, "WindowWidth": 4}, 1),
         ({"StudyTime": "030303"}, {"PixelData": b"00", "StudyTime": "030304"}, 0),
         ({"AcquisitionDateTime": "20260303030305"}, {"PixelData": b"00", "Modality": "US"}, 0),
+        (
+            {"StudyTime": "030306"},
+            {"PixelData": bytes(WIDTH * (HEIGHT - 2)) + create_noise(1)[: 2 * WIDTH], "Modality": "CT"},
+            0,
+        ),
     ],
 )
 def test_undecodable_correction_with_new_uids_holds_the_report(gateway, time, defect, held_count):
@@ -368,6 +373,14 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     assert len(list_patients(gateway, scan)) == unlisted_instance_count
     gateway.store_scans([scan, unlisted])
     assert len(list_patients(gateway, scan)) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early note is indexed with its Patient ID")
+def test_early_note_with_the_corrected_patient_holds_the_report(gateway):
+    scan = create_scan(PatientID="MISFILED")
+    send_note(gateway, change_scan(scan, PatientID="REFILED"), "113037", [scan.SOPInstanceUID])
+    gateway.store_scans([scan])
+    assert list_patients(gateway, scan) == []
 
 
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):

@@ -24,6 +24,7 @@ SCRIPTS = {
     "upgrade_breaks_latin_patient_id": FIXED,
     "upgrade_refuses_cancel_of_one_study": FIXED,
     "upgrade_turns_scores_into_failure": FIXED,
+    "upgraded_cropping_model_delivers_wrong_report": FIXED,
     # The spool
     "resend_after_restore_delivers_withdrawn_report": FIXED,
     "restore_steps_undo_erasure": DETERMINISTIC,

@@ -172,9 +172,8 @@ bool ModelResolver::needs_more_pairs() const {
     if (entry.resolution && entry.resolution->first_answer_time && find_blocking_record(query) != nullptr) {
       return true;
     }
-    if (entry.resolution && entry.resolution->answered_pair_count > 0 &&
-        !can_prove_absence(item.first, *entry.resolution) && !query.second &&
-        records_.find_activation(query.first) == nullptr) {
+    if (entry.resolution && entry.resolution->answered_pair_count > 0 && !can_prove_absence(query, *entry.resolution) &&
+        !query.second && records_.find_activation(query.first) == nullptr) {
       return true;
     }
     return entry.resolution && (entry.resolution->unavailability || entry.resolution->is_share_missing) &&

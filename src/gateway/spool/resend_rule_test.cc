@@ -526,6 +526,7 @@ TEST_F(ResendRuleTest, UpgradeComputesASketchFromThePreviewOrTheInput) {
   for (const uint64_t seed : {1, 2}) {
     ASSERT_TRUE(spool_->add_request(compare_new_instance({"D", seed, 1}, "")).is_ok());
   }
+  advance_clock(std::chrono::seconds(20));  // In a shared spool, the former gateway's leases expire.
   EXPECT_THAT(deliver_to_patients(), UnorderedElementsAre("C", "D", "D"));
 }
 

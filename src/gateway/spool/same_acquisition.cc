@@ -44,6 +44,7 @@ constexpr Duration kEvictionInterval = std::chrono::minutes(5);
 struct ComparedPicture {
   std::string input_checksum;
   PictureSketch sketch;
+  PictureSketch input_sketch;  // Of the cropped or padded input, like an earlier format's pending request's.
 };
 
 bool is_nearly_equal(const std::string& checksum, const PictureSketch& sketch, const std::string& other_checksum,
@@ -55,7 +56,8 @@ bool is_nearly_equal(const std::string& checksum, const PictureSketch& sketch, c
 Result<ComparedPicture> decode_picture(const AcquiredImage& image, const model::Manifest& manifest) {
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, image.create_input(manifest));
   TWINFER_ASSIGN_OR_RETURN(PictureSketch sketch, compute_sketch(manifest, input, image.create_input));
-  return ComparedPicture{compute_input_checksum(input), std::move(sketch)};
+  return ComparedPicture{compute_input_checksum(input), std::move(sketch),
+                         PictureSketch(model::get_input_shape(manifest), input)};
 }
 
 // A file whose window is refused still has a picture.
@@ -209,14 +211,18 @@ Result<std::map<uint64_t, std::string, std::greater<>>> select_same_pictures(con
         return decoded.get_error();
       }
     }
-    // A PACS forwards many undecodable instances of other modalities, such as videos and documents.
+    // A PACS forwards many incomparable instances of other modalities, such as videos, documents and dose screens.
     const auto is_incomparable = [&] {
+      if (!stored->modality.empty() && !image.modality.empty() && stored->modality != image.modality) {
+        return false;
+      }
       return picture ? !picture->sketch.is_empty() &&
                            picture->sketch.compare_signs(stored->sketch) == PictureRelation::kUnknown
                      : stored->modality == image.modality;
     };
     if ((picture &&
          is_nearly_equal(picture->input_checksum, picture->sketch, stored->input_checksum, stored->sketch)) ||
+        (picture && stored->is_from_earlier_format && is_nearly_equal("", picture->input_sketch, "", stored->sketch)) ||
         (simultaneous_patient_tags.size() == 1 && has_same_time(stored) && is_incomparable())) {
       ids[stored->event_number] = stored->id;
     }
