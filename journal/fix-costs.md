@@ -2,16 +2,14 @@
 
 `bench/pair/run.py` ran ResNet-18 on one pair with 4 cores per server, over a link of 30 ms and 1 Gbit/s, on a 32-core AMD EPYC machine.
 The rows were `headline/two_party/shaper@0.4` and `headline/dealers/shaper@2`, for 40 s each. The two commits alternated three times. A cell
-has the median and the range. Other tenants of the host disturbed three runs, so the ranges overlap, and hide a cost of up to about 10%.
-In the one undisturbed round, the CPU time rose by 10% without dealers and by 5% with them. The [tensors' checksums](bug-flipped-tensor-bit.md)
-came after these runs.
+has the median and the range.
 
-| | 0.2.0 (c8690a8) | 0.2.1 (4e54509) |
+| | 0.2.0 (c8690a8) | 0.2.1 (bbb2176) |
 |---|---|---|
-| One scan without dealers, s | 1.56 (1.49 to 1.57) | 1.51 (1.50 to 1.55) |
-| One scan with dealers, s | 1.50 (1.42 to 1.65) | 1.41 (1.40 to 1.43) |
-| The pair's CPU time per scan without dealers, s | 7.60 (6.18 to 7.64) | 6.80 (6.22 to 7.54) |
-| The pair's CPU time per scan with dealers, s | 0.480 (0.423 to 0.496) | 0.445 (0.433 to 0.483) |
+| One scan without dealers, s | 1.50 (1.50 to 1.51) | 1.54 (1.52 to 1.55) |
+| One scan with dealers, s | 1.41 (1.41 to 1.41) | 1.42 (1.42 to 1.43) |
+| The pair's CPU time per scan without dealers, s | 7.15 (7.01 to 7.52) | 7.30 (7.07 to 7.74) |
+| The pair's CPU time per scan with dealers, s | 0.446 (0.429 to 0.454) | 0.499 (0.483 to 0.501) |
 | Formats: spool, ledger export, usage | 3, 2, 1 | 4, 3, 2 |
 | Protocols: client, dealer, evaluation | 7, 1, 3 | 9, 2, 4 |
 
