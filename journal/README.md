@@ -236,6 +236,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The new view rules scored other views, and refused frontal images](bug-further-words-change-eligibility.md)
 - [The access log had gaps](bug-gaps-in-access-log.md)
 - [A gateway without the vendor's new CA kept a rolled-back version](bug-gateway-ignores-unverifiable-rollback.md)
+- [A paused gateway discards its accepted attempts](bug-gateway-pause-discards-attempts.md)
 - [Generating pairs fall below their load on a host that withholds CPU time](bug-generation-on-starved-host.md)
 - [Sparse maps and many outputs missed their tolerance](bug-heat-map-precision.md)
 - [A crop or a second branch shifted the heat map](bug-heat-map-region.md)

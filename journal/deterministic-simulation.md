@@ -105,3 +105,8 @@ that were compiled across an update of the sources, and went away with a rebuild
 At 100 s per target instead of 20, the version description's target found that `activation_bits = 0` passed validation
 and aborted in the gate's constructor. A vendor's file could thus have stopped a server or a dealer. Validation now
 refuses it. The message targets still reach only about 15 inputs per second.
+
+## Seeds with an oversized model
+
+A seed whose model exceeds the memory limit skips its rollout or its load, and the servers' own check decides that. An independent reviewer (a model)
+noticed that servers which refuse many models would therefore pass. `simulate` now fails if about 2% of its seeds have such a model. 18 of the first 2,000 do.

@@ -22,6 +22,7 @@ void print_crash_message(int signal_number) {
 struct Summary {
   size_t seed_count = 0;
   size_t violation_count = 0;
+  size_t oversized_count = 0;
   size_t fault_count = 0;
   size_t request_count = 0;
   size_t succeeded_count = 0;
@@ -30,6 +31,7 @@ struct Summary {
 
   void add_outcome(const Scenario& scenario, const Outcome& outcome) {
     ++seed_count;
+    oversized_count += outcome.has_oversized_version ? 1 : 0;
     fault_count += scenario.faults.size();
     request_count += outcome.request_count;
     succeeded_count += outcome.succeeded_count;
@@ -40,6 +42,8 @@ struct Summary {
       fmt::print("{}\n  {}\n", describe_scenario(scenario), *outcome.violation);
     }
   }
+  // Such a seed skips its rollout or its load, so servers that refuse many models must fail the run.
+  size_t get_max_oversized_count() const { return 2 + seed_count / 50; }
   void print_totals() {
     std::ranges::sort(recovery_times);
     const auto get_recovery_s = [&](size_t percent) {
@@ -47,6 +51,8 @@ struct Summary {
     };
     fmt::print("{} seeds, {} with a violation; {} faults, {} requests, {} exact results, {} frames\n", seed_count,
                violation_count, fault_count, request_count, succeeded_count, frame_count);
+    fmt::print("{} seeds have a model that exceeds the memory limit, of {} allowed\n", oversized_count,
+               get_max_oversized_count());
     fmt::print("recovery: median {:.1f} s, p99 {:.1f} s, maximum {:.1f} s (seed {})\n", get_recovery_s(50),
                get_recovery_s(99), get_recovery_s(100), recovery_times.back().second);
   }
@@ -93,7 +99,7 @@ int run_seeds(int argument_count, char** arguments) {
   std::ranges::generate(threads, [&] { return std::jthread(run_worker); });
   threads.clear();
   summary.print_totals();
-  return summary.violation_count == 0 ? 0 : 1;
+  return summary.violation_count == 0 && summary.oversized_count <= summary.get_max_oversized_count() ? 0 : 1;
 }
 
 }  // namespace

@@ -172,6 +172,7 @@ Outcome Simulation::finish_run() {
     check_quiescence();
   }
   if (vendor_.has_oversized_version()) {
+    outcome.has_oversized_version = true;
     check_oversized_version();
   }
   if (scenario_.contention && vendor_.has_version()) {

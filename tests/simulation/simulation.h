@@ -15,6 +15,7 @@ struct Outcome {
   size_t succeeded_count = 0;
   // From the end of the last fault until every pair has admitted and finished a scan.
   Duration recovery_time{};
+  bool has_oversized_version = false;
   size_t peak_memory_bytes = 0;  // Of the server with the highest peak.
 };
 
