@@ -42,10 +42,7 @@ def restart_with_report_keys(gateway, keys):
     gateway.cluster.restart_node("gateway0")
 
 
-@pytest.mark.parametrize(("status", "message_id_offset"), [(PENDING, 0), (SUCCESS, 100)])
-def test_report_is_delivered_only_by_its_own_final_response(gateway, status, message_id_offset):
-    pacs = gateway.pacs
-
+def add_preceding_response(pacs, status, message_id_offset=0):
     def handle_store(event):
         response = C_STORE()
         response.MessageIDBeingRespondedTo = event.request.MessageID + message_id_offset
@@ -54,11 +51,31 @@ def test_report_is_delivered_only_by_its_own_final_response(gateway, status, mes
         return pacs.handle_store(event)
 
     pacs.server.bind(pynetdicom.evt.EVT_C_STORE, handle_store)
+
+
+@pytest.mark.parametrize(("status", "message_id_offset"), [(PENDING, 0), (SUCCESS, 100)])
+def test_report_is_delivered_only_by_its_own_final_response(gateway, status, message_id_offset):
+    pacs = gateway.pacs
+    add_preceding_response(pacs, status, message_id_offset)
     pacs.select_status = lambda _: SUCCESS if status == PENDING else OUT_OF_RESOURCES
     gateway.store_scans([create_scan()])
     selector = "twinfer_gateway_dicom_report_attempts_total"
     wait_until(lambda: gateway.cluster.get_metric("gateway0", selector))
     assert gateway.cluster.get_metric("gateway0", selector, 'outcome="delivered"') == (status == PENDING)
+
+
+def test_refusal_is_not_hidden_by_the_previous_reports_final_response(gateway):
+    restart_with_report_keys(gateway, r"\g<0>\nmax_association_count = 1\noverlays = false")
+    pacs = gateway.pacs
+    add_preceding_response(pacs, PENDING)
+    # Both reports are due before the association opens, so they share it.
+    pacs.server.bind(pynetdicom.evt.EVT_REQUESTED, lambda _: pacs.is_released.wait())
+    pacs.select_status = lambda _: OUT_OF_RESOURCES if len(pacs.offered_reports) == 2 else SUCCESS
+    gateway.store_scans(scans := [create_scan(seed) for seed in range(2)])
+    gateway.wait_for_outcomes()
+    pacs.is_released.set()
+    wait_until(lambda: all(map(pacs.find_reports, scans)), 60)
+    assert len(pacs.offered_reports) == 3
 
 
 def test_response_with_empty_uids_delivers_the_report(gateway, monkeypatch):
