@@ -109,7 +109,6 @@ def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateway
         assert finish_uploads() == [503]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an image of another modality leaves no sketch")
 def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways):
     scan = create_scan(PatientID="MISORDERED")
     correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF")

@@ -261,7 +261,6 @@ def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_ti
     assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report without a time is indexed by its input")
 def test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time(gateway):
     gateway.store_scans([wrong := create_scan(PatientID="UNTIMED", PixelData=create_noise(8), StudyTime="")])
     list_patients(gateway, wrong)
@@ -285,15 +284,19 @@ def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undeci
     assert f"--request-id {kept_request['request_id']}" in warnings
 
 
-REFUSED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused copy counts as a correction")
-
-
-@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, pytest.param({"ViewPosition": "LL"}, marks=REFUSED_COPY)])
+@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, {"ViewPosition": "LL"}, {"PixelData": b"00"}])
 def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
         send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
     assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+
+
+def test_equal_resends_of_an_image_and_its_anonymized_copy_get_no_second_report(gateway):
+    scan = create_scan(PatientID="IDENTIFIED")
+    gateway.store_scans([scan, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES")] * 2)
+    assert list_patients(gateway, scan) == ["IDENTIFIED"] * 2 + ["PSEUDONYM"] * 2
+    assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 
 
 def test_correction_with_another_window_names_the_delivered_report(gateway):
@@ -306,12 +309,40 @@ def test_correction_with_another_window_names_the_delivered_report(gateway):
     assert reports["WRONG"].SOPInstanceUID in uids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion does not name the request that it corrects")
 def test_search_finds_the_original_of_a_refused_correction(gateway):
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     list_patients(gateway, scan)
     send_scan(gateway, change_scan(scan, PatientID="LATERAL", ViewPosition="LL"))
     assert len(run_command(gateway, "find", patient_id="LATERAL")) == 1
+
+
+def test_erasure_after_a_refused_correction_spares_other_patients(gateway):
+    scans = [create_scan(PatientID="MISLABELED") for _ in range(2)]
+    gateway.store_scans([*scans, create_scan(PatientID="OBLIQUE", IssuerOfPatientID="WEST")])
+    for scan in scans:
+        send_scan(gateway, change_scan(scan, PatientID="OBLIQUE", IssuerOfPatientID="EAST", ViewPosition="LL"))
+    assert b"matches 2 patients" in gateway.send_request("/v1/requests/erase", '{"patient_id": "OBLIQUE"}').body
+    gateway.store_scans(scans[1:])
+    run_command(gateway, "erase", patient_id="OBLIQUE", issuer_of_patient_id="EAST")
+    assert [len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) for scan in scans] == [0, 2]
+
+
+@pytest.mark.parametrize("has_new_uid", [False, True])
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_erasure_names_the_original_of_a_refused_correction_with_other_pixels(gateway, has_new_uid, is_delivered):
+    scan = create_scan(PatientID="WRONG", PixelData=create_noise(9))
+    pixels = compress_lossily(scan, 75) if is_delivered else b"00"
+    correction = change_scan(scan, PatientID="RECOMPRESSED", ViewPosition="LL", PixelData=pixels)
+    if has_new_uid:
+        correction.SOPInstanceUID = uid.generate_uid()
+    with contextlib.nullcontext() if is_delivered else reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        if is_delivered:
+            list_patients(gateway, scan)
+        send_scan(gateway, correction)
+    warnings = gateway.run_requests_command("erase", "--patient-id", "RECOMPRESSED").stderr
+    (original,) = run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)
+    assert f"--request-id {original['request_id']}" in warnings
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
@@ -375,12 +406,26 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     assert len(list_patients(gateway, scan)) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early note is indexed with its Patient ID")
 def test_early_note_with_the_corrected_patient_holds_the_report(gateway):
     scan = create_scan(PatientID="MISFILED")
     send_note(gateway, change_scan(scan, PatientID="REFILED"), "113037", [scan.SOPInstanceUID])
     gateway.store_scans([scan])
     assert list_patients(gateway, scan) == []
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize(("further_uid_count", "is_note_early"), [(0, False), (0, True), (40, False), (40, True)])
+def test_note_of_the_former_patient_does_not_hold_the_correction(gateway, further_uid_count, is_note_early):
+    scan = create_scan(PatientID="MISFILED")
+    listed_uids = [scan.SOPInstanceUID, *(uid.generate_uid() for _ in range(further_uid_count))]
+    with reject_associations(gateway.pacs):
+        if is_note_early:
+            send_note(gateway, scan, "113037", listed_uids)
+        gateway.store_scans([scan])
+        if not is_note_early:
+            send_note(gateway, scan, "113037", listed_uids)
+        gateway.store_scans([change_scan(scan, PatientID="REFILED")])
+    assert list_patients(gateway, scan) == ["REFILED"] * 2
 
 
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):
@@ -423,8 +468,9 @@ def test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed(gat
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="WRONG")])
         restart_with_models(gateway, ["chest"])
-        gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT", AccessionNumber="UNLISTED")])
     assert list_patients(gateway, scan) == ["RIGHT"] * 2
+    assert len(run_command(gateway, "find", accession_number="UNLISTED")) == 3
 
 
 def test_correction_that_is_refused_as_unavailable_withdraws_the_report(gateway):

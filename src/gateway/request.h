@@ -74,6 +74,13 @@ struct ResendIdentity {
   std::string attributes;
   // With `instance`: the rotation and mirroring that the attributes select.
   uint32_t rendering = 0;
+  bool is_anonymized = false;  // With `instance`.
+};
+
+// The requests whose reports a refused image has withdrawn or held.
+struct InvalidatedRequests {
+  std::vector<std::string> withdrawn_ids;
+  std::vector<std::string> held_ids;
 };
 
 // The spool's event count and clock at the last commit that a gateway has seen.

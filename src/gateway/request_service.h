@@ -32,6 +32,7 @@ struct Submission {
   std::string modality;                          // Of a DICOM instance.
   std::vector<std::string> rejected_uids;        // Of a rejection note. See wire::Exclusion.
   std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
+  InvalidatedRequests invalidated_requests;      // Extended by apply_refused_image(), and stored in the exclusion.
 };
 
 // Thread-safe. Every method may block, so none may be called on the event loop's thread.
@@ -51,7 +52,7 @@ class RequestService {
 
   // For an image with an instance that is not accepted, for any cause. Withdraws or holds the reports that it corrects.
   // After an error, the sender must send the image again.
-  virtual Status apply_refused_image(const Submission& submission, std::string_view file_contents) = 0;
+  virtual Status apply_refused_image(Submission& submission, std::string_view file_contents) = 0;
   // For any DICOM image, before its submission. See hold_reports_of_same_acquisition(). Counts and logs an error, after
   // which the sender must send the image again.
   virtual Status hold_other_patients_copies(Submission& submission, std::string_view file_contents) = 0;

@@ -122,12 +122,13 @@ Result<std::string> SpoolingService::render_overlay(const RequestRecord& record,
   return render_result_on_file(record, decoders_, file_contents);
 }
 
-Status SpoolingService::apply_refused_image(const Submission& submission, std::string_view file_contents) {
+Status SpoolingService::apply_refused_image(Submission& submission, std::string_view file_contents) {
   return spool_->apply_refused_image(
       {compute_resend_key(submission.interface, submission.model_name, submission.identity), submission.receipt,
        [&](const model::Manifest& manifest) {
          return inspect_image(file_contents, manifest, {submission.priority, submission.sender});
-       }});
+       },
+       &submission.invalidated_requests});
 }
 
 Status SpoolingService::hold_other_patients_copies(Submission& submission, std::string_view file_contents) {
@@ -284,13 +285,18 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   exclusion.set_message_id(submission.receipt ? submission.receipt->message_id : 0);
   *exclusion.mutable_identifiers() = submission.identifiers;
   exclusion.mutable_rejected_uids()->Assign(submission.rejected_uids.begin(), submission.rejected_uids.end());
-  // A correction keeps the modality, so the original of an image that is ineligible for it gets no request either.
-  if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized() &&
-      imaging::find_ineligibility_cause(cause) != imaging::IneligibilityCause::kModality) {
+  const auto& [withdrawn_ids, held_ids] = submission.invalidated_requests;
+  exclusion.mutable_withdrawn_ids()->Assign(withdrawn_ids.begin(), withdrawn_ids.end());
+  exclusion.mutable_held_ids()->Assign(held_ids.begin(), held_ids.end());
+  if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized()) {
     const Result<PictureSketch> sketch = create_file_sketch(submission, file_contents);
-    wire::RefusedPicture& picture = *exclusion.add_pictures();
-    picture.set_acquisition_time(submission.identifiers.acquisition_time());
-    picture.set_sketch(sketch.is_ok() ? sketch->serialize_signs() : "");
+    const std::string signs = sketch.is_ok() ? sketch->serialize_signs() : "";
+    // A PACS forwards many instances of other modalities that cannot be decoded, such as videos and documents.
+    if (!signs.empty() || imaging::find_ineligibility_cause(cause) != imaging::IneligibilityCause::kModality) {
+      wire::RefusedPicture& picture = *exclusion.add_pictures();
+      picture.set_acquisition_time(submission.identifiers.acquisition_time());
+      picture.set_sketch(signs);
+    }
   }
   return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));

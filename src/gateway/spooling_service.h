@@ -32,7 +32,7 @@ class SpoolingService final : public RequestService {
   Result<Acceptance> submit_tensor(const Submission& submission, std::span<const float> tensor) override;
   Result<std::shared_ptr<const model::ModelVersion>> resolve_model(const std::string& name,
                                                                    std::optional<ModelVersionId> version_id) override;
-  Status apply_refused_image(const Submission& submission, std::string_view file_contents) override;
+  Status apply_refused_image(Submission& submission, std::string_view file_contents) override;
   Status hold_other_patients_copies(Submission& submission, std::string_view file_contents) override;
   Result<std::string> render_overlay(const RequestRecord& record, std::string_view file_contents,
                                      const Claimant& claimant) override;

@@ -125,7 +125,7 @@ Submission DicomIntake::create_submission(const DicomAttributes& attributes, con
       .modality = attributes.modality};
 }
 
-Status DicomIntake::correct_other_models(Submission submission, std::string_view file_contents,
+Status DicomIntake::correct_other_models(Submission& submission, std::string_view file_contents,
                                          std::span<const std::string> submitted_names) {
   if (submission.identity.instance.empty()) {
     return {};
@@ -134,11 +134,18 @@ Status DicomIntake::correct_other_models(Submission submission, std::string_view
   for (const std::string& name : names) {
     submission.model_name = name;
     TWINFER_RETURN_IF_ERROR(service_.apply_refused_image(submission, file_contents));
+    // Only an exclusion links this model's requests to the corrected patient.
+    if (const auto& [withdrawn_ids, held_ids] = submission.invalidated_requests;
+        !submitted_names.empty() && (!withdrawn_ids.empty() || !held_ids.empty())) {
+      TWINFER_RETURN_IF_ERROR(
+          service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, "the model is not in dicom.models"}, {}));
+    }
   }
+  submission.model_name.clear();
   return {};
 }
 
-StoreOutcome DicomIntake::submit_instance(const Submission& submission, const DicomAttributes& attributes,
+StoreOutcome DicomIntake::submit_instance(Submission submission, const DicomAttributes& attributes,
                                           std::string_view file_contents) {
   const Status uid_status = check_uids(attributes);
   const Result<Acceptance> acceptance = uid_status.is_ok() ? service_.submit_image(submission, file_contents)

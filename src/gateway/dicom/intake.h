@@ -49,11 +49,11 @@ class DicomIntake {
   // Without a model's name.
   Submission create_submission(const imaging::DicomAttributes& attributes, const Claimant& claimant,
                                const Caller& caller, const Receipt& receipt) const;
-  StoreOutcome submit_instance(const Submission& submission, const imaging::DicomAttributes& attributes,
+  StoreOutcome submit_instance(Submission submission, const imaging::DicomAttributes& attributes,
                                std::string_view file_contents);
   // Withdraws or holds the instance's reports of every model but `submitted_names`, such as one that has left
   // dicom.models or that only another gateway uses.
-  Status correct_other_models(Submission submission, std::string_view file_contents,
+  Status correct_other_models(Submission& submission, std::string_view file_contents,
                               std::span<const std::string> submitted_names);
 
   const DicomConfig& config_;

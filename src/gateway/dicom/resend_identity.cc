@@ -1,5 +1,6 @@
 #include "gateway/dicom/resend_identity.h"
 
+#include "gateway/dicom/image_identifiers.h"
 #include "imaging/dicom/attribute_fields.h"
 #include "imaging/dicom/orientation.h"
 
@@ -12,6 +13,7 @@ std::string get_instance_key(const imaging::DicomAttributes& attributes) {
 
 ResendIdentity get_resend_identity(const imaging::DicomAttributes& attributes) {
   ResendIdentity identity = {get_instance_key(attributes), attributes.sop_instance_uid, attributes.sop_class_uid};
+  identity.is_anonymized = get_image_identifiers(attributes).is_anonymized();
   if (const auto change = imaging::find_patient_reorientation(attributes)) {
     identity.rendering = uint32_t{change->reverses_rows} | uint32_t{change->reverses_columns} << 1 |
                          uint32_t{change->is_transposed} << 2;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "gateway/spool/request_rows.h"
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
@@ -29,7 +30,28 @@ std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion
 std::string compute_rejection_digest(Transaction& transaction, const wire::ImageIdentifiers& study,
                                      std::string_view uid) {
   return compute_identifier_digest(transaction, IdentifierKind::kRejectedInstance,
-                                   fmt::format("{}\\{}\\{}", uid, study.study_instance_uid(), study.patient_id()));
+                                   fmt::format("{}\\{}", uid, study.study_instance_uid()));
+}
+
+// Whether a request shows that `note` names the patient of the rejected images, and not the corrected one.
+bool names_former_patient(Transaction& transaction, const wire::Exclusion& note, const wire::ImageIdentifiers& image) {
+  const bool lists_all_instances = std::ranges::count(note.rejected_uids(), imaging::kAllInstances) > 0;
+  const auto is_rejected_request = [&](const std::string& id) {
+    const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+    return stored.is_ok() && stored->origin().identifiers().patient_id() == note.identifiers().patient_id() &&
+           (stored->origin().identifiers().sop_instance_uid() == image.sop_instance_uid() ||
+            (lists_all_instances && stored->acceptance_time_us() <= note.time_us()));
+  };
+  return std::ranges::any_of(
+      list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid(), "", INT32_MAX),
+      is_rejected_request);
+}
+
+void merge_ids(const google::protobuf::RepeatedPtrField<std::string>& previous_ids,
+               google::protobuf::RepeatedPtrField<std::string>& ids) {
+  std::set<std::string> merged_ids(previous_ids.begin(), previous_ids.end());
+  merged_ids.insert(ids.begin(), ids.end());
+  ids.Assign(merged_ids.begin(), merged_ids.end());
 }
 
 void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclusion) {
@@ -46,12 +68,13 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
   pictures.MergeFrom(exclusion.pictures());
   pictures.DeleteSubrange(0, std::max(pictures.size() - kMaxEarlierImageCount, 0));
   *exclusion.mutable_pictures() = std::move(pictures);
-  std::set<std::string> rejected_uids(previous.rejected_uids().begin(), previous.rejected_uids().end());
-  rejected_uids.insert(exclusion.rejected_uids().begin(), exclusion.rejected_uids().end());
-  if (std::ssize(rejected_uids) > kMaxEarlierImageCount) {
-    rejected_uids = {imaging::kAllInstances};
+  merge_ids(previous.rejected_uids(), *exclusion.mutable_rejected_uids());
+  if (exclusion.rejected_uids_size() > kMaxEarlierImageCount) {
+    exclusion.clear_rejected_uids();
+    exclusion.add_rejected_uids(imaging::kAllInstances);
   }
-  exclusion.mutable_rejected_uids()->Assign(rejected_uids.begin(), rejected_uids.end());
+  merge_ids(previous.withdrawn_ids(), *exclusion.mutable_withdrawn_ids());
+  merge_ids(previous.held_ids(), *exclusion.mutable_held_ids());
 }
 
 }  // namespace
@@ -87,13 +110,14 @@ void index_former_acquisitions(Transaction& transaction) {
   }
 }
 
-// Without an acquisition time, the new value is the input's checksum.
+// Without an acquisition time and a sketch, only an equal input can match, so the new value is the input's checksum.
 void reindex_acquisition(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
   const std::string& time = stored.origin().identifiers().acquisition_time();
+  const bool uses_checksum = time.empty() && stored.picture_sketch().empty() && stored.former_sketch().empty();
   transaction.execute_statement("UPDATE identifiers SET digest = ?3 WHERE digest = ?1 AND id = ?2",
                                 {compute_identifier_digest(transaction, IdentifierKind::kAcquisitionTime, time), id,
                                  compute_identifier_digest(transaction, IdentifierKind::kFormerAcquisitionTime,
-                                                           time.empty() ? stored.input_checksum() : time)});
+                                                           uses_checksum ? stored.input_checksum() : time)});
 }
 
 std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKind kind, std::string_view value,
@@ -139,12 +163,18 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
 }
 
 bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image) {
-  return transaction.get_state().exclusion_count() > 0 &&
-         !transaction
-              .query_rows("SELECT 1 FROM identifiers WHERE digest IN (?1, ?2) LIMIT 1",
-                          {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
-                           compute_rejection_digest(transaction, image, imaging::kAllInstances)})
-              .empty();
+  if (transaction.get_state().exclusion_count() == 0) {
+    return false;
+  }
+  const SqlRows rows = transaction.query_rows(
+      "SELECT id, record FROM exclusions WHERE id IN (SELECT id FROM identifiers WHERE digest IN (?1, ?2))",
+      {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
+       compute_rejection_digest(transaction, image, imaging::kAllInstances)});
+  return std::ranges::any_of(rows, [&](const SqlRow& row) {
+    const std::optional<wire::Exclusion> note = open_exclusion(transaction, row[0].bytes, row[1].bytes);
+    return !note || note->identifiers().patient_id() == image.patient_id() ||
+           !names_former_patient(transaction, *note, image);
+  });
 }
 
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id,

@@ -28,6 +28,9 @@ class PictureSketch {
   // From serialize_signs() of an input with `shape`.
   PictureSketch(const ring::Shape& shape, std::string_view serialized_signs);
 
+  // Whether an input with `shape` has the cells of kSketchPreprocessing, so that the two sketches are comparable.
+  static bool has_all_cells(const ring::Shape& shape) { return std::min(shape.height, shape.width) >= kMaxSideLength; }
+
   bool is_empty() const { return orientations_.empty(); }
   // 384 bytes, or none for an empty sketch.
   std::string serialize_signs() const;

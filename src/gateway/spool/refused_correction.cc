@@ -7,6 +7,9 @@ enum class Action : uint8_t { kKeep, kHold, kWithdraw };
 
 Action select_action(Transaction& transaction, const wire::SpooledRequest& stored, const ResendKey& key,
                      const InputDigests& input_digests, bool is_ineligible) {
+  if (is_anonymized_copy(stored, key)) {
+    return Action::kKeep;
+  }
   const PictureRelation relation = compare_pictures(stored, key, input_digests);
   const bool has_same_input = relation == PictureRelation::kEqual;
   const bool has_same_key = stored.key_digest() == key.key_digest;
@@ -15,7 +18,7 @@ Action select_action(Transaction& transaction, const wire::SpooledRequest& store
     return Action::kKeep;
   }
   if (has_same_input) {
-    return Action::kWithdraw;
+    return may_be_anonymized_copy(stored, key) ? Action::kHold : Action::kWithdraw;
   }
   return !has_same_key &&
                  compare_with_all_versions(transaction, stored, key, input_digests) == PictureRelation::kDistinct
@@ -61,6 +64,9 @@ Status apply_refused_correction(Transaction& transaction, const RefusedImage& im
   }
   for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
     invalidate_report(transaction, request, image.receipt);
+    if (InvalidatedRequests* output = image.invalidated_requests) {
+      (request.is_withdrawn ? output->withdrawn_ids : output->held_ids).push_back(request.id);
+    }
   }
   return {};
 }

@@ -3,6 +3,7 @@
 //
 // | The image has                                                             | The request's report                  |
 // |---------------------------------------------------------------------------|---------------------------------------|
+// | Patient Identity Removed, and the request is a real patient's             | stays: see is_anonymized_copy()       |
 // | the same key, attributes and rendering, is eligible, and no other input   | stays: the image is a copy            |
 // | the same input                                                            | is withdrawn                          |
 // | another key and a distinct picture                                        | stays: the image is another scan      |
@@ -25,6 +26,7 @@ struct RefusedImage {
   std::optional<Receipt> receipt;
   // Called only for the versions of the requests for the same instance.
   std::function<ImageInspection(const model::Manifest&)> inspect_image;
+  InvalidatedRequests* invalidated_requests = nullptr;  // If not null, ids are appended to it.
 };
 
 // `input_digests` has an empty digest for a version without an input. Fails as check_submission_order() does.

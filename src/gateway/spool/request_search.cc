@@ -133,6 +133,36 @@ Status add_superseded_requests(SpoolDatabase& database, SearchResult& result) {
   return {};
 }
 
+// A withdrawn request is a match, unless its image was accepted again. A held one is only named, until it is delivered.
+Status add_invalidated_requests(SpoolDatabase& database, SearchResult& result) {
+  std::set<std::string> withdrawn_ids;
+  std::set<std::string> held_ids;
+  for (const auto& [id, exclusion] : result.exclusions) {
+    withdrawn_ids.insert(exclusion.withdrawn_ids().begin(), exclusion.withdrawn_ids().end());
+    held_ids.insert(exclusion.held_ids().begin(), exclusion.held_ids().end());
+  }
+  std::vector<std::string> ids;
+  std::ranges::set_union(withdrawn_ids, held_ids, std::back_inserter(ids));
+  SearchResult originals;
+  TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(
+      database, ids, [&](Transaction& transaction, auto batch) { add_matches(transaction, batch, {}, originals); }));
+  std::erase_if(originals.requests, [&](const FoundRequest& request) {
+    const bool is_withdrawn = withdrawn_ids.contains(request.id.to_bytes());
+    if (is_withdrawn || request.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED) {
+      result.kept_copy_ids.insert(request.id);
+    }
+    return !is_withdrawn || !request.stored.superseding_id().empty();
+  });
+  TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, originals));
+  for (FoundRequest& request : originals.requests) {
+    if (std::ranges::count(result.requests, request.id, &FoundRequest::id) == 0) {
+      request.is_corrected_by_exclusion = true;
+      result.requests.push_back(std::move(request));
+    }
+  }
+  return {};
+}
+
 // An entry of the table `identifiers`. Absent: all requests.
 using CandidateKey = std::optional<std::pair<IdentifierKind, std::string>>;
 
@@ -166,7 +196,64 @@ SqlRows list_unqueued_requests(Transaction& transaction, std::span<const std::st
   return rows;
 }
 
-// Compares a match without an acquisition time with every request.
+// A picture without an acquisition time is compared with every request.
+std::set<CandidateKey> list_candidate_keys(const std::string& acquisition_time, const std::string& input_checksum) {
+  if (acquisition_time.empty()) {
+    return {std::nullopt};
+  }
+  using enum IdentifierKind;
+  return {std::pair(kAcquisitionTime, acquisition_time), std::pair(kAcquisitionTime, ""),
+          std::pair(kFormerAcquisitionTime, acquisition_time), std::pair(kFormerAcquisitionTime, ""),
+          std::pair(kFormerAcquisitionTime, input_checksum)};
+}
+
+// Calls `compare_candidate` with each row of list_unqueued_requests() that a key selects, and with that key's value.
+template <typename Pictures, typename Operation>
+Status compare_candidates(SpoolDatabase& database, const std::map<CandidateKey, Pictures>& pictures_by_key,
+                          const Operation& compare_candidate) {
+  for (const auto& entry : pictures_by_key) {
+    std::vector<std::string> ids;
+    do {
+      TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
+        ids = list_copy_candidate_ids(transaction, entry.first, ids.empty() ? std::string(1, '\0') : ids.back());
+        for (const SqlRow& row : list_unqueued_requests(transaction, ids)) {
+          compare_candidate(transaction, row, entry.second);
+        }
+        return Status();
+      }));
+    } while (ids.size() == kCopyCandidateBatchSize);
+  }
+  return {};
+}
+
+Status add_originals_of_refused_pictures(SpoolDatabase& database, SearchResult& result) {
+  struct ComparedPicture {
+    const wire::Exclusion& exclusion;
+    const wire::RefusedPicture& picture;
+    PictureSketch sketch;
+  };
+  std::map<CandidateKey, std::vector<ComparedPicture>> pictures_by_key;
+  for (const auto& [id, exclusion] : result.exclusions) {
+    for (const wire::RefusedPicture& picture : exclusion.pictures()) {
+      const PictureSketch sketch({kSketchPreprocessing.height, kSketchPreprocessing.width}, picture.sketch());
+      for (const CandidateKey& key : list_candidate_keys(picture.acquisition_time(), "")) {
+        pictures_by_key[key].push_back({exclusion, picture, sketch});
+      }
+    }
+  }
+  return compare_candidates(
+      database, pictures_by_key, [&](Transaction& transaction, const SqlRow& row, const auto& pictures) {
+        const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
+        const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+        if (id.is_ok() && stored.is_ok() && std::ranges::any_of(pictures, [&](const ComparedPicture& refused) {
+              return is_original_of_refused_picture(transaction, *stored, refused.exclusion, refused.picture,
+                                                    refused.sketch);
+            })) {
+          result.kept_copy_ids.insert(*id);
+        }
+      });
+}
+
 Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
   std::set<std::string> known_ids;
   std::map<CandidateKey, std::vector<const FoundRequest*>> requests_by_key;
@@ -176,15 +263,8 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
     if (request.stored.instance_digest().empty() || image.is_anonymized()) {
       continue;
     }
-    if (image.acquisition_time().empty()) {
-      requests_by_key[std::nullopt].push_back(&request);
-      continue;
-    }
-    for (const std::string& time : {image.acquisition_time(), std::string()}) {
-      requests_by_key[std::pair(IdentifierKind::kAcquisitionTime, time)].push_back(&request);
-    }
-    for (const std::string& value : {image.acquisition_time(), request.stored.input_checksum()}) {
-      requests_by_key[std::pair(IdentifierKind::kFormerAcquisitionTime, value)].push_back(&request);
+    for (const CandidateKey& key : list_candidate_keys(image.acquisition_time(), request.stored.input_checksum())) {
+      requests_by_key[key].push_back(&request);
     }
   }
   SearchResult rejected;
@@ -213,18 +293,7 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
       }
     }
   };
-  for (const auto& entry : requests_by_key) {
-    std::vector<std::string> ids;
-    do {
-      TWINFER_RETURN_IF_ERROR(database.run_read([&](Transaction& transaction) {
-        ids = list_copy_candidate_ids(transaction, entry.first, ids.empty() ? std::string(1, '\0') : ids.back());
-        for (const SqlRow& row : list_unqueued_requests(transaction, ids)) {
-          compare_candidate(transaction, row, entry.second);
-        }
-        return Status();
-      }));
-    } while (ids.size() == kCopyCandidateBatchSize);
-  }
+  TWINFER_RETURN_IF_ERROR(compare_candidates(database, requests_by_key, compare_candidate));
   for (FoundRequest& request : rejected.requests) {
     request.is_rejected_copy = true;
     result.requests.push_back(std::move(request));
@@ -321,6 +390,9 @@ Status SearchResult::check_single_patient() const {
   std::vector<const wire::ImageIdentifiers*> images;
   std::set<std::string> study_uids;
   for (const FoundRequest& request : requests) {
+    if (request.is_corrected_by_exclusion) {
+      continue;
+    }
     study_uids.insert(request.stored.origin().identifiers().study_instance_uid());
     if (!request.is_damaged && !request.is_rejected_copy && !references.is_predecessor(request)) {
       images.push_back(&request.stored.origin().identifiers());
@@ -376,6 +448,11 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
   if (!selects_id) {
     TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
     TWINFER_RETURN_IF_ERROR(add_other_patients_copies(database, result));
+    TWINFER_RETURN_IF_ERROR(add_invalidated_requests(database, result));
+    TWINFER_RETURN_IF_ERROR(add_originals_of_refused_pictures(database, result));
+    for (const FoundRequest& request : result.requests) {
+      result.kept_copy_ids.erase(request.id);
+    }
   }
   std::ranges::stable_sort(result.requests, {},
                            [](const FoundRequest& request) { return request.stored.acceptance_time_us(); });

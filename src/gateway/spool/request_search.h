@@ -30,6 +30,8 @@ struct FoundRequest {
   uint64_t event_number = 0;  // Of its acceptance.
   // Another patient's earlier copy of a match, whose report a person has dropped or cancelled.
   bool is_rejected_copy = false;
+  // Not selected itself, but withdrawn by the image of a matching exclusion, or superseded by such a request.
+  bool is_corrected_by_exclusion = false;
 
   bool is_pending() const { return !is_damaged && RequestState(stored.state()) == RequestState::kPending; }
 };

@@ -98,6 +98,34 @@ void add_similar_requests(Transaction& transaction, const ResendKey& key, const 
   }
 }
 
+// An image and its anonymised copy do not supersede each other, except that an image without a request of its own
+// replaces a pseudonym.
+void separate_anonymized_requests(Transaction& transaction, const ResendKey& key, ResendMatch& match) {
+  const bool has_own_request = std::ranges::any_of(match.predecessors, [&](const auto& entry) {
+    return entry.second.is_ok() && entry.second->key_digest() == key.key_digest;
+  });
+  std::erase_if(match.predecessors, [&](const auto& entry) {
+    const auto& [id, stored] = entry;
+    if (!stored.is_ok() || stored->key_digest() == key.key_digest) {
+      return false;
+    }
+    if (may_be_anonymized_copy(*stored, key)) {
+      match.similar_requests.push_back({id, *stored});
+      return true;
+    }
+    return has_own_request && !key.is_anonymized && stored->origin().identifiers().is_anonymized();
+  });
+  std::erase_if(match.similar_requests, [&](const ResendMatch::SimilarRequest& request) {
+    return is_anonymized_copy(request.stored, key) ||
+           (may_be_anonymized_copy(request.stored, key) && !is_unfinished(transaction, request.id, request.stored));
+  });
+  for (ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (may_be_anonymized_copy(request.stored, key)) {
+      request = {request.id, request.stored};
+    }
+  }
+}
+
 // `stored`, and the nearest other versions of its image.
 std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
   std::vector<wire::SpooledRequest> lineage = {stored};
@@ -154,6 +182,7 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
         compute_short_digest({view_as_bytes("instance:"), view_as_bytes(scope), view_as_bytes(identity.instance)});
     key.contents_digest = compute_short_digest({view_as_bytes(identity.attributes)});
     key.rendering = identity.rendering;
+    key.is_anonymized = identity.is_anonymized;
   }
   return key;
 }
@@ -232,6 +261,14 @@ PictureRelation compare_with_all_versions(Transaction& transaction, const wire::
   return compare_pictures(stored, key, input_digests);
 }
 
+bool may_be_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key) {
+  return key.is_anonymized && stored.key_digest() != key.key_digest && !stored.origin().identifiers().is_anonymized();
+}
+
+bool is_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key) {
+  return may_be_anonymized_copy(stored, key) && stored.origin().identifiers().has_patient_digest();
+}
+
 bool may_be_resend(Transaction& transaction, const ResendKey& key) {
   return !key.key_digest.empty() && !transaction
                                          .query_rows(
@@ -285,6 +322,7 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
       add_matching_requests(transaction, "input_digest", input.digest, match);
     }
     add_similar_requests(transaction, key, input_digests, study_instance_uid, match);
+    separate_anonymized_requests(transaction, key, match);
     if (match.predecessors.size() > 1) {  // Only a new request can supersede the others.
       return match;
     }

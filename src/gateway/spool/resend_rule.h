@@ -27,6 +27,7 @@ struct ResendKey {
   uint32_t rendering = 0;
   // Without an instance: the patient that the submission names, if any. A request of another patient is not equal.
   std::optional<wire::ImageIdentifiers> patient;
+  bool is_anonymized = false;
 };
 
 // A submission's input under one version.
@@ -62,6 +63,12 @@ PictureRelation compare_pictures(const wire::SpooledRequest& stored, const Resen
 // revert of both the patient and the pixels.
 PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,
                                           const ResendKey& key, const InputDigests& input_digests);
+
+// A copy under a pseudonym corrects no request of a real patient. Whether the submission is anonymised, and `stored`
+// has another key and is not known to be anonymised.
+bool may_be_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key);
+// The same, if `stored` is known to be a real patient's. Formats 1 to 3 do not say, so their reports are held.
+bool is_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key);
 
 // Whether any request has the key or the instance. If not, as usual, the other queries can be skipped.
 bool may_be_resend(Transaction& transaction, const ResendKey& key);

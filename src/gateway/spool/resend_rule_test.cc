@@ -20,6 +20,7 @@ struct ImageVersion {
   uint64_t noise_seed = 0;  // Not 0: as after a lossy compression.
   bool is_mirrored = false;
   std::string study;  // Empty: one for each patient.
+  bool is_anonymized = false;
 
   std::string format_context() const {
     return fmt::format("{} {} {} {}", patient, picture_seed, noise_seed, is_mirrored);
@@ -53,6 +54,8 @@ class ResendRuleTest : public testing::SpoolFixture {
                         .identity = {instance_ + image.patient, instance_, "", uint32_t(image.is_mirrored)},
                         .model_index = active_model_index_});
     request.receipt = receipt;
+    request.resend_key.is_anonymized = image.is_anonymized;
+    request.origin.mutable_identifiers()->set_is_anonymized(image.is_anonymized);
     request.origin.mutable_identifiers()->set_patient_id(image.patient);
     request.origin.mutable_identifiers()->set_study_instance_uid(image.study.empty() ? image.patient : image.study);
     request.create_input = [image](const model::Manifest& manifest, std::string*) -> Result<RingArray> {
@@ -118,6 +121,21 @@ TEST_F(ResendRuleTest, NearlyEqualPictureOfAnotherPatientHoldsTheReportAndItsRes
     EXPECT_THAT(list_held_reports(), IsEmpty());
     EXPECT_THAT(deliver_to_patients(), IsEmpty());
   }
+}
+
+// The fixture's requests lack a patient digest, like those of format 3.
+TEST_F(ResendRuleTest, AnonymizedCopyOnlyHoldsTheReportOfAnEarlierFormat) {
+  const ImageVersion copy = {.patient = "pseudonym", .is_anonymized = true};
+  send_version({"A"});
+  refuse_version(copy, /*is_decodable=*/true);
+  const RequestId copy_id = send_version(copy).record.id;
+  EXPECT_TRUE(send_version(copy).is_duplicate);
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("pseudonym"));
+  EXPECT_EQ(list_held_reports().size(), 1);
+  EXPECT_TRUE(send_version({"A"}).is_duplicate);
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+  send_version(copy);
+  EXPECT_THAT(find_patient("pseudonym").list_request_ids(), ElementsAre(copy_id));
 }
 
 TEST_F(ResendRuleTest, DistinctPicturesUnderOneUidNeedNoPerson) {

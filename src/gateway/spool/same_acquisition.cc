@@ -72,14 +72,17 @@ Result<ComparedPicture> decode_with_any_window(const AcquiredImage& image, const
 }
 
 // A device's copy may lack the issuer that the PACS adds to its own.
-bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
   const bool has_other_issuer = !first.issuer_of_patient_id().empty() && !second.issuer_of_patient_id().empty() &&
                                 first.issuer_of_patient_id() != second.issuer_of_patient_id();
-  return first.sop_instance_uid() != second.sop_instance_uid() &&
-         (first.patient_id() != second.patient_id() || has_other_issuer ||
-          (first.has_patient_digest() && second.has_patient_digest()
-               ? first.patient_digest() != second.patient_digest()
-               : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid()));
+  return first.patient_id() != second.patient_id() || has_other_issuer ||
+         (first.has_patient_digest() && second.has_patient_digest()
+              ? first.patient_digest() != second.patient_digest()
+              : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid());
+}
+
+bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  return first.sop_instance_uid() != second.sop_instance_uid() && has_other_patient(first, second);
 }
 
 const std::string& get_sketch(const wire::SpooledRequest& stored) {
@@ -165,7 +168,9 @@ std::vector<std::string> list_candidate_ids(Transaction& transaction, const Acqu
     add_indexed_ids(IdentifierKind::kAcquisitionTime, "", INT32_MAX);
   }
   if (may_be_outdated(transaction, image.receipt)) {
-    add_indexed_ids(IdentifierKind::kFormerAcquisitionTime, time, kMaxCopyCount);
+    if (!time.empty()) {
+      add_indexed_ids(IdentifierKind::kFormerAcquisitionTime, time, kMaxCopyCount);
+    }
     add_rows(
         transaction.query_rows("SELECT id FROM requests WHERE number > ?1",
                                {std::max(image.receipt->position.event_count, kRecentEventCount) - kRecentEventCount}));
@@ -390,6 +395,24 @@ std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wir
     }
   }
   return false;
+}
+
+bool is_original_of_refused_picture(Transaction& transaction, const wire::SpooledRequest& stored,
+                                    const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
+                                    const PictureSketch& sketch) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  if (!may_be_copy(stored) || !has_other_patient(exclusion.identifiers(), image) ||
+      !are_times_compatible(picture.acquisition_time(), image.acquisition_time())) {
+    return false;
+  }
+  const auto version = transaction.read_version(stored.version_id());
+  const PictureRelation relation = sketch.is_empty() || version == nullptr ||
+                                           !PictureSketch::has_all_cells(model::get_input_shape(version->manifest))
+                                       ? PictureRelation::kUnknown
+                                       : sketch.compare_signs(get_sketch(stored));
+  return relation == PictureRelation::kNearlyEqual ||
+         (relation == PictureRelation::kUnknown && stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&
+          has_equal_time(image, picture.acquisition_time(), exclusion.identifiers().study_time()));
 }
 
 Status add_former_sketches(SpoolDatabase& database) {

@@ -66,5 +66,10 @@ PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& 
 // Whether one of the exclusion's images is a copy of `image`. Absent if that depends on the absent `file_sketch`.
 std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
                                      const std::optional<PictureSketch>& file_sketch);
+// Whether `stored` is another patient's request, of any instance, for a `picture` of `exclusion`. `sketch` is that
+// picture's. If the two cannot be compared, an equal time decides, unless the report was delivered.
+bool is_original_of_refused_picture(Transaction& transaction, const wire::SpooledRequest& stored,
+                                    const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
+                                    const PictureSketch& sketch);
 
 }  // namespace twinfer::gateway

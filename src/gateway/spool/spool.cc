@@ -85,17 +85,6 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   return contents;
 }
 
-// A copy under a pseudonym corrects no request of a real patient. Format 3 does not say which kind a request is.
-void remove_identified_requests(ResendMatch& match, const ResendKey& key) {
-  const auto is_identified = [&](const wire::SpooledRequest& stored) {
-    const wire::ImageIdentifiers& image = stored.origin().identifiers();
-    return stored.key_digest() != key.key_digest && image.has_patient_digest() && !image.is_anonymized();
-  };
-  std::erase_if(match.predecessors,
-                [&](const auto& entry) { return entry.second.is_ok() && is_identified(*entry.second); });
-  std::erase_if(match.similar_requests, [&](const auto& request) { return is_identified(request.stored); });
-}
-
 // So that no change from the access log of a restored spool undoes it.
 void record_confirmation(Transaction& transaction, const wire::SpoolState& initial_state, const RequestRecord& record) {
   // A witness can still show that any request from before the opening is a restored one.
@@ -153,9 +142,6 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
           match,
           match_resend(transaction, request.resend_key, input_digests, request.record.priority, request.record.timeout,
                        !request.delivery_context.empty(), request.origin.identifiers().study_instance_uid()));
-    }
-    if (request.origin.identifiers().is_anonymized()) {
-      remove_identified_requests(match, request.resend_key);
     }
     const Status order = check_submission_order(transaction, request.resend_key, input_digests, match, request.receipt,
                                                 request.origin.identifiers());
