@@ -8,6 +8,7 @@ import random
 import signal
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -41,10 +42,10 @@ def send_scan(gateway, scan):
         return association.send_c_store(scan).Status
 
 
-def send_note(gateway, scan, title, listed_uids=()):
+def create_note(scan, title, listed_uids):
     references = [change_scan(Dataset(), ReferencedSOPInstanceUID=listed_uid) for listed_uid in listed_uids]
     series = change_scan(Dataset(), ReferencedSOPSequence=references)
-    note = change_scan(
+    return change_scan(
         scan,
         SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
         SOPInstanceUID=uid.generate_uid(),
@@ -52,6 +53,10 @@ def send_note(gateway, scan, title, listed_uids=()):
         CurrentRequestedProcedureEvidenceSequence=[change_scan(Dataset(), ReferencedSeriesSequence=[series])],
         ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
     )
+
+
+def send_note(gateway, scan, title, listed_uids=()):
+    note = create_note(scan, title, listed_uids)
     with gateway.open_association(sop_class=note.SOPClassUID) as association:
         assert association.send_c_store(note).Status == INELIGIBLE
 
@@ -215,6 +220,43 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
         gateway.store_scans(scans)
     assert [list_patients(gateway, scan) for scan in scans] == [["OTHER"] * 2, [], ["RIGHT"] * 2]
     assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize("source_index", [0, 1])
+@pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
+def test_correction_with_new_uids_of_any_version_holds_the_report(gateway, keyword, source_index):
+    first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
+    versions = [first, change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})]
+    with reject_associations(gateway.pacs):
+        correction = change_scan(versions[source_index], PatientID="RIGHT", SOPInstanceUID=uid.generate_uid())
+        gateway.store_scans([*versions, correction])
+    assert list_patients(gateway, first) == ["RIGHT"] * 2
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize(
+    ("change", "held_count"),
+    [
+        ({"PatientName": "Birch^Bob"}, 1),
+        ({"PatientBirthDate": "19800202"}, 1),
+        ({"PatientName": "ALDER^ANN^^", "PatientBirthDate": ""}, 0),
+    ],
+)
+def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gateway, change, held_count):
+    scan = create_scan(PatientName="Alder^Ann", PatientBirthDate="19500101")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(
+            [scan, change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)]
+        )
+    assert len(drop_held_reports(gateway)) == held_count
+
+
+def test_distinct_picture_with_another_orientation_in_the_same_second_holds_nothing(gateway):
+    scan = create_scan(PixelData=create_noise(12), PatientOrientation=["R", "F"])
+    other = create_scan(PatientID="OTHER", PixelData=create_noise(13), AcquisitionDateTime=scan.AcquisitionDateTime)
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan, other])
+    assert drop_held_reports(gateway) == []
 
 
 @pytest.mark.parametrize("center", [95, 250])
@@ -403,7 +445,26 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     gateway.store_scans([unlisted := change_scan(scan, SOPInstanceUID=uid.generate_uid())])
     assert len(list_patients(gateway, scan)) == unlisted_instance_count
     gateway.store_scans([scan, unlisted])
+    if unlisted_instance_count:  # The list was stored, so a duplicate of `scan` releases nothing.
+        assert len(list_patients(gateway, scan)) == 2
+        (held_report,) = list_reports(gateway, "/held")
+        assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/release", b"").status == 200
     assert len(list_patients(gateway, scan)) == 4
+
+
+def test_note_holds_the_reports_of_concurrent_images(gateway):
+    def upload_instance(instance):
+        contents, headers = encode_dataset(instance), {"Content-Type": "application/dicom"}
+        wait_until(lambda: gateway.send_request("/dicomweb/studies", contents, headers).status in (200, 202), 60)
+
+    with reject_associations(gateway.pacs), ThreadPoolExecutor(8) as executor:
+        for _ in range(10):
+            scan = create_scan(PatientID="CONCURRENT")
+            scans = [change_scan(scan, SOPInstanceUID=uid.generate_uid()) for _ in range(7)]
+            note = create_note(scan, "113037", [item.SOPInstanceUID for item in scans])
+            list(executor.map(upload_instance, [*scans, note]))
+        requests = run_command(gateway, "erase", patient_id="CONCURRENT")
+    assert [request["report"]["status"] for request in requests] == ["held"] * 70
 
 
 def test_early_note_with_the_corrected_patient_holds_the_report(gateway):

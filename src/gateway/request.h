@@ -74,7 +74,8 @@ struct ResendIdentity {
   std::string attributes;
   // With `instance`: the rotation and mirroring that the attributes select.
   uint32_t rendering = 0;
-  bool is_anonymized = false;  // With `instance`.
+  bool is_anonymized = false;    // With `instance`.
+  std::string acquisition_time;  // With `instance`. May be empty.
 };
 
 // The requests whose reports a refused image has withdrawn or held.

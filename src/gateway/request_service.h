@@ -32,6 +32,7 @@ struct Submission {
   std::string modality;                          // Of a DICOM instance.
   std::vector<std::string> rejected_uids;        // Of a rejection note. See wire::Exclusion.
   std::optional<uint64_t> compared_event_count;  // Set by hold_other_patients_copies().
+  std::vector<std::string> held_copy_ids;        // The same.
   InvalidatedRequests invalidated_requests;      // Extended by apply_refused_image(), and stored in the exclusion.
 };
 

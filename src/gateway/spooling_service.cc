@@ -138,7 +138,7 @@ Status SpoolingService::hold_other_patients_copies(Submission& submission, std::
        [&](const model::Manifest& manifest) {
          return decode_for_comparison(file_contents, manifest, {submission.priority, submission.sender});
        },
-       submission.modality});
+       submission.modality, &submission.held_copy_ids});
   if (!event_count.is_ok()) {
     record_refusal(submission, event_count.get_error());
     return event_count.get_error();
@@ -258,7 +258,8 @@ Result<Acceptance> SpoolingService::accept_input(const Submission& submission, B
        .create_file_sketch = [&] { return create_file_sketch(submission, model::view_as_text(contents)); },
        .origin = std::move(origin),
        .submission_time = submission_time,
-       .compared_event_count = submission.compared_event_count});
+       .compared_event_count = submission.compared_event_count,
+       .held_copy_ids = submission.held_copy_ids});
 }
 
 Result<wire::RequestOrigin> SpoolingService::create_origin(const Submission& submission, Bytes contents) {

@@ -11,6 +11,14 @@ namespace {
 
 constexpr size_t kMaxIdentifierBytes = 256;
 
+// Ignores the case and the separators, which an archive may rewrite.
+std::string compute_attribute_tag(std::string value) {
+  std::erase_if(value, [](char character) { return character == ' ' || absl::ascii_ispunct(character); });
+  absl::AsciiStrToUpper(&value);
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(value)});
+  return value.empty() ? "" : std::string(model::view_as_text(digest).substr(0, 2));
+}
+
 }  // namespace
 
 imaging::DicomAttributes convert_attributes_to_utf8(imaging::DicomAttributes attributes) {
@@ -45,6 +53,8 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
     identifiers.set_study_time(text.study_time.empty() ? "" : normalize_identifier(text.study_date + text.study_time));
     identifiers.set_acquisition_time(normalize_identifier(text.acquisition_time));
   }
+  identifiers.set_name_tag(compute_attribute_tag(text.patient_name));
+  identifiers.set_birth_date_tag(compute_attribute_tag(text.patient_birth_date));
   identifiers.set_patient_digest("");
   // Some archives keep an ID with leading spaces apart from the one without.
   if (identifiers.patient_id().empty() || attributes.patient_id.starts_with(' ')) {

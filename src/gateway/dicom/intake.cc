@@ -77,8 +77,15 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
     outcome = refuse_instance(record_refusal(status.get_error(), caller));
     if (is_wrong_patient_note(*attributes)) {
       spdlog::warn("a rejection note holds the undelivered reports of its study");
-      correction_status =
-          service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid(), receipt.message_id);
+      submission.rejected_uids = absl::StrSplit(attributes->evidence_uids, '\\', absl::SkipEmpty());
+      // The exclusion is first, so that an image that is accepted between the two transactions is held.
+      const Status exclusion_status =
+          service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)}, {});
+      const Status hold_status =
+          exclusion_status.is_ok() || service_.is_spool_reachable()
+              ? service_.get_report_queue().hold_study(submission.identifiers.study_instance_uid(), receipt.message_id)
+              : Status();
+      correction_status = exclusion_status.is_ok() ? hold_status : exclusion_status;
     }
   } else {
     std::vector<StoreOutcome> outcomes(config_.model_names.size());
@@ -95,11 +102,6 @@ StoreOutcome DicomIntake::store_instance(std::string_view file_contents, const C
   if (correction_status.is_ok() && outcome.status == StoreStatus::kWrongStudy) {
     correction_status =
         service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, outcome.comment}, file_contents);
-  } else if (correction_status.is_ok() && outcome.status == StoreStatus::kFiltered &&
-             is_wrong_patient_note(*attributes)) {
-    submission.rejected_uids = absl::StrSplit(attributes->evidence_uids, '\\', absl::SkipEmpty());
-    correction_status =
-        service_.record_exclusion(submission, {ErrorCode::kInvalidArgument, std::string(kRejectionNoteCause)}, {});
   }
   if (!correction_status.is_ok()) {
     outcome = refuse_instance(correction_status.get_error());

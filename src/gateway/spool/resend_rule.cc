@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
@@ -43,6 +44,7 @@ bool is_equal_submission(Transaction& transaction, const std::string& id, const 
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
          stored.rendering() == key.rendering &&
+         are_times_compatible(patient.acquisition_time(), key.acquisition_time) &&
          (!key.patient || !stored.has_origin() ||
           (list_stored_forms(key.patient->patient_id()).contains(patient.patient_id()) &&
            list_stored_forms(key.patient->issuer_of_patient_id()).contains(patient.issuer_of_patient_id()))) &&
@@ -126,25 +128,6 @@ void separate_anonymized_requests(Transaction& transaction, const ResendKey& key
   }
 }
 
-// `stored`, and the nearest other versions of its image.
-std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
-  std::vector<wire::SpooledRequest> lineage = {stored};
-  std::set<std::string> known_ids;
-  for (size_t index = 0; index < lineage.size(); ++index) {
-    auto ids = lineage[index].superseded_ids();
-    ids.MergeFrom(lineage[index].similar_ids());
-    for (const std::string& id : ids) {
-      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
-        continue;
-      }
-      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
-        lineage.push_back(*std::move(version));
-      }
-    }
-  }
-  return lineage;
-}
-
 void add_similar_ids(const ResendMatch& match, wire::SpooledRequest& stored) {
   for (const ResendMatch::SimilarRequest& request : match.similar_requests) {
     if (request.has_same_picture && std::ranges::count(stored.similar_ids(), request.id) == 0) {
@@ -183,6 +166,7 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
     key.contents_digest = compute_short_digest({view_as_bytes(identity.attributes)});
     key.rendering = identity.rendering;
     key.is_anonymized = identity.is_anonymized;
+    key.acquisition_time = identity.acquisition_time;
   }
   return key;
 }
@@ -225,6 +209,28 @@ Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<
   symmetric_manifest.preprocessing = symmetric;
   TWINFER_ASSIGN_OR_RETURN(const RingArray whole_image, create_input(symmetric_manifest));
   return PictureSketch(shape, whole_image);
+}
+
+bool are_times_compatible(const std::string& first, const std::string& second) {
+  return first.empty() || second.empty() || first == second;
+}
+
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
+  std::vector<wire::SpooledRequest> lineage = {stored};
+  std::set<std::string> known_ids;
+  for (size_t index = 0; index < lineage.size(); ++index) {
+    auto ids = lineage[index].superseded_ids();
+    ids.MergeFrom(lineage[index].similar_ids());
+    for (const std::string& id : ids) {
+      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
+        continue;
+      }
+      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
+        lineage.push_back(*std::move(version));
+      }
+    }
+  }
+  return lineage;
 }
 
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
@@ -465,14 +471,16 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
                            const std::optional<Receipt>& receipt) {
   const auto& [id, stored] = *match.predecessors.begin();
+  const bool is_rejected =
+      is_rejected_instance(transaction, stored->origin().identifiers(), /*includes_whole_study=*/false);
   if (!stored->instance_digest().empty()) {
     wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
     changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
-    changed.clear_has_similar_successor();
+    changed.set_has_similar_successor(is_rejected && stored->has_similar_successor());
     add_similar_ids(match, changed);
     record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
-  if (ReportQueue::release_hold(transaction, id)) {
+  if (!is_rejected && ReportQueue::release_hold(transaction, id)) {
     ReportQueue::hold_possible_replay(transaction, id);
   }
 }

@@ -28,6 +28,7 @@ struct ResendKey {
   // Without an instance: the patient that the submission names, if any. A request of another patient is not equal.
   std::optional<wire::ImageIdentifiers> patient;
   bool is_anonymized = false;
+  std::string acquisition_time;  // A request that states another one is not equal.
 };
 
 // A submission's input under one version.
@@ -55,6 +56,10 @@ Result<InputSummary> summarize_input(const ResendKey& key, const model::Manifest
 // The same for the sketch alone.
 Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<const uint32_t> input,
                                      const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
+// Whether two acquisition times are equal, or either is empty.
+bool are_times_compatible(const std::string& first, const std::string& second);
+// `stored`, and the nearest other versions of its image.
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored);
 // Whether both the stored request and the submission have an input under the former's version.
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
 PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
@@ -108,7 +113,8 @@ Status check_submission_order(Transaction& transaction, const ResendKey& key, co
 // Raises `successor` to the priority of each request that it corrects while that is pending or undelivered.
 void inherit_priority(Transaction& transaction, const ResendMatch& match, wire::SpooledRequest& successor);
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor);
-// For the equal request of `match`: the sender has confirmed its attributes, which also releases its report.
+// For the equal request of `match`: the sender has confirmed its attributes, which also releases its report,
+// unless a rejection note lists the instance.
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
                            const std::optional<Receipt>& receipt);
 // Withdraws or holds the report of a request that gets no successor.

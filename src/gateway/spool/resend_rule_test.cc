@@ -76,13 +76,20 @@ class ResendRuleTest : public testing::SpoolFixture {
   // Compares the image, under a new UID, with the stored ones. The result is ready for add_request().
   NewRequest compare_new_instance(const ImageVersion& image, const std::string& acquisition_time) {
     instance_ = std::to_string(random_.generate_uint64());
+    return compare_instance(image, acquisition_time);
+  }
+  NewRequest compare_instance(const ImageVersion& image, const std::string& acquisition_time) {
     NewRequest request = create_submission(image);
     wire::ImageIdentifiers& identifiers = *request.origin.mutable_identifiers();
     identifiers.set_sop_instance_uid(instance_);
     identifiers.set_acquisition_time(acquisition_time);
     request.compared_event_count = *hold_reports_of_same_acquisition(
         spool_->get_database(), spool_->get_picture_cache(),
-        {identifiers, {}, [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); }});
+        {identifiers,
+         {},
+         [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); },
+         "",
+         &request.held_copy_ids});
     return request;
   }
   Receipt create_receipt(bool is_abandoned = false) {
@@ -439,6 +446,18 @@ TEST_F(ResendRuleTest, ConcurrentCopiesWithOtherUidsHoldBothReports) {
     ASSERT_TRUE(spool_->add_request(request).is_ok());
   }
   EXPECT_THAT(deliver_to_patients(), ElementsAre("C"));
+}
+
+TEST_F(ResendRuleTest, ConcurrentDuplicateDoesNotUndoTheHoldOfACorrectionWithNewUids) {
+  for (const bool is_duplicate_first : {false, true}) {
+    const std::string time = std::to_string(int(is_duplicate_first));
+    const RequestId id = spool_->add_request(compare_new_instance({"A"}, time))->record.id;
+    const NewRequest duplicate = compare_instance({"A"}, time);
+    const NewRequest correction = compare_new_instance({"B"}, time);
+    ASSERT_TRUE(spool_->add_request(is_duplicate_first ? duplicate : correction).is_ok());
+    ASSERT_TRUE(spool_->add_request(is_duplicate_first ? correction : duplicate).is_ok());
+    EXPECT_TRUE(spool_->get_reports().release_holds(id).is_ok()) << is_duplicate_first;
+  }
 }
 
 TEST_F(ResendRuleTest, OriginalIsRefusedIfItsCorrectionWithNewUidsIsAcceptedDuringItsDecoding) {

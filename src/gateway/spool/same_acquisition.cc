@@ -26,6 +26,8 @@ struct StoredPicture {
   bool is_from_earlier_format = false;  // Before format 4. It then has no acquisition time, and may lack a sketch.
   std::string input_checksum;
   std::string sketch;
+  // Copies of this entry with the pictures and acquisition times of the image's earlier versions.
+  std::vector<std::shared_ptr<const StoredPicture>> earlier_pictures;
 };
 
 namespace {
@@ -71,10 +73,15 @@ Result<ComparedPicture> decode_with_any_window(const AcquiredImage& image, const
   return decode_picture(image, unwindowed);
 }
 
-// A device's copy may lack the issuer that the PACS adds to its own.
+// A device's copy may lack the issuer that the PACS adds to its own. The name and the birth date then decide.
 bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
-  const bool has_other_issuer = !first.issuer_of_patient_id().empty() && !second.issuer_of_patient_id().empty() &&
-                                first.issuer_of_patient_id() != second.issuer_of_patient_id();
+  const auto are_different = [](const std::string& value, const std::string& other_value) {
+    return !value.empty() && !other_value.empty() && value != other_value;
+  };
+  const bool has_other_issuer = first.issuer_of_patient_id() != second.issuer_of_patient_id() &&
+                                (are_different(first.issuer_of_patient_id(), second.issuer_of_patient_id()) ||
+                                 are_different(first.name_tag(), second.name_tag()) ||
+                                 are_different(first.birth_date_tag(), second.birth_date_tag()));
   return first.patient_id() != second.patient_id() || has_other_issuer ||
          (first.has_patient_digest() && second.has_patient_digest()
               ? first.patient_digest() != second.patient_digest()
@@ -91,10 +98,6 @@ const std::string& get_sketch(const wire::SpooledRequest& stored) {
 
 bool may_be_copy(const wire::SpooledRequest& stored) {
   return !stored.instance_digest().empty() && !stored.origin().identifiers().is_anonymized();
-}
-
-bool are_times_compatible(const std::string& first, const std::string& second) {
-  return first.empty() || second.empty() || first == second;
 }
 
 bool may_be_copies(const wire::SpooledRequest& first, const wire::SpooledRequest& second) {
@@ -123,6 +126,28 @@ std::string compute_patient_tag(Transaction& transaction, const wire::ImageIdent
                                                                 image.issuer_of_patient_id(), image.patient_digest()));
 }
 
+StoredPictures load_earlier_pictures(Transaction& transaction, const wire::SpooledRequest& stored,
+                                     const StoredPicture& current) {
+  StoredPictures pictures;
+  if (current.version == nullptr) {
+    return pictures;
+  }
+  const std::vector<wire::SpooledRequest> lineage = load_lineage(transaction, stored);
+  for (const wire::SpooledRequest& earlier : std::span(lineage).subspan(1)) {
+    StoredPicture picture = current;
+    picture.version = transaction.read_version(earlier.version_id());
+    if (const std::string& time = earlier.origin().identifiers().acquisition_time(); !time.empty()) {
+      picture.acquisition_time = time;
+    }
+    picture.input_checksum = earlier.input_checksum();
+    picture.sketch = get_sketch(earlier);
+    if (picture.version != nullptr) {
+      pictures.push_back(std::make_shared<const StoredPicture>(std::move(picture)));
+    }
+  }
+  return pictures;
+}
+
 // `row` has the event number, the record and the delivery context. Null for a damaged request, whose report is never
 // sent.
 std::shared_ptr<const StoredPicture> convert_picture(Transaction& transaction, const std::string& id,
@@ -148,6 +173,7 @@ std::shared_ptr<const StoredPicture> convert_picture(Transaction& transaction, c
       picture.study_time = get_image_identifiers(*attributes).study_time();
     }
   }
+  picture.earlier_pictures = load_earlier_pictures(transaction, *stored, picture);
   return std::make_shared<const StoredPicture>(std::move(picture));
 }
 
@@ -415,6 +441,15 @@ bool is_original_of_refused_picture(Transaction& transaction, const wire::Spoole
           has_equal_time(image, picture.acquisition_time(), exclusion.identifiers().study_time()));
 }
 
+void index_earlier_acquisitions(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {
+  for (const wire::SpooledRequest& earlier : load_lineage(transaction, stored)) {
+    const wire::ImageIdentifiers& image = earlier.origin().identifiers();
+    if (!are_times_compatible(image.acquisition_time(), stored.origin().identifiers().acquisition_time())) {
+      index_acquisition(transaction, id, image);
+    }
+  }
+}
+
 Status add_former_sketches(SpoolDatabase& database) {
   for (std::string id(1, '\0'); !id.empty() && !database.get_initial_state().has_former_sketches();) {
     TWINFER_ASSIGN_OR_RETURN(id, database.run_write([&](Transaction& transaction) -> Result<std::string> {
@@ -443,6 +478,9 @@ Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, Pictu
     return Status();
   }));
   TWINFER_ASSIGN_OR_RETURN(StoredPictures candidates, cache.load_pictures(database, candidate_ids));
+  for (size_t index = candidates.size(); index-- > 0;) {
+    std::ranges::copy(candidates[index]->earlier_pictures, std::back_inserter(candidates));
+  }
   std::erase_if(candidates, [&](const auto& stored) {
     return stored->version == nullptr || stored->patient_tag == patient_tag ||
            !are_times_compatible(stored->acquisition_time, image.identifiers.acquisition_time());
@@ -465,6 +503,9 @@ Result<uint64_t> hold_reports_of_same_acquisition(SpoolDatabase& database, Pictu
     }
     for (const std::string& id : undelivered_ids) {
       hold_copy(transaction, id, image.receipt ? image.receipt->message_id : 0);
+    }
+    if (image.held_copy_ids != nullptr) {
+      *image.held_copy_ids = std::move(undelivered_ids);
     }
     transaction.renew_leases();  // Stores the state, also if the reports were held already.
     return event_count;

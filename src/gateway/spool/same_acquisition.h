@@ -17,6 +17,7 @@ struct AcquiredImage {
   // Whether or not the image is eligible. Called only for the versions of the requests that may be copies.
   std::function<Result<RingArray>(const model::Manifest&)> create_input;
   std::string modality;
+  std::vector<std::string>* held_copy_ids = nullptr;  // If not null, receives the requests whose reports are held.
 };
 
 struct StoredPicture;
@@ -56,6 +57,8 @@ Result<std::vector<std::string>> list_concurrent_copies(Transaction& transaction
 // The order of such copies and the inserted request `id` is unknown, so this holds the reports of all.
 void hold_concurrent_copies(Transaction& transaction, const std::string& id, std::span<const std::string> copy_ids,
                             uint64_t message_id);
+// For an inserted request: a copy of an earlier version of its image may state that version's acquisition time.
+void index_earlier_acquisitions(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
 // Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);

@@ -149,11 +149,19 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       for (const ResendMatch::SimilarRequest& similar : match.similar_requests) {
         invalidate_report(transaction, similar, request.receipt);
       }
+      for (const std::string& id : request.held_copy_ids) {
+        ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+      }
+    };
+    const auto list_copies = [&] {
+      return list_concurrent_copies(transaction, contents.stored, request.receipt, request.compared_event_count);
     };
     if (match.equal_request) {
       if (order.is_ok()) {
+        TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_copies());
         confirm_equal_request(transaction, match, input_digests, request.receipt);
         invalidate_similar_reports();
+        hold_concurrent_copies(transaction, match.equal_request->id.to_bytes(), copy_ids, contents.stored.message_id());
       } else if (!match.similar_requests.empty()) {  // A success would confirm a revert that has had no effect.
         return order.get_error();
       }
@@ -167,8 +175,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       missing_versions.clear();
       return std::optional<Acceptance>();
     }
-    TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_concurrent_copies(transaction, contents.stored, request.receipt,
-                                                                         request.compared_event_count));
+    TWINFER_ASSIGN_OR_RETURN(const auto copy_ids, list_copies());
     inherit_priority(transaction, match, contents.stored);
     TWINFER_RETURN_IF_ERROR(check_capacity(transaction, contents));
     contents.stored.set_acceptance_time_us(transaction.get_state().database_time_us());
@@ -177,8 +184,10 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     invalidate_similar_reports();
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
+    index_earlier_acquisitions(transaction, contents.id, contents.stored);
     hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
-    if (!request.delivery_context.empty() && is_rejected_instance(transaction, request.origin.identifiers())) {
+    if (!request.delivery_context.empty() &&
+        is_rejected_instance(transaction, request.origin.identifiers(), /*includes_whole_study=*/true)) {
       spdlog::warn("an earlier rejection note holds the report of request {}", request.record.id.to_hex());
       ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
     }

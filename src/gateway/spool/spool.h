@@ -30,6 +30,8 @@ struct NewRequest {
   wire::RequestOrigin origin;  // The spool sets `intake_us`.
   TimePoint submission_time = std::chrono::steady_clock::now();
   std::optional<uint64_t> compared_event_count;  // From hold_reports_of_same_acquisition().
+  // The reports that it has held. The acceptance holds them again, since a concurrent resend may have released one.
+  std::vector<std::string> held_copy_ids;
 };
 
 // Of all gateways.
