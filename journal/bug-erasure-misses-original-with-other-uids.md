@@ -16,9 +16,9 @@ that copy would then delete the right patient's only report, which cannot be und
 other pixels. A match without a time is now compared with every request, and the former limit of 256 is gone.
 Storing the held ids in the copy would miss an original whose report had already left.
 
-**Open.** A copy that adds an acquisition time and changes the pixels, once the original's report has left. One index value for all ended requests
-without a time found it, but failed `SqliteErasureTest`: an erased request's digest then stays in the file, in other patients' rows. Reading the whole
-spool for every search was not tried. `test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time` shows it.
+**A copy that adds a time and changes the pixels** missed a delivered original, which was indexed by its input. One index value for all ended requests
+without a time failed `SqliteErasureTest`, which searches the file for each digest of an erased request. Only a request with a sketch can match other pixels, so only
+those now share that value. It depends on no patient or image. Each search reads all of them. See `test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time`.
 
 **Cost.** For a match without an acquisition time, as each one of 0.2.0 is, a search reads all requests, in batches of 256. That was not timed.
 

@@ -6,8 +6,7 @@
 
 **Cause.** A note acted only on stored requests, and its list of instances was not read.
 
-**Fix.** The note's exclusion indexes the listed instances with their patient and study. A new request for one of them is held, until a release
-or an equal resend.
+**Fix.** The note's exclusion indexes the listed instances with their study. A new request for one of them is held.
 
 **Rejected.** Holding every later image of the study. The right patient's images often follow under the same order, and would need a person.
 
@@ -15,5 +14,7 @@ or an equal resend.
 
 **Test.** `test_note_holds_the_report_of_a_listed_image_that_arrives_later`.
 
-**Still open.** An independent tester of the fix (a model) sent the early note with the corrected Patient ID, and it held nothing
-(`test_early_note_with_the_corrected_patient_holds_the_report`). An index without the patient is left to try. It would also hold a correction that keeps its UIDs.
+**A note with the corrected Patient ID.** An independent tester of the fix (a model) found that such an early note held nothing. The index now
+omits the patient. That alone would hold a correction that keeps its UIDs. So a note of another patient does not count if that patient has a request for
+the instance, or after a list that was too long, any earlier request in the study. If the gateway never saw the original, such a correction cannot be told from it, and is held.
+See `test_early_note_with_the_corrected_patient_holds_the_report` and `test_note_of_the_former_patient_does_not_hold_the_correction`.

@@ -15,12 +15,14 @@ Tags now also depend on the identifier's kind. Before, erasing patient 777 refus
 
 **Rejected.** The time alone for refused images. In a backfill without acquisition times, each lateral view would refuse every slow upload, without end.
 
-**Cost.** A finally refused image is decoded once more, unless its modality is ineligible, and keeps about 400 bytes. After an erasure, a slow
+**Cost.** A finally refused image is decoded once more, and keeps about 400 bytes. After an erasure, a slow
 upload of another patient gets 503 or `A700` once if either image lacks an acquisition time.
 
 **Test.** `test_slow_first_upload_does_not_outlast_its_correction_with_new_uids`,
 `test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original`,
 `ResendRuleTest.SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids` and `ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber`.
 
-**Still open.** An independent tester of the fix (a model) changed the correction's modality too, so it left no sketch
-(`test_slow_first_upload_does_not_outlast_its_correction_with_another_modality`). Sketching such instances is left to try. It would decode every forwarded CT slice.
+**A correction with another modality.** An independent tester of the fix (a model) changed the correction's modality too, so it left no sketch
+(`test_slow_first_upload_does_not_outlast_its_correction_with_another_modality`). Such an image is now sketched too. One that cannot be decoded
+leaves no picture, or forwarded documents with a placeholder time would refuse slow uploads without end. The median upload of a skipped
+CT slice of 512 x 512 pixels rose from 6 to 17 ms (200 slices, one run on a loaded machine).

@@ -259,6 +259,18 @@ def test_distinct_picture_with_another_orientation_in_the_same_second_holds_noth
     assert drop_held_reports(gateway) == []
 
 
+@pytest.mark.parametrize("saturated_index", [0, 1])
+def test_saturating_window_does_not_hide_a_correction_without_a_time(gateway, saturated_index):
+    pixels = np.frombuffer(create_noise(14), np.uint8).reshape(HEIGHT, WIDTH) // 2
+    pixels[np.ix_(np.arange(HEIGHT) % 16 < 11, np.arange(WIDTH) * 256 // WIDTH % 16 < 11)] += 128
+    scans = [create_scan(PatientID=name, PixelData=pixels.tobytes(), StudyTime="") for name in ["WRONG", "RIGHT"]]
+    scans[saturated_index].update({"WindowCenter": 64, "WindowWidth": 128})
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans)
+    assert len(drop_held_reports(gateway)) == 1
+    assert [list_patients(gateway, scan) for scan in scans] == [[], ["RIGHT"] * 2]
+
+
 @pytest.mark.parametrize("center", [95, 250])
 def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway, center):
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))

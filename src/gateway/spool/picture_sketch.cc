@@ -105,6 +105,8 @@ void PictureSketch::add_sign(size_t row, size_t column, size_t last_index, bool 
   }
 }
 
+bool PictureSketch::has_few_signs() const { return !is_empty() && count_signs() < 2 * kMinCommonSignCount; }
+
 std::string PictureSketch::serialize_signs() const {
   return is_empty() ? "" : std::string(reinterpret_cast<const char*>(orientations_.data()), sizeof(Signs));
 }

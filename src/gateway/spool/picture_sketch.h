@@ -32,6 +32,9 @@ class PictureSketch {
   static bool has_all_cells(const ring::Shape& shape) { return std::min(shape.height, shape.width) >= kMaxSideLength; }
 
   bool is_empty() const { return orientations_.empty(); }
+  size_t count_signs() const { return is_empty() ? 0 : orientations_[0].is_known.count(); }
+  // Whether it is not empty, and a copy that keeps half of its signs could not be compared with it.
+  bool has_few_signs() const;
   // 384 bytes, or none for an empty sketch.
   std::string serialize_signs() const;
   // Never kEqual. kUnknown also if the two have too few signs in common, as when a window has saturated nearly all of a

@@ -202,13 +202,21 @@ Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<
   symmetric.resize_filter = imaging::ResizeFilter::kPillowBilinear;
   symmetric.crop_fraction = 0;
   symmetric.pad_level = 0;
-  if (symmetric == manifest.preprocessing) {
-    return PictureSketch(shape, input);
-  }
   model::Manifest symmetric_manifest = manifest;
   symmetric_manifest.preprocessing = symmetric;
-  TWINFER_ASSIGN_OR_RETURN(const RingArray whole_image, create_input(symmetric_manifest));
-  return PictureSketch(shape, whole_image);
+  RingArray whole_image;
+  if (symmetric != manifest.preprocessing) {
+    TWINFER_ASSIGN_OR_RETURN(whole_image, create_input(symmetric_manifest));
+    input = whole_image;
+  }
+  PictureSketch sketch(shape, input);
+  if (sketch.has_few_signs() && symmetric.windowing != imaging::Windowing::kMinMax) {
+    symmetric_manifest.preprocessing.windowing = imaging::Windowing::kMinMax;
+    if (const Result<RingArray> unwindowed = create_input(symmetric_manifest); unwindowed.is_ok()) {
+      return std::ranges::max(sketch, PictureSketch(shape, *unwindowed), {}, &PictureSketch::count_signs);
+    }
+  }
+  return sketch;
 }
 
 bool are_times_compatible(const std::string& first, const std::string& second) {

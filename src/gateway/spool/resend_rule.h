@@ -49,7 +49,8 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
 std::string compute_input_digest(const std::string& instance_digest, std::span<const uint32_t> input);
 // Empty for an empty `preview`.
 std::string compute_preview_digest(std::string_view preview);
-// Calls `create_input` for the sketch, unless `input` is the whole image after a bilinear resize.
+// Calls `create_input` for the sketch, unless `input` is the whole image after a bilinear resize. If the file's
+// window saturates most of the picture, the sketch is computed without that window.
 Result<InputSummary> summarize_input(const ResendKey& key, const model::Manifest& manifest,
                                      std::span<const uint32_t> input,
                                      const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
