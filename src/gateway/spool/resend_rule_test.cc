@@ -20,6 +20,7 @@ struct ImageVersion {
   uint64_t noise_seed = 0;  // Not 0: as after a lossy compression.
   bool is_mirrored = false;
   std::string study;  // Empty: one for each patient.
+  bool is_anonymized = false;
 
   std::string format_context() const {
     return fmt::format("{} {} {} {}", patient, picture_seed, noise_seed, is_mirrored);
@@ -53,6 +54,8 @@ class ResendRuleTest : public testing::SpoolFixture {
                         .identity = {instance_ + image.patient, instance_, "", uint32_t(image.is_mirrored)},
                         .model_index = active_model_index_});
     request.receipt = receipt;
+    request.resend_key.is_anonymized = image.is_anonymized;
+    request.origin.mutable_identifiers()->set_is_anonymized(image.is_anonymized);
     request.origin.mutable_identifiers()->set_patient_id(image.patient);
     request.origin.mutable_identifiers()->set_study_instance_uid(image.study.empty() ? image.patient : image.study);
     request.create_input = [image](const model::Manifest& manifest, std::string*) -> Result<RingArray> {
@@ -73,13 +76,20 @@ class ResendRuleTest : public testing::SpoolFixture {
   // Compares the image, under a new UID, with the stored ones. The result is ready for add_request().
   NewRequest compare_new_instance(const ImageVersion& image, const std::string& acquisition_time) {
     instance_ = std::to_string(random_.generate_uint64());
+    return compare_instance(image, acquisition_time);
+  }
+  NewRequest compare_instance(const ImageVersion& image, const std::string& acquisition_time) {
     NewRequest request = create_submission(image);
     wire::ImageIdentifiers& identifiers = *request.origin.mutable_identifiers();
     identifiers.set_sop_instance_uid(instance_);
     identifiers.set_acquisition_time(acquisition_time);
     request.compared_event_count = *hold_reports_of_same_acquisition(
         spool_->get_database(), spool_->get_picture_cache(),
-        {identifiers, {}, [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); }});
+        {identifiers,
+         {},
+         [&](const model::Manifest& manifest) { return request.create_input(manifest, nullptr); },
+         "",
+         &request.held_copy_ids});
     return request;
   }
   Receipt create_receipt(bool is_abandoned = false) {
@@ -118,6 +128,21 @@ TEST_F(ResendRuleTest, NearlyEqualPictureOfAnotherPatientHoldsTheReportAndItsRes
     EXPECT_THAT(list_held_reports(), IsEmpty());
     EXPECT_THAT(deliver_to_patients(), IsEmpty());
   }
+}
+
+// The fixture's requests lack a patient digest, like those of format 3.
+TEST_F(ResendRuleTest, AnonymizedCopyOnlyHoldsTheReportOfAnEarlierFormat) {
+  const ImageVersion copy = {.patient = "pseudonym", .is_anonymized = true};
+  send_version({"A"});
+  refuse_version(copy, /*is_decodable=*/true);
+  const RequestId copy_id = send_version(copy).record.id;
+  EXPECT_TRUE(send_version(copy).is_duplicate);
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("pseudonym"));
+  EXPECT_EQ(list_held_reports().size(), 1);
+  EXPECT_TRUE(send_version({"A"}).is_duplicate);
+  EXPECT_THAT(deliver_to_patients(), ElementsAre("A"));
+  send_version(copy);
+  EXPECT_THAT(find_patient("pseudonym").list_request_ids(), ElementsAre(copy_id));
 }
 
 TEST_F(ResendRuleTest, DistinctPicturesUnderOneUidNeedNoPerson) {
@@ -421,6 +446,18 @@ TEST_F(ResendRuleTest, ConcurrentCopiesWithOtherUidsHoldBothReports) {
     ASSERT_TRUE(spool_->add_request(request).is_ok());
   }
   EXPECT_THAT(deliver_to_patients(), ElementsAre("C"));
+}
+
+TEST_F(ResendRuleTest, ConcurrentDuplicateDoesNotUndoTheHoldOfACorrectionWithNewUids) {
+  for (const bool is_duplicate_first : {false, true}) {
+    const std::string time = std::to_string(int(is_duplicate_first));
+    const RequestId id = spool_->add_request(compare_new_instance({"A"}, time))->record.id;
+    const NewRequest duplicate = compare_instance({"A"}, time);
+    const NewRequest correction = compare_new_instance({"B"}, time);
+    ASSERT_TRUE(spool_->add_request(is_duplicate_first ? duplicate : correction).is_ok());
+    ASSERT_TRUE(spool_->add_request(is_duplicate_first ? correction : duplicate).is_ok());
+    EXPECT_TRUE(spool_->get_reports().release_holds(id).is_ok()) << is_duplicate_first;
+  }
 }
 
 TEST_F(ResendRuleTest, OriginalIsRefusedIfItsCorrectionWithNewUidsIsAcceptedDuringItsDecoding) {
