@@ -347,9 +347,11 @@ def test_configuration_errors_name_their_cause_and_not_the_password(run_twinfer,
     assert hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202
 
 
-@pytest.mark.skipif("TWINFER_PREVIOUS_BINARY" not in os.environ, reason="needs a binary of release 0.2.0")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 answers 409 once its spool is converted")
-def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(twinfer_binary, tmp_path):
+@pytest.fixture
+def previous_gateway(tmp_path):
+    """gateway1 of release 0.2.0, which shares its spool with the stopped gateway0."""
+    if "TWINFER_PREVIOUS_BINARY" not in os.environ:
+        pytest.skip("needs a binary of release 0.2.0")
     release = Program(Path(os.environ["TWINFER_PREVIOUS_BINARY"]))
     cluster = Cluster(release, tmp_path / "cluster")
     (scan,) = write_scans(tmp_path / "scans", 1).iterdir()
@@ -360,5 +362,27 @@ def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(twin
             gateway = Gateway(cluster, "gateway1")
             gateway.wait_for_result(gateway.submit_scan(scan).json["request_id"])
             cluster.stop_nodes(["gateway0"], signal.SIGTERM)
-            Cluster(Program(twinfer_binary), cluster.directory).restart_node("gateway0")
-            assert gateway.submit_scan(scan, key="after-conversion").status in (202, 503)
+            gateway.scan = scan
+            yield gateway
+
+
+def test_spool_is_converted_only_after_the_previous_release_has_stopped(previous_gateway, twinfer_binary):
+    gateway, cluster = previous_gateway, Cluster(Program(twinfer_binary), previous_gateway.cluster.directory)
+    config_file = cluster.get_node_directory("gateway0") / gateway.config_file.name
+    result = cluster.run_twinfer("gateway", "--config", config_file, check=False, timeout_s=30)
+    assert result.returncode == 1 and "a gateway of an earlier release uses it" in result.stderr
+    request_id = gateway.submit_scan(gateway.scan, key="before-conversion").json["request_id"]
+    result = gateway.wait_for_result(request_id)
+    cluster.stop_nodes(["gateway1"], signal.SIGTERM)
+    cluster.restart_node("gateway1")
+    assert select_result(gateway.wait_for_result(request_id)) == select_result(result)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 answers 409 once its spool is converted")
+def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(previous_gateway, twinfer_binary):
+    gateway, cluster = previous_gateway, Cluster(Program(twinfer_binary), previous_gateway.cluster.directory)
+    cluster.send_signal(["gateway1"], signal.SIGSTOP)
+    cluster.restart_node("gateway0")
+    cluster.send_signal(["gateway1"], signal.SIGCONT)
+    # The first upload may share a transaction that the pause has broken.
+    assert {gateway.submit_scan(gateway.scan, key="after-conversion").status for _ in range(5)} <= {202, 503}

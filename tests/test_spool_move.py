@@ -248,17 +248,57 @@ def test_backup_from_before_a_move_is_recognised_beside_the_watermark_of_the_dat
     assert "WRONG" not in deliver_reports(moving)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old copy equals a restored backup")
-def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path):
+def test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot(gateways):
     moving, shared = gateways
+    moving.store_scans([wrong := create_scan(PatientID="WRONG")])
+    moving.cluster.kill_node("gateway0")
+    moving.cluster.database_url = None
+    restore_snapshot = take_snapshot(moving)
+    moving.cluster.restart_node("gateway0")
+    moving.store_scans([change_scan(wrong, PatientID="RIGHT")])
+    moving.wait_for_result(moving.submit_scan(moving.scans[0]).json["request_id"])  # Follows a witness.
+    moving.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    set_database_url(moving, shared.database_url)
+    output = run_spool_command(moving, "move").stdout
+    assert list_hold_causes(shared) == ["restored_spool"]
+    assert "all gateways of the database hold their new reports" in output
+    assert end_restore(shared) == 0
+    moving.cluster.restart_node("gateway0")  # Must not declare that restore again.
+    moving.store_scans([create_scan(1, PatientID="LIVE")])
+    assert deliver_reports(moving) == ["LIVE"]
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path, is_backup):
+    moving, shared = gateways
+    moving.store_scans([create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")
     shutil.copytree(moving.data_directory.rename(tmp_path / "old_disk"), moving.data_directory)
     moving.config_file.write_text("max_spool_downtime_s = 3\n" + moving.config_file.read_text())
     time.sleep(3.5)
+    sqlite_text = set_database_url(moving, shared.database_url).removeprefix("max_spool_downtime_s = 3\n")
+    for _ in range(2):  # The copy is no longer old at the repetition.
+        result = run_spool_command(moving, "move", check=False)
+        assert result.returncode == 1 and "nothing has moved" in result.stderr
+    assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
+    assert list_hold_causes(shared) == []
+
+    moving.config_file.write_text(sqlite_text)
+    if is_backup:
+        run_spool_command(moving, "mark-restored")
+    else:
+        moving.cluster.restart_node("gateway0")
+        moving.send_request("/v1/reports/release", method="POST")
+        moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
-    store_scan(shared, create_scan())
-    assert list_hold_causes(shared) == []
+    assert store_scan(shared, create_scan(3, PatientID="AFTER")) == 200
+    assert list_hold_causes(shared) == (["possible_replay", "restored_spool"] if is_backup else [])
+    if is_backup:
+        wait_until(lambda: "new reports are held" in shared.config_file.with_name("log").read_text())
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == (["BEFORE"] if is_backup else ["AFTER", "BEFORE", "COPIED"])
 
 
 def interrupt_move(moving, shared):

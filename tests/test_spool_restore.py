@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
+from harness.cluster import get_server_names
 from harness.postgres import query_database, start_postgres
 from mock_pacs import create_scan
 from spool_operations import (
@@ -45,6 +46,15 @@ def restore_spool(gateway, backup_directory):
     shutil.copytree(backup_directory, gateway.data_directory)
     run_spool_command(gateway, "mark-restored")
     gateway.cluster.restart_node("gateway0")
+
+
+def move_without_witnesses(gateway):
+    """Leaves their check to the gateway's next start."""
+    gateway.cluster.send_signal(get_server_names(0), signal.SIGSTOP)
+    try:
+        assert "not all servers have answered" in run_spool_command(gateway, "move").stderr
+    finally:
+        gateway.cluster.send_signal(get_server_names(0), signal.SIGCONT)
 
 
 def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_backup(gateway):
@@ -130,8 +140,8 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy has another timeline and origin")
-def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path):
+@pytest.mark.parametrize("command", [None, "recover", "move"])
+def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path, request, command):
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
     backup_directory = shutil.copytree(gateway.data_directory, tmp_path / "backup")
@@ -141,9 +151,15 @@ def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_pat
     stop_gateway(gateway)
     shutil.rmtree(gateway.data_directory)
     backup_directory.rename(gateway.data_directory)
+    if command == "move":
+        set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
+        move_without_witnesses(gateway)
+    elif command:
+        run_spool_command(gateway, command)
     gateway.cluster.restart_node("gateway0")
     gateway.store_scans([wrong])
     assert deliver_reports(gateway) == []
+    assert list_hold_causes(gateway) == ["possible_replay"]
 
 
 def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):
@@ -329,7 +345,7 @@ def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(gatew
     gateway.cluster.kill_node("gateway0")
     restore_snapshot(includes_watermark=True)
     set_database_url(gateway, replicated_postgres.create_database())
-    run_spool_command(gateway, "move")
+    move_without_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert "WRONG" not in deliver_reports(gateway)
 

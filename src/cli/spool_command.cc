@@ -1,6 +1,10 @@
 #include "cli/command.h"
+#include "cli/hospital_runtime.h"
 #include "gateway/config.h"
 #include "gateway/dicom/report.h"
+#include "gateway/pair_update_cache.h"
+#include "gateway/record_storage.h"
+#include "gateway/restore_witness.h"
 #include "gateway/spool/spool_recovery.h"
 
 namespace twinfer::cli {
@@ -11,15 +15,35 @@ void print_summary(std::string_view verb, const gateway::TransferSummary& summar
              summary.pending_count, summary.report_count);
 }
 
+// The database's gateways deliver the moved reports at once, so the check cannot wait for this gateway's start.
+Status detect_restore(const gateway::GatewayConfig& config, gateway::Spool& spool) {
+  HospitalRuntime runtime(config.node.cluster, /*io_thread_count=*/1);
+  TWINFER_RETURN_IF_ERROR(gateway::restore_pair_update(spool, runtime));
+  gateway::PairUpdateCache::apply_cached_update(runtime);
+  TWINFER_ASSIGN_OR_RETURN(client::Client* const client, runtime.add_client(config.node.credentials, config.client));
+  client->follow_pair_updates(runtime, config.node.identity.name);
+  TWINFER_ASSIGN_OR_RETURN(const bool is_checked, gateway::check_witnesses(runtime.get_loop(), *client, spool));
+  if (!is_checked) {
+    fmt::print(stderr, "warning: not all servers have answered, so a restored snapshot may not be recognised\n");
+  }
+  return {};
+}
+
 Status move_spool(const gateway::GatewayConfig& config) {
+  const auto check_source = [&](gateway::Spool& source) { return detect_restore(config, source); };
   TWINFER_ASSIGN_OR_RETURN(const gateway::TransferSummary summary,
-                           gateway::move_spool_to_database(config.spool, config.service.access_log_file));
+                           gateway::move_spool_to_database(config.spool, config.service.access_log_file, check_source));
   print_summary("moved", summary);
   fmt::print("the old spool is now {}.moved; delete it once the gateway runs\n",
              (config.spool.data_directory / gateway::kSpoolFileName).string());
   if (summary.conflict_count > 0) {
     fmt::print("the database has another version of {} images, so their undelivered reports are held\n",
                summary.conflict_count);
+  }
+  if (summary.holds_new_reports) {
+    fmt::print(
+        "the spool counts as restored, so all gateways of the database hold their new reports until "
+        "POST /v1/reports/release?cause=possible_replay\n");
   }
   if (summary.damaged_count > 0) {
     return make_error(ErrorCode::kDataLoss, "{} damaged requests could not be moved", summary.damaged_count);

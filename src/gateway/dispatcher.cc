@@ -82,6 +82,7 @@ size_t Dispatcher::get_pending_count(Priority priority) const {
 }
 
 void Dispatcher::poll_spool() {
+  isolation_duration_ = client_.get_pair_pool().has_ready_pair() ? Duration() : isolation_duration_ + kPollInterval;
   withdraw_requests();
   request_exchange();
   loop_.post_after(kPollInterval, lifetime_.bind_callback([this] { poll_spool(); }));
@@ -89,11 +90,7 @@ void Dispatcher::poll_spool() {
 
 void Dispatcher::withdraw_requests() {
   const client::PairPool& pool = client_.get_pair_pool();
-  if (pool.has_ready_pair()) {
-    pair_ready_time_ = loop_.get_time();
-  }
-  const bool is_isolated =
-      spool_->is_shared() && !pool.has_ready_pair() && loop_.get_time() >= pair_ready_time_ + kIsolationTimeout;
+  const bool is_isolated = spool_->is_shared() && !pool.has_ready_pair() && isolation_duration_ >= kIsolationTimeout;
   for (auto& [id, request] : running_requests_) {
     if (!request.is_withdrawn && (is_isolated || request.is_raised)) {
       request.is_withdrawn = client_.withdraw_request(

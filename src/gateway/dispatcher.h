@@ -72,7 +72,8 @@ class Dispatcher {
   std::set<std::string> recently_released_ids_;
   std::optional<uint64_t> event_count_;
   uint64_t priority_raise_count_ = 0;
-  TimePoint pair_ready_time_;  // The last one at which a pair was ready.
+  // Since a pair was last ready. Counted in polls, since after a pause of this process the pairs' messages are unread.
+  Duration isolation_duration_{};
   // When the exchanges last began to succeed after a failure. The maximum during the failure.
   TimePoint spool_recovery_time_ = TimePoint::min();
   ByPriority<size_t> pending_counts_{};

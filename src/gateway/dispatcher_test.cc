@@ -193,6 +193,18 @@ TEST_F(DispatcherTest, GatewayThatReachesNoPairReturnsItsRunningRequestsToAShare
   EXPECT_EQ(claim_requests().size(), spool_->is_shared() ? 3 : 0);
 }
 
+TEST_F(DispatcherTest, PausedGatewayKeepsItsAttemptsWithASharedSpool) {
+  pair_.service_time = 5s;
+  submit_requests(3);
+  for (const Duration run_duration : {490ms, 240ms}) {
+    loop_.run_for(run_duration);
+    loop_.pause_for(2100ms);
+  }
+  loop_.run_for(10s);
+  EXPECT_EQ(count_outcomes(RequestState::kSucceeded), 3);
+  EXPECT_EQ(pair_.attempts.size(), 3);
+}
+
 TEST_F(DispatcherTest, RequestWithoutAResultIsOfferedToTheOtherGatewaysOfASharedSpool) {
   refuse_attempts(ErrorCode::kNotFound, 0);
   submit_requests(1);

@@ -6,6 +6,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr std::string_view kWitnessTable = "witness";
+constexpr std::string_view kWitnessEvidence = "a server has witnessed a commit that it lacks";
 constexpr Duration kWitnessInterval = std::chrono::seconds(1);
 constexpr Duration kCollectionCheckInterval = std::chrono::milliseconds(20);
 
@@ -30,6 +31,11 @@ bool has_timeline(const wire::SpoolWitness& witness, uint64_t timeline_id) {
   return witness.timeline_id() == timeline_id || witness.recovered_timeline_id() == timeline_id;
 }
 
+bool shows_loss_at_branch_point(const wire::SpoolState& state, const wire::SpoolWitness& witness) {
+  return state.has_branch_point() && has_timeline(witness, state.branch_point().timeline_id()) &&
+         witness.commit_count() >= state.branch_point().commit_count();
+}
+
 bool shows_loss_before_move(Spool& spool, std::string_view ciphertext) {
   const wire::MovedSpool* moved = find_moved_spool(spool);
   if (moved == nullptr) {
@@ -44,6 +50,21 @@ std::string add_origin_tag(Spool& spool, std::string_view ciphertext) {
   const wire::MovedSpool* moved = find_moved_spool(spool);
   const std::string& origin = moved != nullptr ? moved->origin() : spool.get_database().get_initial_state().origin();
   return std::string(ciphertext) + SpoolKey::compute_keyed_digest(model::view_as_bytes(origin), ciphertext);
+}
+
+bool has_all_witnesses(const client::PairPool& pool) {
+  const std::vector<client::PairChannel*> channels = pool.get_channels();
+  return channels.size() == pool.get_fleet_size() && !pool.list_reachable_servers().empty() &&
+         std::ranges::none_of(channels, &client::PairChannel::awaits_witness);
+}
+
+std::optional<wire::SpoolWitness> find_lost_witness(Spool& spool, const wire::Witnesses& witnesses,
+                                                    uint64_t process_id) {
+  std::optional<wire::SpoolWitness> witness;
+  for (int index = 0; !witness && index < std::min(witnesses.values_size(), wire::kMaxWitnessCount); ++index) {
+    witness = open_lost_witness(spool, witnesses.values(index), process_id);
+  }
+  return witness;
 }
 
 }  // namespace
@@ -74,10 +95,13 @@ std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_vi
   const std::string_view ciphertext = sealed.substr(0, sealed.size() - SpoolKey::kKeyedDigestBytes);
   const wire::SpoolState& initial = database.get_initial_state();
   const uint64_t timeline_id = database.get_committed_state().timeline_id();
-  const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id();
-  const bool shows_other_run =
-      !is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) || shows_loss_before_move(spool, ciphertext));
+  const wire::MovedSpool* moved = find_moved_spool(spool);
+  const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id() ||
+                                (moved != nullptr && moved->is_loss_recorded());
   const auto witness = open_witness(database.get_key().create_witness_key(), initial.spool_id(), ciphertext);
+  const bool shows_other_run =
+      !is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) || shows_loss_before_move(spool, ciphertext) ||
+                            (witness && shows_loss_at_branch_point(initial, *witness)));
   if (!witness) {
     return shows_other_run ? std::optional(wire::SpoolWitness()) : std::nullopt;
   }
@@ -91,10 +115,36 @@ std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_vi
 Status clear_origin(Spool& spool) {
   return spool.get_database().run_write([&](Transaction& transaction) {
     transaction.get_state().clear_origin();
+    transaction.get_state().clear_branch_point();
+    transaction.get_state().set_last_gateway_name(spool.get_gateway_name());
     transaction.get_state().mutable_moved_spools()->erase(spool.get_gateway_name());
     transaction.renew_leases();  // Stores the state.
     return Status();
   });
+}
+
+Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool) {
+  const uint64_t process_id = get_system_random().generate_uint64();
+  const TimePoint deadline = loop.get_time() + RestoreWitness::kCollectionTimeout;
+  bool is_restored = false;
+  Lifetime lifetime;
+  client.set_witness_listener(lifetime.bind_callback([&](client::PairChannel&, const wire::Witnesses& witnesses) {
+    is_restored = is_restored || find_lost_witness(spool, witnesses, process_id);
+  }));
+  client.set_needs_all_pairs(true);
+  const std::function<void()> check_collection = [&] {
+    if (is_restored || has_all_witnesses(client.get_pair_pool()) || loop.get_time() >= deadline) {
+      loop.request_stop();
+    } else {
+      loop.post_after(kCollectionCheckInterval, lifetime.bind_callback([&] { check_collection(); }));
+    }
+  };
+  loop.post([&] { check_collection(); });
+  loop.run_until_stopped();
+  if (is_restored) {
+    TWINFER_RETURN_IF_ERROR(spool.get_database().declare_restored_before_opening(kWitnessEvidence));
+  }
+  return is_restored || has_all_witnesses(client.get_pair_pool());
 }
 
 void RestoreWitness::start_exchange() {
@@ -112,12 +162,9 @@ void RestoreWitness::start_exchange() {
 void RestoreWitness::handle_witness(client::PairChannel& channel, const wire::Witnesses& witnesses) {
   // Once per connection, and first, so that its time does not depend on the values.
   channel.send_witness(seal_present_witness());
-  for (int index = 0; index < std::min(witnesses.values_size(), wire::kMaxWitnessCount); ++index) {
-    const std::string& sealed = witnesses.values(index);
-    if (!lost_witness_ && (lost_witness_ = open_lost_witness(*spool_, sealed, process_id_))) {
-      update_pause();
-      declare_restore();
-    }
+  if (!lost_witness_ && (lost_witness_ = find_lost_witness(*spool_, witnesses, process_id_))) {
+    update_pause();
+    declare_restore();
   }
 }
 
@@ -131,15 +178,15 @@ void RestoreWitness::send_witnesses_periodically() {
     channel->send_witness(witness);
   }
   repeat_changes_after_restore();
+  const bool holds_new_reports = spool_->get_database().get_committed_state().holds_new_reports();
+  if (!std::exchange(has_logged_hold_, holds_new_reports) && holds_new_reports) {
+    spdlog::warn("the spool's restore has not ended, so new reports are held until POST /v1/reports/release");
+  }
   loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
 }
 
 void RestoreWitness::check_collection() {
-  const client::PairPool& pool = client_.get_pair_pool();
-  const std::vector<client::PairChannel*> channels = pool.get_channels();
-  const bool is_complete = channels.size() == pool.get_fleet_size() && !pool.list_reachable_servers().empty() &&
-                           std::ranges::none_of(channels, &client::PairChannel::awaits_witness);
-  if (!is_complete && loop_.get_time() < collection_deadline_) {
+  if (!has_all_witnesses(client_.get_pair_pool()) && loop_.get_time() < collection_deadline_) {
     loop_.post_after(kCollectionCheckInterval, lifetime_.bind_callback([this] { check_collection(); }));
     return;
   }
@@ -153,8 +200,7 @@ void RestoreWitness::declare_restore() {
       disk_executor_, 0, loop_,
       [spool = spool_, access_log_file = access_log_file_]() -> Status {
         SpoolDatabase& database = spool->get_database();
-        TWINFER_RETURN_IF_ERROR(
-            database.declare_restored_before_opening("a server has witnessed a commit that it lacks"));
+        TWINFER_RETURN_IF_ERROR(database.declare_restored_before_opening(kWitnessEvidence));
         return repeat_logged_changes(database, access_log_file);
       },
       lifetime_.bind_callback([this](const Status& status) {

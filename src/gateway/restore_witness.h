@@ -6,8 +6,10 @@
 //
 // After a move or a recognised restore, witnesses have another key or timeline. So each also has a tag under the secret
 // SpoolState::origin. Two runs with one origin have started from the same state, and each lacks the other's commits.
+// A copy from the middle of a run has an origin of its own, and compares that run's witnesses with its branch point.
 #pragma once
 
+#include "base/system_event_loop.h"
 #include "client/client.h"
 #include "gateway/spool/spool.h"
 
@@ -19,6 +21,9 @@ wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t proces
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id);
 // Call when a gateway has started, so that the next one gets another origin.
 Status clear_origin(Spool& spool);
+// For a command. Runs `loop` until the servers have returned their witnesses to `client`, and declares the restore that
+// one of them shows. Sends no witness. Returns false after RestoreWitness::kCollectionTimeout.
+Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool);
 
 // Used on the event loop's thread. The references outlive it.
 class RestoreWitness {
@@ -56,6 +61,7 @@ class RestoreWitness {
   std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
   uint64_t repeated_timeline_id_ = 0;               // For which the access log's changes are repeated.
   bool is_repeating_ = false;
+  bool has_logged_hold_ = false;
   Lifetime lifetime_;
 };
 

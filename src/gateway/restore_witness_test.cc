@@ -106,6 +106,26 @@ TEST_F(RestoreWitnessTest, OtherTimelineFromTheSameStateShowsARestoreOnceUnlessI
   EXPECT_FALSE(shows_restore(witness));
 }
 
+TEST_F(RestoreWitnessTest, CopyFromTheMiddleOfARunShowsARestoreUnlessItIsAClone) {
+  options_.gateway_name = "original";
+  reopen_spool();
+  ASSERT_TRUE(clear_origin(*spool_).is_ok());
+  const std::string copied_witness = seal_present_witness();
+  wire::SpoolWitness next_commit = create_witness(spool_->get_database(), 1);
+  next_commit.set_commit_count(next_commit.commit_count() + 1);
+  const std::string lost_witness = seal_witness(*spool_, next_commit);
+  spool_.reset();
+  for (const std::string name : {"original", "clone"}) {
+    options_.gateway_name = name;
+    options_.data_directory = directory_ / name;
+    std::filesystem::copy(directory_, options_.data_directory);
+    reopen_spool();  // As a command does.
+    reopen_spool();
+    EXPECT_FALSE(shows_restore(copied_witness));
+    EXPECT_EQ(shows_restore(lost_witness), name == "original");
+  }
+}
+
 TEST_F(RestoreWitnessTest, RebuiltStateShowsNoRestore) {
   add_request();
   const std::string witness = seal_present_witness();

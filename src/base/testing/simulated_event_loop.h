@@ -24,7 +24,7 @@ class SimulatedEventLoop final : public EventLoop {
         return false;
       }
       auto node = tasks_.extract(tasks_.begin());
-      time_ = node.key();
+      time_ = std::max(time_, node.key());
       node.mapped()();
     }
     return true;
@@ -32,6 +32,8 @@ class SimulatedEventLoop final : public EventLoop {
   void run_for(Duration duration) {
     run_until([] { return false; }, duration);
   }
+  // Advances the clock and runs no task, as in a stopped process.
+  void pause_for(Duration duration) { time_ += duration; }
 
  private:
   TimePoint time_;

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "gateway/spool/document_store.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/report_queue.h"
@@ -25,6 +27,8 @@ constexpr int kVerificationIntervalFactor = 10;
 constexpr Duration kRecoveryDelay = 5s;
 // After this many transactions in a row have found the database unavailable, no operation waits behind another.
 constexpr size_t kOutageFailureCount = 2;
+// A gateway of release 0.2.0 writes a shared spool's state at least every 250 ms.
+constexpr Duration kWriterDetectionTime = 2s;
 constexpr std::string_view kKeyCheckText = "key check";
 
 bool is_disk_error(const Status& status) {
@@ -44,6 +48,34 @@ void recount_reports(Transaction& transaction) {
   }
 }
 
+// Its gateways cannot read a converted spool, and would refuse every upload with a status that senders do not retry.
+Status check_no_earlier_release_runs(storage::SqlConnection& connection) {
+  const auto read_former_state = [&]() -> Result<std::string> {
+    SqlRows rows;
+    TWINFER_RETURN_IF_ERROR(connection.run_transaction([&] {
+      if (connection.has_table("spool")) {
+        rows = connection.query_rows("SELECT state FROM spool WHERE format_version < ?1", {kSpoolFormatVersion});
+      }
+    }));
+    return rows.empty() ? std::string() : rows[0][0].bytes;
+  };
+  if (!connection.is_shared()) {
+    return {};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string first_state, read_former_state());
+  if (first_state.empty()) {
+    return {};
+  }
+  std::this_thread::sleep_for(kWriterDetectionTime);
+  TWINFER_ASSIGN_OR_RETURN(const std::string second_state, read_former_state());
+  if (!second_state.empty() && second_state != first_state) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "a gateway of an earlier release uses it, and cannot read format {}; stop or upgrade all of them",
+                      kSpoolFormatVersion);
+  }
+  return {};
+}
+
 }  // namespace
 
 std::string compute_origin(const SpoolKey& key, const wire::SpoolState& state, std::string_view gateway_name) {
@@ -51,6 +83,15 @@ std::string compute_origin(const SpoolKey& key, const wire::SpoolState& state, s
              ? key.compute_keyed_digest(fmt::format("origin:{}:{}:{}:{}", state.spool_id(), state.commit_count(),
                                                     state.database_time_us(), gateway_name))
              : state.origin();
+}
+
+void record_branch_point(wire::SpoolState& state, uint64_t commit_count, std::string_view gateway_name) {
+  const bool is_clone =
+      !gateway_name.empty() && !state.last_gateway_name().empty() && state.last_gateway_name() != gateway_name;
+  if (!is_clone && !state.has_branch_point()) {
+    state.mutable_branch_point()->set_timeline_id(state.timeline_id());
+    state.mutable_branch_point()->set_commit_count(commit_count);
+  }
 }
 
 SqlRows Transaction::update_rows(const std::string& sql, storage::SqlParameters parameters) {
@@ -131,7 +172,10 @@ std::set<std::string> Transaction::list_model_names() {
 Status SpoolDatabase::initialize_tables(const SpoolOptions& options, const Status& creation_permission) {
   // A former primary may accept connections, and only a transaction shows that it cannot commit.
   for (size_t attempt_count = 1;; ++attempt_count) {
-    Status status = commit_transaction([&] { prepare_tables(options, creation_permission); });
+    Status status = check_no_earlier_release_runs(*transaction_.connection_);
+    if (status.is_ok()) {
+      status = commit_transaction([&] { prepare_tables(options, creation_permission); });
+    }
     if (status.is_ok() || is_disk_error(status) || attempt_count >= transaction_.connection_->get_server_count()) {
       initial_state_ = get_committed_state();
       return status;
@@ -154,7 +198,8 @@ void SpoolDatabase::prepare_tables(const SpoolOptions& options, const Status& cr
   for (const char* statement : has_format2 ? get_format3_schema() : std::span<const char* const>()) {
     connection.execute_statement(statement);
   }
-  if (!load_state(connection.is_shared() ? "" : options.gateway_name)) {
+  const std::string origin_name = connection.is_shared() ? "" : options.gateway_name;
+  if (!load_state(origin_name)) {
     return;
   }
   if (!state.has_unindexed_event_count()) {
@@ -169,7 +214,10 @@ void SpoolDatabase::prepare_tables(const SpoolOptions& options, const Status& cr
   // Format 3 stored only the part before the slash.
   if (stored_identity != identity && stored_identity != identity.substr(0, identity.find('/'))) {
     // A new owner or disk loses nothing. If a recent copy has lost commits, a witness shows that.
+    record_branch_point(state, state.commit_count(), origin_name);
+    const bool is_loss_known = state.holds_new_reports() && !state.is_loss_assumed();
     mark_restored("its storage has changed", INT64_MAX, /*has_lost_commits=*/is_old);
+    state.set_is_loss_assumed(state.holds_new_reports() && !is_loss_known);
   } else if (is_old) {
     // Nothing in a snapshot of the whole volume distinguishes its age from an outage.
     spdlog::warn("the spool's last write was {} s ago (max_spool_downtime_s = {}), so it may be a restored snapshot",
@@ -529,6 +577,7 @@ void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_numbe
   if (has_lost_commits) {
     spdlog::warn("new reports are held until POST /v1/reports/release, since senders may repeat outdated images");
     transaction_.state_.set_holds_new_reports(true);
+    transaction_.state_.clear_is_loss_assumed();
   }
   transaction_.state_.set_restored_event_count(
       std::min(std::max(last_number, transaction_.state_.restored_event_count()), transaction_.state_.event_count()));

@@ -27,6 +27,9 @@ inline uint64_t to_microseconds(Duration duration) { return duration / std::chro
 
 // SpoolState::origin for the stored `state`, which may have it already. The clones of a disk differ in `gateway_name`.
 std::string compute_origin(const SpoolKey& key, const wire::SpoolState& state, std::string_view gateway_name);
+// Precedes a change of the timeline without evidence of a loss. `commit_count` is that of the present commit. Has no
+// effect on a clone, whose original has another `gateway_name` and continues the timeline.
+void record_branch_point(wire::SpoolState& state, uint64_t commit_count, std::string_view gateway_name);
 
 // The right to write the row `id` of `table`, while that row has `token`. From the row's `due_us`, another gateway may
 // claim it. A transaction starts with any renewal that is overdue, so a gateway never sees its own lease as expired.

@@ -235,6 +235,9 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     }
   }
   std::ranges::sort(requests, {}, &SalvagedRequest::number);
+  if (spool.state) {
+    record_branch_point(*spool.state, spool.state->commit_count() + 1, options.gateway_name);
+  }
   const wire::SpoolState previous_state = spool.state.value_or(wire::SpoolState());
   // An interrupted move continues by the spool's id and the requests' numbers.
   const auto skip_events = [&](Transaction& transaction, uint64_t event_count) {
@@ -260,6 +263,11 @@ Status write_spool(SalvagedSpool& spool, const SpoolOptions& options, RecoverySu
     state.set_recovered_timeline_id(previous_state.timeline_id());
     state.set_origin(spool.state ? compute_origin(transaction.get_key(), previous_state, options.gateway_name) : "");
     state.set_holds_new_reports(previous_state.holds_new_reports());
+    state.set_is_loss_assumed(previous_state.is_loss_assumed());
+    state.set_last_gateway_name(previous_state.last_gateway_name());
+    if (previous_state.has_branch_point()) {
+      *state.mutable_branch_point() = previous_state.branch_point();
+    }
     state.set_move_id(previous_state.move_id());
     *state.mutable_abandoned_move_ids() = previous_state.abandoned_move_ids();
     state.set_has_unlisted_loss(summary.has_unlisted_loss);

@@ -253,6 +253,20 @@ Status copy_exclusions(SpoolDatabase& source, SpoolDatabase& target, uint64_t mo
   }
 }
 
+// The source's hold would stop the reports of the target's gateways, and only the operator knows whether it must.
+Status check_no_assumed_loss(const wire::SpoolState& source, const wire::SpoolState& target) {
+  const bool is_target_used = target.event_count() > 0 || !target.last_gateway_name().empty();
+  if (source.holds_new_reports() && source.is_loss_assumed() && source.move_id() == 0 && is_target_used &&
+      !target.holds_new_reports()) {
+    return Error{ErrorCode::kFailedPrecondition,
+                 "nothing has moved: the spool is a copy that was older than max_spool_downtime_s, so it may be a "
+                 "restored backup. If it is, run `twinfer spool mark-restored --config FILE` and repeat the move; all "
+                 "gateways of the database then hold their new reports until POST /v1/reports/release. Otherwise start "
+                 "the gateway on its SQLite spool, send it that request, stop it, and repeat the move"};
+  }
+  return {};
+}
+
 Result<wire::SpoolState> begin_move(Transaction& transaction) {
   if (transaction.get_state().move_id() == 0) {
     transaction.get_state().set_move_id(get_system_random().generate_uint64() | 1);
@@ -385,6 +399,7 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   const auto read_state = [](Transaction& transaction) -> Result<wire::SpoolState> { return transaction.get_state(); };
   TWINFER_ASSIGN_OR_RETURN(wire::SpoolState state, source.get_database().run_read(read_state));
   TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
+  TWINFER_RETURN_IF_ERROR(check_no_assumed_loss(state, target.get_database().get_committed_state()));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
@@ -393,13 +408,15 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
     moved.set_origin(state.origin());
     moved.set_witness_secret(std::string(source.get_database().get_key().get_witness_secret()));
     moved.set_spool_id(state.spool_id());
-    moved.set_timeline_id(state.timeline_id());
-    moved.set_commit_count(source.get_database().get_initial_state().commit_count());
+    moved.set_timeline_id(state.has_branch_point() ? state.branch_point().timeline_id() : state.timeline_id());
+    moved.set_commit_count(state.has_branch_point() ? state.branch_point().commit_count()
+                                                    : source.get_database().get_initial_state().commit_count());
+    moved.set_is_loss_recorded(state.holds_new_reports());
     target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
     transaction.renew_leases();  // Stores the state.
     return Status();
   }));
-  TransferSummary summary;
+  TransferSummary summary = {.holds_new_reports = state.holds_new_reports()};
   MoveConflictDetector detector(state.move_id());
   for (bool has_more = true; has_more;) {
     TWINFER_ASSIGN_OR_RETURN(has_more, target.get_database().run_read([&](Transaction& transaction) -> Result<bool> {
@@ -427,7 +444,8 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
 }
 
 Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
-                                               const std::filesystem::path& access_log_file) {
+                                               const std::filesystem::path& access_log_file,
+                                               const std::function<Status(Spool&)>& detect_restore) {
   const std::filesystem::path path = options.data_directory / kSpoolFileName;
   std::error_code error;
   if (!has_spool_file(options) && std::filesystem::exists(path.string() + ".moved", error)) {
@@ -446,6 +464,7 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
                       source.get_error().message, (options.data_directory / kDefaultKeyFileName).string());
   }
   TWINFER_RETURN_IF_ERROR(source);
+  TWINFER_RETURN_IF_ERROR(detect_restore(**source));
   TWINFER_RETURN_IF_ERROR(repeat_logged_changes((*source)->get_database(), access_log_file));
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.

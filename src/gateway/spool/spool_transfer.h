@@ -45,7 +45,8 @@ struct TransferSummary {
   size_t pending_count = 0;
   size_t report_count = 0;
   size_t damaged_count = 0;
-  size_t conflict_count = 0;  // Copied requests whose image has another version in the target.
+  size_t conflict_count = 0;       // Copied requests whose image has another version in the target.
+  bool holds_new_reports = false;  // The target has inherited the hold of the source's restore.
 
   void count_request(const RequestContents& contents);
 };
@@ -58,9 +59,10 @@ SpoolOptions get_sqlite_options(SpoolOptions options);
 Result<TransferSummary> copy_spool(Spool& source, Spool& target);
 
 // Copies the SQLite spool in the data directory to the database of `options`, and renames its file. A restored
-// one first repeats the changes of `access_log_file`.
+// one first repeats the changes of `access_log_file`. Before that, `detect_restore` may declare it restored.
 Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
-                                               const std::filesystem::path& access_log_file = {});
+                                               const std::filesystem::path& access_log_file,
+                                               const std::function<Status(Spool&)>& detect_restore);
 // Fails if `options` name a database while their data directory still holds a spool.
 Status check_spool_is_moved(const SpoolOptions& options);
 // Fails if copy_spool() has begun to copy `spool`.
