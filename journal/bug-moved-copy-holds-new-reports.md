@@ -8,6 +8,16 @@ held its new reports. `TwinferReportsHeld` and the list of held reports show tha
 **Cause.** A cost of [the hold after a restore](bug-replay-after-restore.md). Such a copy equals a restored backup, and its senders may replay into
 any gateway of the database.
 
-**Still open.** Not passing the hold on would trade this delay for a wrong patient's report. Left to do: a log line in the other gateways.
+**Fix.** The state records that only the copy's age has started the hold. `spool move` refuses such a spool, before it copies anything, if the
+database is in use. Its operator then either runs `spool mark-restored`, or ends the hold on SQLite. So other gateways hold their reports
+only after a declared or proven restore. The command then says so, and so does each gateway's log.
 
-**Test.** `test_move_of_an_old_copy_holds_no_report_of_another_gateway`, an expected failure.
+| Option | Why not |
+|---|---|
+| Hold only the moved gateway's new reports | A replay into another gateway would deliver a wrong patient's report |
+| The same, if no server has a later witness | A gateway that took a correction while it reached no server leaves the same evidence |
+
+**Cost.** The move of an old copy needs one more command, or a start and a release.
+
+**Test.** `test_move_of_an_old_copy_holds_no_report_of_another_gateway`. As an expected failure it required that the first move succeeds, which
+only the two rejected options allow. It now requires the refusal, still no held report on the other gateway, and the result of both continuations.

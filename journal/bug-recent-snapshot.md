@@ -26,7 +26,7 @@ gateway answered every witness of a server, which gave that server an echo for t
 channel under the key of the patients' rows. It now answers once per connection, and seals once a second and once per connection, under a derived key.
 
 **Still open.** No witness exists if the gateway reached no server between the snapshot and its stop, if that was under a second, or
-if those servers have restarted since. `spool move` consults none, and leaves that to its gateway's next start. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
+if those servers have restarted since. For the same reason a witness that matches cannot end the hold after a long outage: a gateway
 that ran without servers after the snapshot, and took a correction, leaves exactly the same evidence. Releasing would trade a delay
 for a wrong patient's report.
 

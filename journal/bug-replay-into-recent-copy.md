@@ -8,7 +8,14 @@ watermark, and for a snapshot on which `spool recover` runs first.
 
 **Cause.** The changed storage starts a new timeline, so no witness applies. The origin differs too, since the copy is from the middle of a run.
 
-**Still open.** It was found too late for a tested fix. Left to try: check the witnesses against the timeline and commit count from before that
-change, as after a move. A clone of a running gateway must not count.
+**Fix.** That change, and a recovery, store a *branch point*: the former timeline and its first commit that the spool lacks. Commands and a
+move keep it until a gateway starts, which takes a witness of that commit or a later one for a restore. The state also has the name of the
+last gateway. A SQLite copy that opens under another name is a clone, whose original rightly continues, and gets no branch point.
 
-**Test.** `test_recent_copy_of_a_running_spool_holds_a_replayed_report`, an expected failure.
+**Rejected.** Counting every such copy as restored: each clone's live reports would wait for a person.
+
+**Cost.** Two fields in the state, without a new format. A running gateway commits every second, so a copy of it needs the release even if it
+lacks no scan. A copy that is restored under another gateway's name equals a clone, and still needs `spool mark-restored`.
+
+**Tests.** `test_recent_copy_of_a_running_spool_holds_a_replayed_report`, also after a recovery and a move, and
+`RestoreWitnessTest.CopyFromTheMiddleOfARunShowsARestoreUnlessItIsAClone`.

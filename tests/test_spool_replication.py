@@ -1,13 +1,14 @@
 """Which PostgreSQL servers a gateway relies on, and what it keeps while they cannot commit."""
 
 import contextlib
+import shutil
 import signal
 import subprocess
 import time
 
 from conftest import wait_until
 from harness.loopback import reserve_address
-from harness.postgres import Postgres, query_database
+from harness.postgres import RUN_OPTIONS, Postgres, query_database
 from test_shared_spool import hospital
 
 __all__ = ["hospital"]
@@ -60,6 +61,47 @@ def test_commit_that_only_a_replica_with_the_standbys_name_acknowledges_is_not_c
     primary.standby.promote_server()
     hospital.wait_until_ready()
     assert gateway.wait_for_result(request_id)["status"] == "succeeded"
+
+
+def test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt(hospital):
+    def create_base_backup(output_directory, *flags):
+        command = ["pg_basebackup", "--no-sync", "-D", output_directory, "-d", primary.url, "-c", "fast", *flags]
+        subprocess.run(command, check=True, **RUN_OPTIONS)
+
+    primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
+    create_base_backup(backup_directory := primary.data_directory.with_name("backup"))
+    query_database(primary.url, "CREATE TABLE lost AS SELECT generate_series(1, 100000)")  # Within one WAL segment.
+    primary.stop_server()
+    shutil.rmtree(primary.data_directory)
+    backup_directory.rename(primary.data_directory)
+    primary.start_server()
+    wait_until(lambda: query_database(primary.url, "SELECT sync_state FROM pg_stat_replication") == "sync", 60)
+
+    def is_refused_for_standby():
+        response = gateway.submit_scan(scan)
+        assert response.status == 503
+        return "rebuild" in response.json["error"]
+
+    wait_until(is_refused_for_standby, 60)
+    primary.standby.stop_server()
+    shutil.rmtree(primary.standby.data_directory)
+    create_base_backup(primary.standby.data_directory, "--write-recovery-conf")
+    primary.standby.start_server()
+    request_id = wait_until(lambda: gateway.submit_scan(scan).json.get("request_id"), 60)
+    primary.stop_server()
+    primary.standby.promote_server()
+    hospital.wait_until_ready()
+    assert gateway.wait_for_result(request_id)["status"] == "succeeded"
+
+
+def test_standby_counts_only_after_it_has_replayed_a_commit(hospital):
+    primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
+    query_database(primary.standby.url, "SELECT pg_wal_replay_pause()")
+    wait_until(lambda: query_database(primary.standby.url, "SELECT pg_get_wal_replay_pause_state()") == "paused")
+    query_database(primary.url, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'twinfer'")
+    wait_until(lambda: "has not replayed the commit" in gateway.submit_scan(scan).json.get("error", ""), 30)
+    query_database(primary.standby.url, "SELECT pg_wal_replay_resume()")
+    wait_until(lambda: gateway.submit_scan(scan).status == 202, 60)
 
 
 def test_wal_archiver_raises_the_alert_if_the_url_names_no_standby(hospital, tmp_path):

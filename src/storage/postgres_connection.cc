@@ -60,6 +60,10 @@ enum ReplicationColumn { kIsSynchronous, kIsStandbyOnlyCandidate, kLogPosition }
 
 constexpr const char* kStandbyPositionQuery =
     "SELECT CAST(pg_last_wal_receive_lsn() - '0/0' AS BIGINT) WHERE pg_is_in_recovery()";
+// Of the last commit that the standby has replayed, by the primary's clock.
+constexpr const char* kReplayTimeQuery =
+    "SELECT CAST(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000 AS BIGINT)";
+constexpr const char* kWriteQuery = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
 
 std::string normalize_message(std::string message) {
   absl::StrReplaceAll({{"\n", " "}, {"\t", " "}}, &message);
@@ -150,13 +154,16 @@ class PostgresConnection final : public SqlConnection {
       send_statement(kSoleClientQuery, {}, &client_before);
     }
     body();
+    SqlRows writes;
+    send_statement(kWriteQuery, {}, &writes);
     execute_statement("COMMIT");
     send_statement(kSoleClientQuery, {}, &client_after);
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
       const uint64_t process_id = client_after.empty() ? 0 : client_after[0][0].integer;
       const bool is_unchanged =
           process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
-      status_ = status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0) : status_;
+      status_ =
+          status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0, !writes.empty()) : status_;
     }
     if (!status_.is_ok()) {
       select_next_host();
@@ -239,7 +246,7 @@ class PostgresConnection final : public SqlConnection {
   // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits, and may have
   // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0.
   // Once the standby has received such a commit, that client is known to be the standby.
-  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
+  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id, bool has_writes) {
     const bool is_synchronous = replication[kIsSynchronous].integer != 0;
     if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
       is_replicated_ = is_synchronous && (hosts_.size() > 1 || replication[kIsStandbyOnlyCandidate].integer != 0);
@@ -250,37 +257,63 @@ class PostgresConnection final : public SqlConnection {
     standby_process_id_ = 0;
     if (standby_ == nullptr) {
       standby_ = std::make_unique<PostgresConnection>(hosts_, /*selects_standby=*/true);
+      is_history_verified_ = false;
     }
-    if (const Status status = standby_->wait_for_log_position(replication[kLogPosition].integer); !status.is_ok()) {
+    const Result<uint64_t> position = standby_->wait_for_value(kStandbyPositionQuery, replication[kLogPosition].integer,
+                                                               "it has not received the commit");
+    if (!position.is_ok()) {
       standby_->select_next_host();
-      return add_context(status.get_error(),
+      return add_context(position.get_error(),
                          "a client other than the standby may have acknowledged the commit; check "
                          "synchronous_standby_names and the standby");
     }
+    if (has_writes && !is_history_verified_) {
+      if (const Status status = verify_history(*position); !status.is_ok()) {
+        standby_->select_next_host();
+        return add_context(status.get_error(),
+                           "the standby does not follow the primary; after a restore of the primary, rebuild it");
+      }
+      is_history_verified_ = true;
+    }
     is_replicated_ = true;
-    standby_process_id_ = sole_process_id;
+    standby_process_id_ = is_history_verified_ ? sole_process_id : 0;
     return {};
   }
 
-  Status wait_for_log_position(uint64_t position) {
+  // After a restore of the primary, its former standby acknowledges positions at which it has other records, and
+  // replays nothing. The replay time alone would miss that if the restore has also set the primary's clock back.
+  Status verify_history(uint64_t standby_position) {
+    for (const SqlRow& replication : query_rows(kReplicationQuery)) {
+      if (standby_position > replication[kLogPosition].integer) {
+        return Error{ErrorCode::kUnavailable, "its write-ahead log is ahead of the primary's"};
+      }
+      TWINFER_RETURN_IF_ERROR(
+          standby_->wait_for_value(kReplayTimeQuery, read_server_state()[0].integer, "it has not replayed the commit"));
+    }
+    return status_;
+  }
+
+  // Returns the first value of `query` that is at least `min_value`.
+  Result<uint64_t> wait_for_value(const char* query, uint64_t min_value, const char* timeout_message) {
     TWINFER_RETURN_IF_ERROR(ensure_connection());
     const auto deadline = std::chrono::steady_clock::now() + std::chrono::milliseconds(kResponseTimeoutMs);
     while (status_.is_ok()) {
-      const SqlRows rows = query_rows(kStandbyPositionQuery);
-      if (!rows.empty() && rows[0][0].integer >= position) {
-        break;
+      const SqlRows rows = query_rows(query);
+      if (status_.is_ok() && !rows.empty() && rows[0][0].integer >= min_value) {
+        return rows[0][0].integer;
       }
       if (rows.empty() || std::chrono::steady_clock::now() >= deadline) {
-        record_error(ErrorCode::kUnavailable, "it has not received the commit");
+        record_error(ErrorCode::kUnavailable, timeout_message);
       }
       std::this_thread::sleep_for(kStandbyPollInterval);
     }
-    return status_;
+    return status_.get_error();
   }
 
   void select_next_host() {
     connection_.reset();
     standby_process_id_ = 0;
+    is_history_verified_ = false;
     host_index_ = (host_index_ + 1) % hosts_.size();
   }
 
@@ -392,6 +425,7 @@ class PostgresConnection final : public SqlConnection {
   SqlRows server_state_;                                // The time.
   Status status_;
   bool is_replicated_ = false;
+  bool is_history_verified_ = false;             // Since the present connections to the primary and the standby began.
   uint64_t standby_process_id_ = 0;              // Of the standby's WAL sender, or 0 if that is unknown.
   std::unique_ptr<PostgresConnection> standby_;  // Only while the primary's acknowledgement is ambiguous.
 };
