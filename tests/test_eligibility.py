@@ -367,5 +367,5 @@ def wait_for_version(gateway, version):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lists of view words do not cover every language")
 def test_lateral_view_in_an_unlisted_language_is_ineligible(chest_model, tmp_path):
-    path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Rindkere külgvaade")
+    path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Kifua kwa ubavu")
     assert find_cause(chest_model, path) == "view"

@@ -119,6 +119,17 @@ def test_values_in_the_high_byte_above_bits_stored_are_refused(model, write_scan
     assert_picture(model, write_scan(samples, 16, **window))
 
 
+@pytest.mark.parametrize("bits_stored", [9, 10, 11])
+@pytest.mark.parametrize("factor", [128, 257])
+def test_scaled_8_bit_values_above_bits_stored_are_refused(model, write_scan, bits_stored, factor):
+    assert "pixel values have more bits" in model.read_error(write_scan(GRAY.astype(np.uint16) * factor, bits_stored))
+
+
+def test_8_bit_values_may_be_repeated_in_the_high_byte(model, write_scan):
+    pixel_data = (GRAY.astype("<u2") * 257).tobytes()
+    assert_picture(model, write_scan(GRAY, 8, BitsAllocated=16, PixelData=pixel_data, **create_window(0, 255)))
+
+
 def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
     samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(
         200, size=(95, 96), dtype=np.uint16
@@ -143,7 +154,14 @@ def test_diagonal_stripes_are_no_swapped_dimensions(model, write_scan, shape):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tilt resembles the shear of swapped dimensions")
+@pytest.mark.parametrize("period", [3, 7])
+def test_diagonal_grid_is_no_swapped_dimensions(model, write_scan, period):
+    rows, columns = np.indices((210, 211))
+    picture = 100 + 60 * np.cos(4 * np.pi * columns / 211)
+    samples = np.rint(picture + 30 * np.sin(2 * np.pi * (rows + columns) / period)).astype(np.uint8)
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+
+
 def test_tilted_radiographs_have_no_swapped_dimensions(model, write_scan, shared_data):
     for path in sorted(shared_data.glob("scans/test/*/*.png"))[::3]:
         canvas = Image.new("L", (500, 501))

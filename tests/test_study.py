@@ -244,7 +244,6 @@ def test_a_changed_working_directory_confuses_no_two_files(run_twinfer, gateway,
     assert [row["status"] for row in read_rows(output)] == ["excluded"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its working directory")
 @pytest.mark.parametrize("directory_name", ["scans", "link"])
 def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     directory_name, run_twinfer, gateway, tmp_path, monkeypatch
@@ -262,7 +261,18 @@ def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     assert "000.png: the file has changed since it got its row" in result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its symlinks' targets")
+def test_file_without_the_resolved_path_column_resumes(run_twinfer, gateway, tmp_path):
+    scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
+    run_twinfer(*list_arguments(gateway, scans, output))
+    assert {row["resolved_path"] for row in read_rows(output)} == {str(scan.resolve()) for scan in scans.iterdir()}
+    header = output.read_bytes().splitlines(keepends=True)[0].replace(b"resolved_path,", b"")
+    output.write_bytes(header)
+    for path in (scans / "000.png", scans):
+        run_twinfer(*list_arguments(gateway, path, output))
+    assert output.read_bytes().startswith(header)
+    assert [row["status"] for row in read_rows(output)] == ["succeeded"] * 2
+
+
 def test_repaired_file_without_a_uid_is_found_without_its_symlink(run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
     (tmp_path / "link").symlink_to("scans")

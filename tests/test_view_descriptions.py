@@ -107,6 +107,51 @@ JOINED_WORDS_OF_FRONTAL_IMAGES = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST_PA_LAT_AND_OBL"},
     {"ViewPosition": "PA", "SeriesDescription": "ChestErect and lateral"},
 ]
+SIDED_AND_CAMEL_CASE_OTHER_VIEWS = [
+    *[
+        {"ViewPosition": "", attribute: text}
+        for attribute in ("SeriesDescription", "ProtocolName")
+        for text in ("CHEST XTABLE", "Chest X-table", "Chest cross-table", "ChestLatR", "CHESTLATR", "RoutineLatGrid")
+    ],
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("THORAXSEITLICH", "RoutinePAwLat", "AdultLATLeft", "Chest LAteral", "TóraxPerfil")
+    ],
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": text}
+        for text in ("ChestDecubL", "CHESTRDECUBITUS", "Chest AP LeftSideDecub", "Tórax AP decúbito lateral")
+    ],
+]
+SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES = [
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("ChestBiLateral", "Chest 14x17 table", "THORAX TABLE", "ChestLate", "ChestRLung", "AdultProfile")
+    ],
+    *[
+        {"ViewPosition": "PA", "SeriesDescription": text}
+        for text in ("RoutinePAwLat", "ChestPAandOblique", "AdultPALatR", "CHEST PA AND XTABLE", "ChestProfile2")
+    ],
+    {"ViewPosition": "AP", "SeriesDescription": "Tórax AP decúbito supino"},
+]
+# The lateral view, and both views.
+TRANSLATED_DESCRIPTIONS = {
+    "Rindkere külgvaade": "Rindkere otse- ja külgvaade",
+    "Krūtinės ląstos šoninė": "Krūtinės ląstos tiesinė ir šoninė",
+    "Prsni koš stransko": "Prsni koš PA in stransko",
+    "صدر جانبي": "صدر أمامي و جانبي",
+    "חזה צדדי": "חזה קדמי + צדדי",
+    "胸部ラテラル": "胸部正面・ラテラル",
+}
+REPORT_PICTURES = [
+    {"SeriesDescription": "Chest PA report"},
+    {"SeriesDescription": "Chest PA report", "ImageType": ["DERIVED", "SECONDARY"]},
+    {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY", "REPORT"]},
+    *[{"SeriesDescription": text, "ImageType": ["ORIGINAL", "PRIMARY"]} for text in ("Report", "Chest PA dose report")],
+]
+RADIOGRAPHS_TO_REPORT = [
+    {"SeriesDescription": "Chest PA urgent report", "ImageType": ["ORIGINAL", "PRIMARY"]},
+    {"SeriesDescription": "CXR - do not report"},
+]
 
 
 @pytest.mark.parametrize(
@@ -119,6 +164,12 @@ JOINED_WORDS_OF_FRONTAL_IMAGES = [
         (AMBIGUOUS_WORDS_OF_LATERAL_IMAGES, False),
         (JOINED_WORDS_OF_LATERAL_IMAGES, False),
         (JOINED_WORDS_OF_FRONTAL_IMAGES, True),
+        (SIDED_AND_CAMEL_CASE_OTHER_VIEWS, False),
+        (SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES, True),
+        ([{"ViewPosition": "", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS], False),
+        ([{"ViewPosition": "PA", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS.values()], True),
+        (REPORT_PICTURES, False),
+        (RADIOGRAPHS_TO_REPORT, True),
     ],
 )
 def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eligible):
@@ -137,7 +188,6 @@ def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_p
     assert result["status"] == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the word REPORT marks a document")
 def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
     dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription="Chest AP for report")
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))

@@ -161,13 +161,13 @@ Status DecoderProcess::start_process() {
   return {};
 }
 
-int DecoderProcess::stop_process() {
+int stop_child_process(pid_t& process_id, int socket) {
   int wait_status = 0;
-  if (process_id_ != 0) {
-    kill(process_id_, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status, 0));
-    close(socket_);
-    process_id_ = 0;
+  if (process_id != 0) {
+    kill(process_id, SIGKILL);
+    TEMP_FAILURE_RETRY(waitpid(process_id, &wait_status, 0));
+    close(socket);
+    process_id = 0;
   }
   return wait_status;
 }

@@ -32,6 +32,10 @@ struct DecoderResponse {
 bool send_bytes(int socket, const void* data, size_t byte_count, Duration* remaining_time = nullptr);
 bool receive_bytes(int socket, void* data, size_t byte_count, Duration* remaining_time = nullptr);
 
+// Unless `process_id` is 0, kills and reaps that child, closes `socket` and resets `process_id`. Returns the wait
+// status.
+int stop_child_process(pid_t& process_id, int socket);
+
 class DecoderProcess {
  public:
   explicit DecoderProcess(const DecoderPoolOptions& options) : options_(options) {}
@@ -44,7 +48,7 @@ class DecoderProcess {
  private:
   Status start_process();
   // Returns the wait status.
-  int stop_process();
+  int stop_process() { return stop_child_process(process_id_, socket_); }
   Error describe_failure(bool has_timed_out);
 
   const DecoderPoolOptions& options_;

@@ -120,15 +120,4 @@ void DecoderWorker::forward_request(const DecoderRequest& request) {
   }
 }
 
-int DecoderWorker::stop_worker() {
-  int wait_status = 0;
-  if (process_id_ != 0) {
-    kill(process_id_, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status, 0));
-    close(socket_);
-    process_id_ = 0;
-  }
-  return wait_status;
-}
-
 }  // namespace twinfer::imaging

@@ -27,7 +27,7 @@ class DecoderWorker {
  private:
   void run_worker() const;
   // Returns the wait status.
-  int stop_worker();
+  int stop_worker() { return stop_child_process(process_id_, socket_); }
 
   const RequestHandler answer_request_;
   pid_t process_id_ = 0;

@@ -187,6 +187,27 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
              : list.make_mismatch_error(IneligibilityCause::kView, statements[0].attribute, "names several views");
 }
 
+// Whether Series Description names a view or a body part, and the other attributes fit an exposure.
+bool describes_radiograph(const DicomAttributes& attributes) {
+  const bool may_be_screen =
+      attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
+  return !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
+         (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
+          (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
+}
+
+// "Chest AP for report" is a radiograph. The picture of a report may have copied its radiograph's attributes, so
+// "Chest AP report" is one only if Image Type says so.
+bool is_report(const DicomAttributes& attributes) {
+  const std::string image_type = normalize_words(attributes.image_type);
+  const std::string description = normalize_words(attributes.series_description);
+  const bool is_exposure =
+      !contains_phrase(description, {"DOSE REPORT"}) && describes_radiograph(attributes) &&
+      (contains_phrase(image_type, {"ORIGINAL PRIMARY"}) ||
+       contains_phrase(description, {"FOR REPORT", "TO REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"}));
+  return contains_phrase(image_type, {"REPORT"}) || (contains_phrase(description, {"REPORT"}) && !is_exposure);
+}
+
 // A radiograph's description may mention its dose too, as in "Chest PA half dose".
 bool is_dose_screen(const DicomAttributes& attributes) {
   const auto names_dose = [](const std::string& words) { return contains_phrase(words, {"DOSE", "DOSIS"}); };
@@ -195,14 +216,8 @@ bool is_dose_screen(const DicomAttributes& attributes) {
                                     "DOSE SHEET", "DOSE SUMMARY", "DOSE RECORD", "DOSE PAGE"})) {
     return true;
   }
-  const bool may_be_screen =
-      attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
-  const bool describes_radiograph =
-      !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
-      !names_dose(normalize_words(attributes.image_type)) &&
-      (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
-       (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
-  return names_dose(description) && !describes_radiograph &&
+  return names_dose(description) &&
+         (names_dose(normalize_words(attributes.image_type)) || !describes_radiograph(attributes)) &&
          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});
 }
 
@@ -222,9 +237,9 @@ Status check_purpose(const DicomAttributes& attributes) {
       contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "FLAT FIELD", "TEST PATTERN"})) {
     return make_ineligibility_error(IneligibilityCause::kQualityControl, "the image is for quality control");
   }
-  if (is_dose_screen(attributes) ||
-      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "REPORT", "EXAM PROTOCOL",
-                                    "PATIENT PROTOCOL", "SCANNED DOCUMENT"}) ||
+  if (is_dose_screen(attributes) || is_report(attributes) ||
+      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "EXAM PROTOCOL", "PATIENT PROTOCOL",
+                                    "SCANNED DOCUMENT"}) ||
       contains_phrase(normalize_words(attributes.conversion_type), {"SD", "DRW", "SYN"})) {
     return make_ineligibility_error(IneligibilityCause::kNotAnatomy, "the image is a dose screen or another document");
   }

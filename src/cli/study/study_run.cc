@@ -25,6 +25,8 @@ constexpr Duration kMinStudyResponseTimeout = 30s;
 constexpr Duration kStudyRetryDelay = 500ms;
 constexpr int kPollSeconds = 10;
 constexpr size_t kDecoderProcessCount = 2;
+// A file that release 0.2.0 started lacks this column.
+constexpr const char* kResolvedPathColumn = "resolved_path";
 
 constexpr std::pair<const char*, std::string DicomAttributes::*> kAttributeColumns[] = {
     {"patient_id", &DicomAttributes::patient_id},
@@ -42,7 +44,7 @@ std::string format_column(std::string_view prefix, const std::string& label) {
   return format_text_cell(fmt::format("{}_{}", prefix, label));
 }
 
-std::vector<std::string> list_columns(const Json& metadata) {
+std::vector<std::string> list_columns(const Json& metadata, const StudyFile& file) {
   std::vector<std::string> columns = {"scan", "status"};
   for (const auto& [name, member] : kAttributeColumns) {
     columns.emplace_back(name);
@@ -54,6 +56,9 @@ std::vector<std::string> list_columns(const Json& metadata) {
     columns.push_back(format_column("finding", entry.key()));
   }
   columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256"});
+  if (!file.lacks_column(kResolvedPathColumn)) {
+    columns.emplace_back(kResolvedPathColumn);
+  }
   return columns;
 }
 
@@ -95,6 +100,17 @@ std::filesystem::path resolve_scan_name(const std::string& name) {
   std::error_code error;
   const std::filesystem::path path = std::filesystem::weakly_canonical(std::filesystem::absolute(name, error), error);
   return error ? std::filesystem::path(name) : path;
+}
+
+// A value of kResolvedPathColumn, which depends on neither a later working directory nor a symlink's later target.
+std::string format_resolved_path(const std::filesystem::path& scan) {
+  return format_text_cell(resolve_scan_name(scan).string());
+}
+
+// Empty if the file lacks the column.
+std::string get_resolved_path(const StudyRow& row) {
+  const auto entry = row.find(kResolvedPathColumn);
+  return entry == row.end() ? "" : entry->second;
 }
 
 // Identifies a DICOM file after a move of its directory.
@@ -182,12 +198,17 @@ class MovedScanIndex {
 // with another SOP Instance UID may be another patient's, under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
   std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
+  std::map<std::string, std::filesystem::path> scans_by_resolved_path;
   for (const std::filesystem::path& scan : scans) {
+    scans_by_resolved_path.emplace(format_resolved_path(scan), scan);
     scans_by_name.emplace(resolve_scan_name(format_text_cell(scan.string())), scan);
   }
   imaging::DecoderPool decoders({.process_count = 1});
   MovedScanIndex moved_scans(scans, file.get_rows());
-  const auto find_scan = [&](const StudyRow& row) {
+  const auto find_scan = [&](const StudyRow& row) -> std::optional<std::filesystem::path> {
+    if (const auto entry = scans_by_resolved_path.find(get_resolved_path(row)); entry != scans_by_resolved_path.end()) {
+      return entry->second;
+    }
     const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
     const bool has_same_path =
         scan != scans_by_name.end() &&
@@ -253,6 +274,7 @@ class StudyRun {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
       const std::filesystem::path path = resolve_scan_name(row.at("scan"));
       digests_by_name_.emplace(normalize_scan_name(row.at("scan")), row.at("file_sha256"));
+      digests_by_name_.emplace(get_resolved_path(row), row.at("file_sha256"));
       if (!row.at("sop_instance_uid").empty()) {
         digests_by_name_.emplace(format_instance_path(row), row.at("file_sha256"));
       }
@@ -305,12 +327,13 @@ class StudyRun {
   // Empty if the file already has the row.
   Result<StudyRow> create_row(const std::filesystem::path& scan) {
     StudyRow row = {{"scan", format_text_cell(scan.string())},
+                    {kResolvedPathColumn, format_resolved_path(scan)},
                     {"model", format_text_cell(options_.model_name)},
                     {"model_version", version_}};
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
     TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], normalize_scan_name(row["scan"])));
-    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], row[kResolvedPathColumn]));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
@@ -439,7 +462,7 @@ Status run_study(const StudyOptions& options) {
   });
   TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
   TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
-  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
+  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata, file)));
   TWINFER_RETURN_IF_ERROR(remove_outdated_exclusions(scans, file));
   return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
 }

@@ -26,6 +26,10 @@ constexpr double kMaxSignCarryFraction = 0.002;
 constexpr double kMinDiscontinuityExcess = 0.25;
 // The columns of a radiograph can be rougher than those of its sheared reading by up to this fraction.
 constexpr double kShearMargin = 0.05;
+// Row ends with less than this fraction of another reading's variance lie in a border, and the other's cut the picture.
+constexpr double kMaxBorderVarianceRatio = 1.0 / 3;
+// The sum of this many adjacent samples suppresses a fine periodic pattern, such as that of an anti-scatter grid.
+constexpr size_t kBoxFilterWidth = 16;
 
 // The mean difference between samples that are `distance` apart.
 double measure_roughness(std::span<const uint16_t> samples, size_t distance) {
@@ -85,15 +89,36 @@ double measure_row_discontinuities(std::span<const uint16_t> frame, size_t row_s
   return static_cast<double>(count * row_size) / static_cast<double>(frame.size());
 }
 
-// The sum of the differences between samples that are 1 to `max_row_distance` rows of `row_size` apart.
+// The variance of the first samples of the rows of `row_size`, plus that of their last samples.
+double measure_row_end_variance(std::span<const uint16_t> frame, size_t row_size) {
+  double variance = 0;
+  for (const size_t offset : {size_t{0}, row_size - 1}) {
+    double row_count = 0;
+    double sum = 0;
+    double square_sum = 0;
+    for (size_t index = offset; index < frame.size(); index += row_size) {
+      ++row_count;
+      sum += frame[index];
+      square_sum += static_cast<double>(frame[index]) * frame[index];
+    }
+    variance += (square_sum - sum * sum / row_count) / row_count;
+  }
+  return variance;
+}
+
+// The sum of the differences between sums of `filter_width` adjacent samples that are 1 to `max_row_distance` rows of
+// `row_size` apart.
 double sum_column_differences(std::span<const uint16_t> frame, const FrameLayout& layout, size_t row_size,
-                              size_t max_row_distance) {
+                              size_t max_row_distance, size_t filter_width) {
   const size_t stride = select_pixel_stride(layout.height, layout.width);
   double sum = 0;
   size_t row_distance = 0;
-  for (size_t index = max_row_distance * std::max(layout.height, layout.width); index < frame.size(); index += stride) {
+  for (size_t index = max_row_distance * std::max(layout.height, layout.width); index + filter_width <= frame.size();
+       index += stride) {
     row_distance = row_distance % max_row_distance + 1;
-    sum += std::abs(frame[index] - frame[index - row_distance * row_size]);
+    const std::span lower = frame.subspan(index, filter_width);
+    sum += std::abs(std::inner_product(lower.begin(), lower.end(), &frame[index - row_distance * row_size], 0,
+                                       std::plus(), std::minus()));
   }
   return sum;
 }
@@ -111,16 +136,27 @@ bool has_swapped_dimensions(std::span<const uint16_t> frame, const FrameLayout& 
   if (declared_excess > kMinDiscontinuityExcess) {
     return false;
   }
-  const std::span rows = frame.subspan((height - kRowCount) / 2 * width, kRowCount * width);
-  if (2 * measure_roughness(rows, height) < measure_roughness(rows, width)) {
-    return true;
-  }
+  const bool has_swapped_row_ends = -declared_excess > kMinDiscontinuityExcess;
   // With nearly equal sides, the wrong reading is a shear. Noise hides it between adjacent rows, so the distance goes
   // up to a shift of an eighth of the width.
-  const size_t max_row_distance = width / (8 * static_cast<size_t>(std::abs(layout.height - layout.width)));
-  const double max_ratio = -declared_excess > kMinDiscontinuityExcess ? 1 + 2 * kShearMargin : 1 - kShearMargin;
-  return max_row_distance > 2 && sum_column_differences(frame, layout, height, max_row_distance) <
-                                     max_ratio * sum_column_differences(frame, layout, width, max_row_distance);
+  const size_t max_row_distance =
+      std::max<size_t>(1, width / (8 * static_cast<size_t>(std::abs(layout.height - layout.width))));
+  const auto is_smoother_if_swapped = [&](double max_ratio, size_t filter_width) {
+    return sum_column_differences(frame, layout, height, max_row_distance, filter_width) <
+           max_ratio * sum_column_differences(frame, layout, width, max_row_distance, filter_width);
+  };
+  const std::span rows = frame.subspan((height - kRowCount) / 2 * width, kRowCount * width);
+  const bool has_smoother_adjacent_rows = 2 * measure_roughness(rows, height) < measure_roughness(rows, width);
+  if (has_swapped_row_ends) {
+    return has_smoother_adjacent_rows || (max_row_distance > 2 && is_smoother_if_swapped(1 + 2 * kShearMargin, 1));
+  }
+  // A shear also straightens a tilted picture or a diagonal grid. The former's border, and the anatomy behind the
+  // latter, then confirm the declared rows.
+  const bool has_declared_border =
+      measure_row_end_variance(frame, width) < kMaxBorderVarianceRatio * measure_row_end_variance(frame, height);
+  return (has_smoother_adjacent_rows ||
+          (max_row_distance > 2 && !has_declared_border && is_smoother_if_swapped(1 - kShearMargin, 1))) &&
+         is_smoother_if_swapped(1 + 2 * kShearMargin, kBoxFilterWidth);
 }
 
 std::vector<uint16_t> repeat_chrominances(const std::vector<uint16_t>& samples) {
@@ -220,6 +256,23 @@ bool is_smoother_with_excess_bits(std::span<const uint16_t> samples, size_t row_
   return gain > 0;
 }
 
+// Whether the samples are scaled up from fewer bits, as 8-bit values times 257 are, and wrap around in `mask`. Their
+// steps are too large to count as carries. With such steps, `mask` and an overlay bit hold at most 2 * kMaxLevelCount
+// values.
+bool wraps_in_coarse_steps(std::span<const uint16_t> samples, uint16_t mask) {
+  constexpr size_t kMaxLevelCount = 16;
+  const Histogram histogram = Histogram::count_samples(samples);
+  const std::vector<Histogram::Bin>& bins = histogram.get_bins();
+  size_t coarse_step_count = 0;
+  for (size_t index = 1; index < bins.size(); ++index) {
+    coarse_step_count += kMaxLevelCount * (bins[index].value - bins[index - 1].value) > mask ? 1 : 0;
+  }
+  const auto get_masked_value = [=](const Histogram::Bin& bin) { return static_cast<uint16_t>(bin.value) & mask; };
+  return std::ranges::all_of(samples, [](uint16_t sample) { return sample % 256 == 0; }) ||
+         (coarse_step_count > std::max(2 * kMaxLevelCount, bins.size() / 2) &&
+          !std::ranges::is_sorted(bins, {}, get_masked_value));
+}
+
 // Whether the values are in the low bits, apart from black, and from markers or an overlay in the high bits.
 bool is_mostly_low_aligned(const RawImage& image, const SampleFormat& format) {
   const int32_t value_count = 1 << format.bit_count;
@@ -298,8 +351,7 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
   if (format.low_bit > 0 || (!has_excess_bits && !format.is_signed)) {
     return {};
   }
-  // 8-bit values in the high byte have steps too large to count as carries below.
-  if (has_excess_bits && std::ranges::all_of(image.samples, [](uint16_t sample) { return sample % 256 == 0; })) {
+  if (has_excess_bits && wraps_in_coarse_steps(image.samples, mask)) {
     return make_bit_count_error();
   }
   const size_t row_size = size_t{image.width} * image.channel_count;

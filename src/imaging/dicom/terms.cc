@@ -84,10 +84,12 @@ const TermSet kKnownBodyParts = {
     "LUNG",    "NECK",  "PELVIS",  "SHOULDER", "SKULL",  "SPINE", "THIGH",    "THORAX", "TOE",   "TSPINE",    "WRIST"};
 
 // The other words that devices join to a body part without a separator.
-const TermSet kQualifiers = {"ABD",   "AP",     "CXR",   "DECUB",   "FRONTAL", "LAT",      "LATERAL",
-                             "LEFT",  "MOBILE", "OBL",   "OBLIQUE", "PA",      "PORT",     "PORTABLE",
-                             "RIGHT", "XR",     "TORAX", "TORACE",  "LT",      "RT",       "LATL",
-                             "LLAT",  "RLAT",   "ERECT", "UPRIGHT", "SUPINE",  "STANDING", "SITTING"};
+const TermSet kQualifiers = {"ABD",    "AP",     "CXR",      "ERECT",   "FRONTAL", "LEFT", "LT",      "MOBILE",
+                             "PA",     "PORT",   "PORTABLE", "RIGHT",   "RT",      "RX",   "SITTING", "STANDING",
+                             "SUPINE", "TORACE", "TORAX",    "UPRIGHT", "XR",      "XRAY"};
+// Likewise. L or R may precede or follow these.
+const TermSet kSidedQualifiers = {"CROSSTABLE", "DECUB",  "LAT",    "LATERAL", "LATERALE", "OBL",
+                                  "OBLIQUE",    "PERFIL", "PROFIL", "SEITL",   "SEITLICH", "XTABLE"};
 
 const Synonyms kViewSynonyms = {
     {"R10206", "AP"},      {"399348003", "AP"},      {"R40888", "PA"},      {"272479007", "PA"},
@@ -107,17 +109,21 @@ constexpr const char* kFrontalPhrases =
     "ПЕРЕДНЯЯ,ЗАДНЯЯ,ZADOPREDNI,PREDOZADNI,TYLNO PRZEDNIE,PRZEDNIO TYLNE,ACHTER VOORWAARTS,VOOR ACHTERWAARTS,"
     "ARKA ON,ON ARKA,后 前,後 前,前 后,前 後,후 전,전 후,"
     "POSTERO ANTERIORE,ANTERO POSTERIORE,POSTERO ANTERIEUR,ANTERO POSTERIEUR,DV,VD,ФРОНТАЛЬНАЯ,"
+    "OTSE,OTSEVAADE,TIESINE,PRIEKINE,TAISNA,TIESA,DEPAN,ЛИЦЕВА,امامي,امامية,קדמי,"
     "正 面,正 位,正 側,正 侧,정 면,정 측";
 // Without single Latin letters, which also mean "in", or name a room.
 constexpr const char* kConjunctions = "AND,UND,ET,SI,JA,OG,OCH,VE,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
-    "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,"
+    "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,XTABLE,XTBL,CROSSTABLE,CROSS TABLE,"
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
     "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PERFIL,DWARS,ZIJDELINGS,"
     "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ΠΛΑΓΙΑ,NGHIENG,"
     "側 面,側 位,侧 面,侧 位,正 側,正 侧,측 면";
-// These also mean a device's settings, AIDS, a page or a name.
-constexpr const char* kAmbiguousLateralPhrases = "PROFILE,PROFILO,PROFIEL,ПРОФИЛ,SIDA,SIVU,YAN";
+// These also mean a device's settings, AIDS, a page, a name, or any side.
+constexpr const char* kAmbiguousLateralPhrases =
+    "PROFILE,PROFILO,PROFIEL,ПРОФИЛ,SIDA,SIVU,YAN,"
+    "KULG,KULGVAADE,SANU,SONINE,STRANSKI,STRANSKA,STRANSKO,BOCNO,LATERALNI,LATERALNO,SAMPING,"
+    "СТРАНИЧНА,ЛАТЕРАЛНА,ЛАТЕРАЛЬНАЯ,جانبي,جانبية,צדדי,ラ テ ラ ル";
 // After one of these, PROFILE means a device's settings.
 constexpr const char* kProfileQualifiers =
     "DEFAULT,STANDARD,CUSTOM,USER,PROCESSING,IMAGE,IMAGING,DISPLAY,EXPOSURE,DOSE,ADULT,PEDIATRIC,PAEDIATRIC";
@@ -130,6 +136,20 @@ std::string remove_punctuation(std::string_view text) {
 
 std::vector<std::string> split_text(const std::string& text, char separator) {
   return absl::StrSplit(text, separator, absl::SkipEmpty());
+}
+
+// `part` if it is a body part or a qualifier, without the side's letter of LATR or LDECUB. Otherwise empty.
+std::string parse_compound_part(const std::string& part) {
+  if (kKnownBodyParts.contains(part) || kQualifiers.contains(part) || kSidedQualifiers.contains(part)) {
+    return part;
+  }
+  for (const auto& [side, stem] :
+       {std::pair(part.front(), part.substr(1)), {part.back(), part.substr(0, part.size() - 1)}}) {
+    if ((side == 'L' || side == 'R') && kSidedQualifiers.contains(stem)) {
+      return stem;
+    }
+  }
+  return "";
 }
 
 // The body parts and qualifiers of which all of `word` consists, as in CHESTLAT, each followed by a space. Empty if it
@@ -145,13 +165,33 @@ std::string split_compound_word(const std::string& word) {
       if (end < word.size() && suffix_parts[end].empty()) {
         continue;
       }
-      if (const std::string part = word.substr(begin, end - begin);
-          kKnownBodyParts.contains(part) || kQualifiers.contains(part)) {
+      if (const std::string part = parse_compound_part(word.substr(begin, end - begin)); !part.empty()) {
         suffix_parts[begin].append(part).append(" ").append(suffix_parts[end]);
       }
     }
   }
   return suffix_parts[0];
+}
+
+// `text` with a space at each change of case that starts a word: "RoutinePAwLat" gives "Routine PA w Lat". "BiLateral"
+// stays one word.
+std::string split_camel_case(std::string_view text) {
+  std::string words;
+  std::string capitals;  // The upper-case letters directly before `index`.
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (absl::ascii_isupper(character) && index > 0 && absl::ascii_islower(text[index - 1])) {
+      words += ' ';
+    } else if (absl::ascii_islower(character) && capitals.size() > 1) {
+      // The last capital starts the next word in "PALat" and "LATLeft", but not in "PAand".
+      const bool is_whole_word = !split_compound_word(capitals).empty() &&
+                                 split_compound_word(capitals.substr(0, capitals.size() - 1)).empty();
+      words.insert(words.size() - (is_whole_word ? 0 : 1), 1, ' ');
+    }
+    words += character;
+    capitals = absl::ascii_isupper(character) ? std::move(capitals) + character : "";
+  }
+  return absl::StrReplaceAll(words, {{"Bi L", "BiL"}, {"bi L", "biL"}, {"BI L", "BIL"}, {"Uni L", "UniL"}});
 }
 
 // The words of all values of `text`, followed by their parts, and by the synonyms of its values and words.
@@ -205,11 +245,9 @@ std::u32string fold_characters(std::string_view text) {
   return characters;
 }
 
-bool contains_qualified_view(std::string_view text) {
-  return std::ranges::any_of(list_views(text), [](const TermSet& view) {
-    return contains_any_term({"DECUBITUS", "OBLIQUE"}, view);
-  });
-}
+bool is_qualified_view(const TermSet& view) { return contains_any_term({"DECUBITUS", "OBLIQUE"}, view); }
+
+bool contains_qualified_view(std::string_view text) { return std::ranges::any_of(list_views(text), is_qualified_view); }
 
 // Whether `words` have "X and lateral", where X is no body part, and so presumably the frontal view.
 bool has_view_before_lateral(const std::string& words) {
@@ -271,6 +309,56 @@ std::vector<TermSet> append_frontal_views(std::string_view text, std::string_vie
     if (offset != std::string_view::npos && !contains_qualified_view(words.substr(0, offset))) {
       views.push_back({view, "FRONTAL"});
     }
+  }
+  return views;
+}
+
+std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruling) {
+  // The French "décubitus dorsal" means supine.
+  std::string words = absl::StrReplaceAll(
+      expand_synonyms(absl::StrReplaceAll(remove_numbered_profile(text), {{"&", " AND "}, {"+", " AND "}}),
+                      kViewSynonyms),
+      {{"DECUBITUS DORSAL ", " "},
+       {"DECUBITUSDORSAL ", " "},
+       {" IN FRONT ", " "},
+       {" P A ", " PA "},
+       {" A P ", " AP "},
+       {" L L ", " LL "},
+       {" WITH DECUB", " AND DECUB"},
+       {" WITH OBL", " AND OBL"}});
+  for (const std::string& setting : split_text(kProfileQualifiers, ',')) {
+    absl::StrReplaceAll({{' ' + setting + " PROFILE ", " "}}, &words);
+  }
+  // `words` has no digits, so it cannot tell "X-table" from the cassette size in "14x17 table".
+  if (remove_punctuation(text).find("XTABLE") != std::string::npos) {
+    absl::StrReplaceAll({{" X TABLE ", " XTABLE "}}, &words);
+  }
+  // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
+  if (words.find("DECUBITUS") != std::string::npos ||
+      contains_phrase(words,
+                      {"DECUB", "LLD", "RLD", "SEITENLAGE", "LINKSSEITENLAGE", "RECHTSSEITENLAGE", "DECUBITO LAT",
+                       "DECUBITO LATERAL", "DECUBITO LATERALE", "デ ク ビ タ ス", "측 와 위", "側 臥", "侧 卧"})) {
+    return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
+  }
+  if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
+                              "SCHRAG", "SCHRAEG", "КОСАЯ", "斜 位"})) {
+    return append_frontal_views(text, words,
+                                select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"}));
+  }
+  std::vector<TermSet> views;
+  if (contains_phrase(words, {"AP", "ANTEROPOSTERIOR", "ANTERO POSTERIOR", "ANTERIOR POSTERIOR"})) {
+    views.push_back({"AP", "FRONTAL"});
+  }
+  if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
+    views.push_back({"PA", "FRONTAL"});
+  }
+  if (views.empty() &&
+      (contains_listed_phrase(words, kFrontalPhrases) || (is_overruling && has_view_before_lateral(words)))) {
+    views.push_back({"AP", "PA", "FRONTAL"});
+  }
+  if (contains_listed_phrase(words, kLateralPhrases) ||
+      ((!is_overruling || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
+    views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
   }
   return views;
 }
@@ -338,45 +426,17 @@ TermSet list_body_parts(std::string_view value) {
 bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnownBodyParts, terms); }
 
 std::vector<TermSet> list_views(std::string_view text, bool is_overruling) {
-  // The French "décubitus dorsal" means supine.
-  std::string words = absl::StrReplaceAll(
-      expand_synonyms(absl::StrReplaceAll(remove_numbered_profile(text), {{"&", " AND "}, {"+", " AND "}}),
-                      kViewSynonyms),
-      {{" DECUBITUS DORSAL ", " "},
-       {" IN FRONT ", " "},
-       {" P A ", " PA "},
-       {" A P ", " AP "},
-       {" L L ", " LL "},
-       {" WITH DECUB", " AND DECUB"},
-       {" WITH OBL", " AND OBL"}});
-  for (const std::string& setting : split_text(kProfileQualifiers, ',')) {
-    absl::StrReplaceAll({{' ' + setting + " PROFILE ", " "}}, &words);
+  // A change of case may also be a typing error, as in "LAteral", so it counts only if it reveals a further view.
+  std::vector<TermSet> views = list_views_of_words(text, is_overruling);
+  const std::string separated_text = split_camel_case(text);
+  if (separated_text == text) {
+    return views;
   }
-  // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
-  if (contains_phrase(words, {"DECUBITUS", "DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
-    return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
-  }
-  if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
-                              "SCHRAG", "SCHRAEG", "КОСАЯ", "斜 位"})) {
-    return append_frontal_views(text, words,
-                                select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"}));
-  }
-  std::vector<TermSet> views;
-  if (contains_phrase(words, {"AP", "ANTEROPOSTERIOR", "ANTERO POSTERIOR", "ANTERIOR POSTERIOR"})) {
-    views.push_back({"AP", "FRONTAL"});
-  }
-  if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
-    views.push_back({"PA", "FRONTAL"});
-  }
-  if (views.empty() &&
-      (contains_listed_phrase(words, kFrontalPhrases) || (is_overruling && has_view_before_lateral(words)))) {
-    views.push_back({"AP", "PA", "FRONTAL"});
-  }
-  if (contains_listed_phrase(words, kLateralPhrases) ||
-      ((!is_overruling || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
-    views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
-  }
-  return views;
+  std::vector<TermSet> separated_views = list_views_of_words(separated_text, is_overruling);
+  const auto get_rank = [](const std::vector<TermSet>& list) {
+    return std::pair(std::ranges::any_of(list, is_qualified_view), list.size());
+  };
+  return get_rank(separated_views) > get_rank(views) ? separated_views : views;
 }
 
 bool is_unspecified_view(std::string_view view_position) {
