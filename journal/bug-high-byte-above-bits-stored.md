@@ -10,6 +10,6 @@ Steps of 256 are too large for both tests.
 
 **Fix.** A frame that has such bits is refused if the low byte of every sample is 0. No radiograph under an overlay has that.
 
-**Cost.** Such files are refused. Values times 257 were not tried.
+**Cost.** Such files are refused. [Other factors](bug-scaled-values-above-bits-stored.md) were fixed later.
 
 **Test.** `test_values_in_the_high_byte_above_bits_stored_are_refused`.

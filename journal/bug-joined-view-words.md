@@ -16,7 +16,6 @@ found that. A part now counts only if the rest can be split too.
 
 **Cost.** None known.
 
-**Open.** A word with any other part is not split, since `BILATERAL` and `PLATE` name no view. `Chest AP for report` is skipped as a
-document. No fix of either was attempted.
+Later fixes cover [further joined words](bug-camel-case-views.md) and [the word `report`](bug-report-in-description.md).
 
 **Test.** `test_further_words_keep_the_eligibility`.

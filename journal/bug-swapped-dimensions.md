@@ -27,5 +27,4 @@ are nearly equal. A square image is never checked. A nearly square one takes two
 **Test.** `test_swapped_sides_of_a_nearly_square_noisy_image_are_refused`, `test_diagonal_stripes_are_no_swapped_dimensions` and
 `test_swapped_dimensions_without_visible_row_ends_are_refused`, whose second case is an expected failure.
 
-**Regression.** The shear test refuses 1 of 104 valid radiographs of 500 x 501 pixels that are tilted by 35 degrees, as an independent tester
-(a model) showed. It stays, since it replaces wrong scores. `test_tilted_radiographs_have_no_swapped_dimensions` is an expected failure.
+**Regression.** The shear test [refused tilted radiographs](bug-tilted-radiograph.md).

@@ -105,6 +105,45 @@ def test_wrong_pixel_representation_is_refused(model, write_scan, minimum, data_
     assert "wrap around" in model.read_error(write_scan(samples, 16, PixelRepresentation=int(minimum == 0)))
 
 
+@pytest.mark.parametrize(("bits_stored", "low_bit"), [(8, 0), (10, 0), (12, 0), (12, 4)])
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_wrong_pixel_representation_below_16_bits_is_refused(model, write_scan, bits_stored, low_bit, is_signed):
+    minimum = -(1 << bits_stored - 1) if is_signed else 0
+    maximum = minimum + (1 << bits_stored) - 1
+    samples = scale_brightness(minimum, maximum, np.int16 if is_signed else np.uint16) << low_bit
+    attributes = {"HighBit": low_bit + bits_stored - 1, **create_window(minimum, maximum)}
+    assert_picture(model, write_scan(samples, bits_stored, **attributes))
+    path = write_scan(samples, bits_stored, PixelRepresentation=int(not is_signed), **attributes)
+    assert "the pixel values" in model.read_error(path)
+
+
+def test_ringing_of_a_white_label_on_black_is_no_wrong_sign(model, write_scan):
+    samples = GRAY // 2
+    samples[:8] = np.random.default_rng(0).integers(5, size=(8, 96))
+    samples[1:8:2] ^= 255
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+
+
+RESEMBLES_RINGING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapped values resemble a label")
+
+
+@pytest.mark.parametrize("mask", [-1, pytest.param(0xFFF, marks=RESEMBLES_RINGING)])
+def test_slightly_negative_values_declared_unsigned_are_refused(model, write_scan, mask):
+    path = write_scan(scale_brightness(-200, 2000, np.int16) & mask, 12, PixelRepresentation=0)
+    assert model.classify_scan(path)["status"] != "succeeded"
+
+
+@pytest.mark.parametrize(("is_rgb", "is_rle"), [(True, False), (False, True), (True, True)])
+def test_swapped_dimensions_of_rgb_and_rle_frames_are_refused(model, tmp_path, is_rgb, is_rle):
+    samples = GRAY[:72].copy()
+    dataset = create_image_dataset(np.dstack([samples] * 3) if is_rgb else samples, 8, **create_window(0, 255))
+    if is_rle:
+        dataset.compress(uid.RLELossless)
+    assert_picture(model, write_dataset(dataset, tmp_path / "scan.dcm"), samples)
+    dataset.Rows, dataset.Columns = dataset.Columns, dataset.Rows
+    assert "contradicts the pixels" in model.read_error(write_dataset(dataset, tmp_path / "scan.dcm"))
+
+
 @pytest.mark.parametrize("shape", [(96, 72), (72, 96)])
 def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
     samples = GRAY[: shape[0], : shape[1]].copy()
@@ -137,7 +176,7 @@ def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_s
     assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
 
 
-WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both readings are equally smooth")
+WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pixels fit both row lengths")
 
 
 @pytest.mark.parametrize("period_count", [3, pytest.param(0, marks=WITHOUT_EVIDENCE)])
@@ -154,10 +193,10 @@ def test_diagonal_stripes_are_no_swapped_dimensions(model, write_scan, shape):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
-@pytest.mark.parametrize("period", [3, 7])
-def test_diagonal_grid_is_no_swapped_dimensions(model, write_scan, period):
+@pytest.mark.parametrize(("period", "contrast"), [(3, 60), (7, 60), pytest.param(7, 0, marks=WITHOUT_EVIDENCE)])
+def test_diagonal_grid_is_no_swapped_dimensions(model, write_scan, period, contrast):
     rows, columns = np.indices((210, 211))
-    picture = 100 + 60 * np.cos(4 * np.pi * columns / 211)
+    picture = 100 + contrast * np.cos(4 * np.pi * columns / 211)
     samples = np.rint(picture + 30 * np.sin(2 * np.pi * (rows + columns) / period)).astype(np.uint8)
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 

@@ -234,6 +234,28 @@ def test_changed_scan_is_found_under_another_path(is_moved, run_twinfer, gateway
     assert "scan.dcm: the file has changed" in result.stderr
 
 
+@pytest.mark.parametrize("keeps_former_file", [False, True])
+def test_corrected_scan_is_found_under_another_name(keeps_former_file, run_twinfer, gateway, tmp_path):
+    former_path, output, scan = tmp_path / "WRONG.dcm", tmp_path / "study.csv", create_scan(PatientID="WRONG")
+    run_twinfer(*list_arguments(gateway, write_dataset(scan, former_path), output))
+    if not keeps_former_file:
+        former_path.unlink()
+    scan.PatientID = "RIGHT"
+    result = run_twinfer(*list_arguments(gateway, write_dataset(scan, tmp_path / "RIGHT.dcm"), output), check=False)
+    assert (result.returncode, len(read_rows(output))) == (1, 1)
+    assert f"RIGHT.dcm: the file has changed since its SOP Instance UID got the row of {former_path}" in result.stderr
+
+
+def test_moved_archive_with_a_repeated_uid_resumes(run_twinfer, gateway, tmp_path):
+    directory, output = tmp_path / "scans", tmp_path / "study.csv"
+    directory.mkdir()
+    for seed in range(3):
+        write_dataset(create_scan(seed, PatientID=f"P{seed}", SOPInstanceUID="1.2.3"), directory / f"{seed}.dcm")
+    run_twinfer(*list_arguments(gateway, directory / "0.dcm", output))
+    run_twinfer(*list_arguments(gateway, directory.rename(tmp_path / "moved"), output))
+    assert sorted(row["patient_id"] for row in read_rows(output)) == ["P0", "P1", "P2"]
+
+
 def test_a_changed_working_directory_confuses_no_two_files(run_twinfer, gateway, tmp_path, monkeypatch):
     output = tmp_path / "study.csv"
     for name, path in (("first", "scans"), ("second", tmp_path / "second/scans")):
@@ -261,20 +283,33 @@ def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     assert "000.png: the file has changed since it got its row" in result.stderr
 
 
+def write_previous_header(output):
+    """Reduces a study's file to the header that release 0.2.0 writes."""
+    header = output.read_bytes().splitlines(keepends=True)[0].replace(b"resolved_path,", b"")
+    output.write_bytes(header)
+    return header
+
+
 def test_file_without_the_resolved_path_column_resumes(run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
     run_twinfer(*list_arguments(gateway, scans, output))
     assert {row["resolved_path"] for row in read_rows(output)} == {str(scan.resolve()) for scan in scans.iterdir()}
-    header = output.read_bytes().splitlines(keepends=True)[0].replace(b"resolved_path,", b"")
-    output.write_bytes(header)
+    header = write_previous_header(output)
     for path in (scans / "000.png", scans):
         run_twinfer(*list_arguments(gateway, path, output))
     assert output.read_bytes().startswith(header)
     assert [row["status"] for row in read_rows(output)] == ["succeeded"] * 2
 
 
-def test_repaired_file_without_a_uid_is_found_without_its_symlink(run_twinfer, gateway, tmp_path):
+WITHOUT_RESOLVED_PATH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row has its symlink's target")
+
+
+@pytest.mark.parametrize("has_resolved_path", [True, pytest.param(False, marks=WITHOUT_RESOLVED_PATH)])
+def test_repaired_file_without_a_uid_is_found_without_its_symlink(has_resolved_path, run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
+    if not has_resolved_path:
+        run_twinfer(*list_arguments(gateway, scans, output))
+        write_previous_header(output)
     (tmp_path / "link").symlink_to("scans")
     contents = (scans / "001.png").read_bytes()
     (scans / "001.png").write_bytes(b"")

@@ -3,6 +3,7 @@
 import pytest
 from harness.dicom_files import create_image_dataset, write_dataset
 from image_fixtures import IdentityModel, create_samples
+from pydicom import Dataset
 
 DOSE_SCREENS = [
     {"ViewPosition": "", "ImageType": ["DERIVED", "SECONDARY"], "SeriesDescription": text}
@@ -142,6 +143,19 @@ TRANSLATED_DESCRIPTIONS = {
     "חזה צדדי": "חזה קדמי + צדדי",
     "胸部ラテラル": "胸部正面・ラテラル",
 }
+FRONTAL_IMAGES_BEFORE_A_SLASH = [
+    {"ViewPosition": "PA", "SeriesDescription": text}
+    for text in ("CHEST PA/DECUB", "CHEST PA/OBL", "Chest PA / lateral decubitus")
+]
+DECUBITUS_IMAGES_OF_TWO_VIEWS = [
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST/PA/DECUB"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST DECUB PA/GRID"},
+    {"ViewPosition": "", "SeriesDescription": "CHEST PA/DECUB"},
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": f"CHEST {text}"}
+        for text in ("PA/DECUB", "AP/DECUB", "PA AND DECUB")
+    ],
+]
 REPORT_PICTURES = [
     {"SeriesDescription": "Chest PA report"},
     {"SeriesDescription": "Chest PA report", "ImageType": ["DERIVED", "SECONDARY"]},
@@ -168,6 +182,8 @@ RADIOGRAPHS_TO_REPORT = [
         (SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES, True),
         ([{"ViewPosition": "", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS], False),
         ([{"ViewPosition": "PA", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS.values()], True),
+        (FRONTAL_IMAGES_BEFORE_A_SLASH, True),
+        (DECUBITUS_IMAGES_OF_TWO_VIEWS, False),
         (REPORT_PICTURES, False),
         (RADIOGRAPHS_TO_REPORT, True),
     ],
@@ -190,5 +206,24 @@ def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_p
 
 def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
     dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription="Chest AP for report")
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] == "succeeded"
+
+
+def test_anatomic_region_in_latin1_is_eligible_and_turned_upright(run_twinfer, tmp_path):
+    model, region = IdentityModel(run_twinfer, tmp_path), Dataset()
+    region.CodeValue, region.CodingSchemeDesignator, region.CodeMeaning = "1", "99LOCAL", "Tórax"
+    attributes = {"BodyPartExamined": "", "AnatomicRegionSequence": [region], "SpecificCharacterSet": "ISO_IR 100"}
+    datasets = [
+        create_image_dataset(create_samples(12), 12),
+        create_image_dataset(create_samples(12)[::-1], 12, PatientOrientation=["L", "H"], **attributes),
+    ]
+    expected, actual = (model.read_gray_levels(write_dataset(dataset, tmp_path / "scan.dcm")) for dataset in datasets)
+    assert (actual == expected).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report's picture may have the same attributes")
+def test_radiograph_described_like_a_report_is_eligible(run_twinfer, tmp_path):
+    dataset = create_image_dataset(create_samples(12), 12, SeriesDescription="Urgent report")
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
     assert result["status"] == "succeeded"

@@ -135,6 +135,14 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
   return statements;
 }
 
+// Whether `view_position` is AP or PA, and so is none of `views` but a decubitus one, as for AP in "PA and decubitus".
+bool matches_only_decubitus(const std::string& view_position, const std::vector<TermSet>& views) {
+  const auto has_view = [&](const std::string& term) {
+    return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
+  };
+  return (view_position == "AP" || view_position == "PA") && has_view("DECUBITUS") && !has_view(view_position);
+}
+
 // The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
 DicomAttributes decode_descriptions(DicomAttributes attributes) {
   for (std::string* text : {&attributes.view_code, &attributes.series_description, &attributes.protocol_name,
@@ -174,7 +182,10 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
                                : list.make_mismatch_error(IneligibilityCause::kView, "ViewPosition", "is absent");
   }
   bool is_certain = false;
-  for (const auto& [attribute, views] : statements) {
+  for (auto& [attribute, views] : statements) {
+    if (matches_only_decubitus(attributes.view_position, views)) {
+      std::erase_if(views, [](const TermSet& view) { return !view.contains("DECUBITUS"); });
+    }
     const size_t listed_count =
         std::ranges::count_if(views, [&](const TermSet& terms) { return contains_any_term(list.terms, terms); });
     if (listed_count == 0) {

@@ -278,6 +278,12 @@ class StudyRun {
       if (!row.at("sop_instance_uid").empty()) {
         digests_by_name_.emplace(format_instance_path(row), row.at("file_sha256"));
       }
+      if (row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty()) {
+        const auto entry = scored_rows_by_uid_.emplace(row.at("sop_instance_uid"), &row).first;
+        if (entry->second != nullptr && entry->second->at("file_sha256") != row.at("file_sha256")) {
+          entry->second = nullptr;
+        }
+      }
       if (std::error_code ignored; row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty() &&
                                    !names.contains(row.at("scan")) && !std::filesystem::exists(path, ignored)) {
         digests_by_name_.emplace(format_instance_name(row), row.at("file_sha256"));
@@ -344,6 +350,7 @@ class StudyRun {
     }
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_path(row)));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], format_instance_name(row)));
+    TWINFER_RETURN_IF_ERROR(check_earlier_instance(row));
     Result<Json> request =
         contents.is_ok() ? submit_scan(*std::move(contents), row["file_sha256"]) : contents.get_error();
     if (!request.is_ok() && request.get_error().code == ErrorCode::kInvalidArgument) {
@@ -366,6 +373,42 @@ class StudyRun {
                         options_.output_path.string());
     }
     return {};
+  }
+
+  // Refuses a new version of a scored instance under any other path. Two files that share a SOP Instance UID are no
+  // versions if this run lists both, or if both exist and have equal attributes.
+  Status check_earlier_instance(StudyRow row) {
+    const auto entry = scored_rows_by_uid_.find(row["sop_instance_uid"]);
+    if (entry == scored_rows_by_uid_.end() || entry->second == nullptr) {
+      return {};
+    }
+    const StudyRow& earlier_row = *entry->second;
+    const bool has_equal_attributes = std::ranges::all_of(
+        kAttributeColumns, [&](const auto& column) { return row[column.first] == earlier_row.at(column.first); });
+    const std::string resolved_path = get_resolved_path(earlier_row);
+    if (std::error_code ignored;
+        (has_equal_attributes &&
+         std::filesystem::exists(resolved_path.empty() ? earlier_row.at("scan") : resolved_path, ignored)) ||
+        is_digest_listed(earlier_row.at("file_sha256"))) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "the file has changed since its SOP Instance UID got the row of {} in {}; delete that row with a "
+                      "text editor, or name a new --output",
+                      earlier_row.at("scan"), options_.output_path.string());
+  }
+
+  // The first call reads every scan.
+  bool is_digest_listed(const std::string& digest) {
+    std::call_once(listed_digests_flag_, [this] {
+      for (const std::filesystem::path& scan : scans_) {
+        if (const auto scan_digest = format_file_digest(read_file(scan, imaging::kMaxFileByteCount));
+            scan_digest.is_ok()) {
+          listed_digests_.insert(*scan_digest);
+        }
+      }
+    });
+    return listed_digests_.contains(digest);
   }
 
   // A row also matches under another path if its own is not listed, as after a move of the directory.
@@ -436,6 +479,10 @@ class StudyRun {
   const std::set<std::filesystem::path>& scans_;
   // Of the rows that the file had at the start: by resolve_scan_name(), and by format_instance_name() if that is gone.
   std::multimap<std::string, std::string> digests_by_name_;
+  // Null for a SOP Instance UID that different files share, and that therefore identifies none.
+  std::map<std::string, const StudyRow*> scored_rows_by_uid_;
+  std::once_flag listed_digests_flag_;
+  std::set<std::string> listed_digests_;
   imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
 
   std::mutex mutex_;  // Also guards `file_`.

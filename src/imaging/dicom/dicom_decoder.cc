@@ -202,7 +202,13 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) 
   } else if (syntax.isLossy() && pixels.format.low_bit == 0) {
     pixels.format.bit_count = image.bit_depth;
   }
+  if (!syntax.isEncapsulated() || get_codec(syntax) == Codec::kRle) {
+    TWINFER_RETURN_IF_ERROR(check_row_length(image, pixels));
+  }
   TWINFER_RETURN_IF_ERROR(reconcile_sample_format(image, pixels.format));
+  if (pixels.colour_model != ColourModel::kPalette) {
+    TWINFER_RETURN_IF_ERROR(check_pixel_representation(image, pixels.format));
+  }
   TWINFER_ASSIGN_OR_RETURN(Image rendered, render_frame(dataset, image, pixels, windowing));
   return apply_patient_orientation(std::move(rendered), read_attribute_fields(dataset));
 }

@@ -128,7 +128,7 @@ bool has_swapped_dimensions(std::span<const uint16_t> frame, const FrameLayout& 
   constexpr size_t kRowCount = 64;
   const size_t height = layout.height;
   const size_t width = layout.width;
-  if (layout.channel_count > 1 || height < kRowCount || height == width || height >= 2 * width || width >= 2 * height) {
+  if (height < kRowCount || height == width || height >= 2 * width || width >= 2 * height) {
     return false;
   }
   const double declared_excess =
@@ -172,7 +172,7 @@ std::vector<uint16_t> repeat_chrominances(const std::vector<uint16_t>& samples) 
 std::vector<int32_t> list_unclamped_values(const SampleFormat& format, uint32_t bit_count) {
   std::vector<int32_t> values(kRawValueCount);
   for (uint32_t sample = 0; sample < kRawValueCount; ++sample) {
-    values[sample] = get_stored_value(sample, {0, bit_count, bit_count, format.is_signed});
+    values[sample] = get_stored_value(sample, {format.low_bit, bit_count, bit_count, format.is_signed});
   }
   return values;
 }
@@ -229,13 +229,45 @@ JumpFractions measure_jumps(const RawImage& image, const SampleFormat& format, c
   return fractions;
 }
 
+// Whether every sample, as a 16-bit integer, is in the range of `bit_count` bits.
+bool fits_bit_count(const RawImage& image, uint32_t bit_count, bool is_signed) {
+  const uint32_t offset = is_signed ? 1U << (bit_count - 1) : 0;
+  return std::transform_reduce(image.samples.begin(), image.samples.end(), uint16_t{0}, std::bit_or<uint16_t>(),
+                               [=](uint16_t sample) -> uint16_t { return sample + offset; }) < 1U << bit_count;
+}
+
+// Whether both outer quarters of the declared range have values beyond the ringing that lossy compression adds to
+// a white label on black. Such a label has as many carries as a wrong sign.
+bool fills_outer_quarters(const RawImage& image, const SampleFormat& format) {
+  const Histogram histogram = count_mapped_samples(image, list_unclamped_values(format, format.bit_count));
+  const double value_count = 1 << format.bit_count;
+  const double middle = format.is_signed ? 0 : value_count / 2;
+  double sample_count = 0;
+  std::array<double, 2> quarter_counts{};
+  for (const auto& [value, count] : histogram.get_bins()) {
+    sample_count += static_cast<double>(count);
+    if (const double offset = std::abs(value - middle) / value_count;
+        offset > 0.25 && offset < 0.5 - 2 * kMaxOvershoot) {
+      quarter_counts[value > middle ? 1 : 0] += static_cast<double>(count);
+    }
+  }
+  return std::ranges::min(quarter_counts) > 2 * kMaxEdgeFraction * sample_count;
+}
+
 // Whether the values continue smoothly across the ends of their range if they have the other PixelRepresentation.
 bool has_other_sign(const RawImage& image, const SampleFormat& format) {
   SampleFormat other_format = format;
   other_format.is_signed = !format.is_signed;
   const JumpFractions jumps =
       measure_jumps(image, format, list_unclamped_values(other_format, format.bit_count), (1 << format.bit_count) / 32);
-  return jumps.carries > kMaxSignCarryFraction && jumps.declared > 2 * jumps.other;
+  if (jumps.carries <= kMaxSignCarryFraction || jumps.declared <= 2 * jumps.other) {
+    return false;
+  }
+  // Lossy compression is usual only below 16 bits, and its ringing extends no sign into the unused bits.
+  const bool has_extended_signs =
+      !format.is_signed && format.low_bit == 0 && fits_bit_count(image, format.bit_count, /*is_signed=*/true);
+  return format.bits_stored == 16 || has_extended_signs ||
+         (jumps.carries > 4 * jumps.other && fills_outer_quarters(image, format));
 }
 
 // Whether vertical neighbours of unsigned samples are closer with the bits above `mask`. So is a black label under an
@@ -314,12 +346,27 @@ Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& lay
     return make_length_error("too long");
   }
   samples.resize(layout.height * row_size);
-  if (has_swapped_dimensions(samples, layout)) {
-    return make_attribute_error(DCM_Columns, "contradicts the pixels, whose rows have the length that Rows gives");
-  }
   RawImage image = {layout.height, layout.width, layout.channel_count, std::min<uint32_t>(layout.bits_allocated, 16),
                     layout.is_subsampled ? repeat_chrominances(samples) : std::move(samples)};
   return layout.is_planar && !layout.is_subsampled ? interleave_planes(std::move(image)) : std::move(image);
+}
+
+Status check_row_length(const RawImage& image, const FrameLayout& layout) {
+  std::vector<uint16_t> first_channel(image.channel_count > 1 ? size_t{image.height} * image.width : 0);
+  for (size_t index = 0; index < first_channel.size(); ++index) {
+    first_channel[index] = image.samples[index * image.channel_count];
+  }
+  if (has_swapped_dimensions(image.channel_count > 1 ? first_channel : image.samples, layout)) {
+    return make_attribute_error(DCM_Columns, "contradicts the pixels, whose rows have the length that Rows gives");
+  }
+  return {};
+}
+
+Status check_pixel_representation(const RawImage& image, const SampleFormat& format) {
+  if (has_other_sign(image, format)) {
+    return make_attribute_error(DCM_PixelRepresentation, "contradicts the pixel values, which wrap around");
+  }
+  return {};
 }
 
 Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
@@ -334,17 +381,11 @@ Status reconcile_sample_format(const RawImage& image, SampleFormat& format) {
     return make_bit_count_error();
   }
   if (format.bit_count >= whole_bit_count) {
-    if (format.bits_stored == 16 && has_other_sign(image, format)) {
-      return make_attribute_error(DCM_PixelRepresentation, "contradicts the pixel values, which wrap around");
-    }
     return {};
   }
-  const auto fits_mask = [&](uint16_t offset) {
-    return std::transform_reduce(image.samples.begin(), image.samples.end(), uint16_t{0}, std::bit_or<uint16_t>(),
-                                 [=](uint16_t sample) -> uint16_t { return sample + offset; }) <= mask;
-  };
   // A signed value may be extended into the unused bits.
-  const bool has_excess_bits = !fits_mask(0) && !(format.is_signed && fits_mask(mask / 2 + 1));
+  const bool has_excess_bits = !fits_bit_count(image, format.bit_count, /*is_signed=*/false) &&
+                               !(format.is_signed && fits_bit_count(image, format.bit_count, /*is_signed=*/true));
   if (!has_excess_bits || (format.low_bit > 0 && is_mostly_low_aligned(image, format))) {
     format.low_bit = 0;
   }

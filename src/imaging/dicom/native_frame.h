@@ -23,7 +23,13 @@ Error make_wide_value_error();
 Result<RawImage> read_native_frame(DcmPixelData& element, const FrameLayout& layout);
 
 // Corrects a HighBit that the samples contradict. Refuses samples that continue in the bits above BitsStored,
-// beyond the overshoot of a lossy codec, and 16-bit samples that contradict PixelRepresentation.
+// beyond the overshoot of a lossy codec.
 Status reconcile_sample_format(const RawImage& image, SampleFormat& format);
+
+// Refuses swapped Rows and Columns, for a frame whose encoding does not store its own dimensions.
+Status check_row_length(const RawImage& image, const FrameLayout& layout);
+
+// Refuses samples that wrap around in the PixelRepresentation of the reconciled `format`. Not for a palette's indices.
+Status check_pixel_representation(const RawImage& image, const SampleFormat& format);
 
 }  // namespace twinfer::imaging

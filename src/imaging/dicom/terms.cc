@@ -109,7 +109,7 @@ constexpr const char* kFrontalPhrases =
     "ПЕРЕДНЯЯ,ЗАДНЯЯ,ZADOPREDNI,PREDOZADNI,TYLNO PRZEDNIE,PRZEDNIO TYLNE,ACHTER VOORWAARTS,VOOR ACHTERWAARTS,"
     "ARKA ON,ON ARKA,后 前,後 前,前 后,前 後,후 전,전 후,"
     "POSTERO ANTERIORE,ANTERO POSTERIORE,POSTERO ANTERIEUR,ANTERO POSTERIEUR,DV,VD,ФРОНТАЛЬНАЯ,"
-    "OTSE,OTSEVAADE,TIESINE,PRIEKINE,TAISNA,TIESA,DEPAN,ЛИЦЕВА,امامي,امامية,קדמי,"
+    "FRONTALAND,FACEET,FRENTEY,OTSE,OTSEVAADE,TIESINE,PRIEKINE,TAISNA,TIESA,DEPAN,ЛИЦЕВА,امامي,امامية,קדמי,"
     "正 面,正 位,正 側,正 侧,정 면,정 측";
 // Without single Latin letters, which also mean "in", or name a room.
 constexpr const char* kConjunctions = "AND,UND,ET,SI,JA,OG,OCH,VE,И,І,ТА,ΚΑΙ";
@@ -245,6 +245,16 @@ std::u32string fold_characters(std::string_view text) {
   return characters;
 }
 
+// Unlike decode_utf8_or_latin1(), this needs no iconv module, which a decoder process cannot load.
+std::string convert_latin1_to_utf8(std::string_view text) {
+  std::string converted;
+  for (const unsigned char character : text) {
+    std::array<char, 6> bytes{};
+    converted.append(bytes.data(), g_unichar_to_utf8(character, bytes.data()));
+  }
+  return converted;
+}
+
 bool is_qualified_view(const TermSet& view) { return contains_any_term({"DECUBITUS", "OBLIQUE"}, view); }
 
 bool contains_qualified_view(std::string_view text) { return std::ranges::any_of(list_views(text), is_qualified_view); }
@@ -309,6 +319,11 @@ std::vector<TermSet> append_frontal_views(std::string_view text, std::string_vie
     if (offset != std::string_view::npos && !contains_qualified_view(words.substr(0, offset))) {
       views.push_back({view, "FRONTAL"});
     }
+  }
+  // "CHEST PA/DECUB" lists two views. "CHEST/PA/DECUB" may not, and a decubitus image is usually AP itself.
+  if (const std::string_view first_item = text.substr(0, text.find('/'));
+      normalize_words(first_item).ends_with(" PA ") && first_item != text && !contains_qualified_view(first_item)) {
+    views.push_back({"PA", "FRONTAL"});
   }
   return views;
 }
@@ -411,6 +426,9 @@ TermSet list_body_parts(std::string_view value) {
   TermSet terms;
   std::ranges::transform(split_text(std::string(value), '\\'), std::inserter(terms, terms.end()), remove_punctuation);
   std::string words = expand_synonyms(value, kBodyPartSynonyms);
+  if (!value.empty() && g_utf8_validate(value.data(), std::ssize(value), nullptr) == 0) {
+    words += expand_synonyms(convert_latin1_to_utf8(value), kBodyPartSynonyms);
+  }
   for (const auto& [body_parts, codes] : kBodyPartCodes) {
     words += contains_any_term(codes, terms) ? body_parts + ' ' : "";
   }

@@ -1,0 +1,16 @@
+# The word "report" skipped a radiograph
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** `Chest AP for report` was skipped as a document.
+
+**Cause.** Any `REPORT` in Series Description counted.
+
+**Fix.** As for the word "dose", the image is a radiograph if it is no Secondary Capture and its description names a view or a body part. It also needs
+Image Type `ORIGINAL\PRIMARY`, or a phrase such as `for report` or `do not report`.
+
+**Rejected option and cost.** Without that last condition, a picture of a report that has copied its radiograph's attributes would get a score. So
+`Urgent report` alone is still skipped, with its cause.
+
+**Test.** `test_radiograph_described_with_the_word_report_is_eligible` and `test_further_words_keep_the_eligibility`.
+`test_radiograph_described_like_a_report_is_eligible` is an expected failure.
