@@ -686,6 +686,49 @@ TEST_F(ModelLifecycleTest, ARetirementWhoseAnnouncementsEndedChangesNothing) {
   }
 }
 
+TEST_F(ModelLifecycleTest, ADisconnectedRetirementBlocksARollbackForAtMostThirtySeconds) {
+  publish_versions();
+  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  set_isolated({5}, true);  // The announcement waits for this server.
+  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                 [](const Result<ServerReport>& report) { EXPECT_FALSE(report.is_ok()); });
+  loop_.run_for(1s);
+  set_isolated({5}, false);
+  internet_.set_isolated("other machine", true);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+              IsError(ErrorCode::kFailedPrecondition, "another command is retiring"));
+  loop_.run_for(30s);
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  internet_.set_isolated("other machine", false);
+  loop_.run_for(2min);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+}
+
+// The partition delays the record as a suspension of the command does.
+TEST_F(ModelLifecycleTest, DISABLED_ADelayedRetirementYieldsToARollbackThatMissedAServer) {
+  publish_versions();
+  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  set_isolated({5}, true);
+  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                 [](const Result<ServerReport>& /*report*/) {});
+  loop_.run_for(1s);
+  set_isolated({5}, false);
+  internet_.set_isolated("other machine", true);
+  for (size_t index = 0; index < 4; ++index) {
+    restart_server(index);
+  }
+  internet_.set_partitioned("vendor", "server4", true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  internet_.set_partitioned("vendor", "server4", false);
+  internet_.set_isolated("other machine", false);
+  loop_.run_for(2min);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+}
+
 TEST_F(ModelLifecycleTest, AnAnnouncedRecordIsNotRepeatedOverANewConnection) {
   publish_versions();
   internet_.set_default_conditions({.delay = 100ms});
@@ -828,7 +871,7 @@ TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeav
   EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
 }
 
-TEST_F(ModelLifecycleTest, DISABLED_AReloadVerifiesNoThousandRecordsInOneTask) {
+TEST_F(ModelLifecycleTest, AReloadVerifiesNoThousandRecordsInOneTask) {
   struct CountingVerifier final : identity::SignatureVerifier {
     Result<identity::RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override {
       ++verification_count;

@@ -218,6 +218,9 @@ void CanaryMonitor::send_regular_canary() {
 
 void CanaryMonitor::send_extra_canaries(VersionState& state) {
   const TimePoint now = loop_.get_time();
+  const bool needs_second_result = std::ranges::any_of(state.pairs, [this](const auto& pair) {
+    return pair.second.awaits_comparison && !check_comparison(pair.first).is_ok();
+  });
   for (const PairChannel* channel : client_.get_pair_pool().get_channels()) {
     PairState& pair = state.pairs[channel->get_pair().id];
     // A first check needs no budget, which only scans refill. It has one result per pair and version.
@@ -225,8 +228,9 @@ void CanaryMonitor::send_extra_canaries(VersionState& state) {
         checked_pair_ids_ && !checked_pair_ids_->contains(channel->get_pair().id) && !pair.has_result;
     if (!channel->is_ready()) {
       pair.needs_check = true;  // A new session opens a new weight mask.
-    } else if (pair.needs_check && !pair.has_open_canary && !pair.is_denied && now >= pair.next_check_time &&
-               (is_first_check || extra_canary_budget_ > 0) && now - state.last_scan_time <= kMaxInterval) {
+    } else if (pair.needs_check && !pair.has_open_canary && (!pair.is_denied || needs_second_result) &&
+               now >= pair.next_check_time && (is_first_check || extra_canary_budget_ > 0) &&
+               now - state.last_scan_time <= kMaxInterval) {
       extra_canary_budget_ -= is_first_check ? 0 : 1;
       send_canary(state, channel->get_pair().id);
     }

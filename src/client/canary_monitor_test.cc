@@ -258,6 +258,19 @@ TEST(CanaryMonitorTest, ADeniedFirstCanaryIsRepeatedOnlyForANewScan) {
   EXPECT_EQ(fleet.failed_count, 1);
 }
 
+TEST(CanaryMonitorTest, ADeniedFirstCanaryIsRepeatedWhileAnotherPairAwaitsItsComparison) {
+  CanaryFleet fleet(2);
+  fleet.monitor->require_first_checks();
+  *fleet.pairs[0].refusal.emplace().mutable_error() = encode_error({ErrorCode::kPermissionDenied, "injected denial"});
+  fleet.run_scans(1);
+  EXPECT_FALSE(fleet.monitor->check_comparison(1).is_ok());
+  fleet.pairs[0].refusal.reset();
+  fleet.loop.run_for(3s);
+  EXPECT_TRUE(fleet.monitor->check_comparison(1).is_ok());
+  fleet.loop.run_for(CanaryMonitor::kMaxInterval);
+  EXPECT_EQ(fleet.failed_count, 0);
+}
+
 // A verdict of which no copy is left cannot be recovered.
 TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) {
   CanaryFleet fleet(3);

@@ -23,6 +23,8 @@ struct RecordSigner {
   std::string serial_number;
   // The signature still proves the organisation, but the record must have no effect.
   bool is_revoked = false;
+  // Of the signature's certificates. Any verifier returns the same result for all valid signatures with this digest.
+  std::string chain_digest;
 
   // Such as "vendor publisher of acme (certificate 5F3A09C1D27E44B8)".
   std::string to_string() const { return fmt::format("{} (certificate {})", identity.to_string(), serial_number); }

@@ -14,6 +14,7 @@ namespace twinfer::identity {
 namespace {
 
 constexpr size_t kMaxSignatureBytes = 32 << 10;
+constexpr size_t kMaxCachedChainCount = 128;
 constexpr int kSecurityLevel = 2;  // 112 bits: no SHA-1, and RSA keys of at least 2048 bits.
 // Longer serial numbers are random. Shorter ones may come from a counter, and so also exist under another CA.
 constexpr size_t kMaxCounterSerialNumberDigits = 8;
@@ -28,16 +29,16 @@ auto create_stack(const CertificateChain& certificates) {
   return stack;
 }
 
-Result<CertificateChain> parse_signer_chain(std::string_view signature) {
+Result<std::string_view> extract_signer_pem(std::string_view signature) {
   const size_t separator = signature.find('\0');
   if (!signature.starts_with(kSignatureMagic) || separator == std::string_view::npos ||
       signature.size() > kMaxSignatureBytes) {
     return make_error(ErrorCode::kPermissionDenied, "the signature is not in format version 1");
   }
-  return parse_certificates(signature.substr(0, separator));
+  return signature.substr(0, separator);
 }
 
-// Requires that parse_signer_chain() accepts `signature`.
+// Requires that extract_signer_pem() accepts `signature`.
 Status verify_signature(const Certificate& signer, std::string_view record, std::string_view signature) {
   signature.remove_prefix(signature.find('\0') + 1);
   const std::string input = std::string(kSignatureMagic).append(record);
@@ -243,15 +244,37 @@ std::chrono::sys_seconds TrustStore::get_revalidation_time(const CertificateChai
   return std::min(get_expiry_time(chain), first_authority_expiry_time_);
 }
 
+Result<TrustStore::VerifiedChain> TrustStore::verify_signer_chain(std::string_view pem) const {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  TWINFER_CHECK(SHA256(reinterpret_cast<const uint8_t*>(pem.data()), pem.size(),
+                       reinterpret_cast<uint8_t*>(digest.data())) != nullptr);
+  const auto verify_chain = [&]() -> Result<VerifiedChain> {
+    TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_certificates(pem));
+    TWINFER_ASSIGN_OR_RETURN(RecordSigner signer, identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME));
+    signer.chain_digest = digest;
+    return VerifiedChain{chain.front(), std::move(signer)};
+  };
+  const std::lock_guard lock(chain_cache_->mutex);
+  auto& results = chain_cache_->results;
+  if (const auto entry = results.find(digest); entry != results.end()) {
+    return entry->second;
+  }
+  if (results.size() >= kMaxCachedChainCount) {
+    results.clear();
+  }
+  return results.emplace(digest, verify_chain()).first->second;
+}
+
 Result<RecordSigner> TrustStore::identify_signer(std::string_view record, std::string_view signature) const {
-  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_signer_chain(signature));
-  TWINFER_ASSIGN_OR_RETURN(RecordSigner signer, identify_subject(chain, X509_V_FLAG_NO_CHECK_TIME));
-  TWINFER_RETURN_IF_ERROR(verify_signature(chain.front(), record, signature));
-  return signer;
+  TWINFER_ASSIGN_OR_RETURN(const std::string_view pem, extract_signer_pem(signature));
+  TWINFER_ASSIGN_OR_RETURN(const VerifiedChain chain, verify_signer_chain(pem));
+  TWINFER_RETURN_IF_ERROR(verify_signature(chain.certificate, record, signature));
+  return chain.signer;
 }
 
 Result<std::string> TrustStore::identify_signing_authority(std::string_view record, std::string_view signature) const {
-  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_signer_chain(signature));
+  TWINFER_ASSIGN_OR_RETURN(const std::string_view pem, extract_signer_pem(signature));
+  TWINFER_ASSIGN_OR_RETURN(const auto chain, parse_certificates(pem));
   TWINFER_ASSIGN_OR_RETURN(const Authority* authority, find_authority(chain, X509_V_FLAG_NO_CHECK_TIME));
   if (!is_authority(chain.front()) || find_revoked_serial_number(*authority, chain)) {
     return make_error(ErrorCode::kPermissionDenied, "certificate {} of {} is not a CA certificate, or is revoked",
@@ -263,6 +286,7 @@ Result<std::string> TrustStore::identify_signing_authority(std::string_view reco
 
 TrustStore TrustStore::replace_servers(std::set<Identity> servers) const {
   TrustStore store = *this;
+  store.chain_cache_ = std::make_shared<ChainCache>();
   std::erase_if(store.nodes_, [](const Identity& node) { return node.role == Role::kServer; });
   store.nodes_.merge(servers);
   return store;

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
 #include <set>
 #include <string>
 #include <vector>
@@ -62,6 +64,18 @@ class TrustStore final : public SignatureVerifier {
     std::optional<bool> revokes_listed_ca;
   };
 
+  struct VerifiedChain {
+    Certificate certificate;
+    RecordSigner signer;
+  };
+  // Thousands of records can have one chain, whose verification takes milliseconds.
+  struct ChainCache {
+    std::mutex mutex;
+    std::map<std::string, Result<VerifiedChain>> results;  // By RecordSigner::chain_digest.
+  };
+
+  // `pem` holds a signature's certificates. The result does not depend on the time.
+  Result<VerifiedChain> verify_signer_chain(std::string_view pem) const;
   Result<const Authority*> find_authority(const CertificateChain& chain, unsigned long verification_flags) const;
   std::optional<std::string> find_revoked_serial_number(const Authority& authority,
                                                         const CertificateChain& chain) const;
@@ -72,6 +86,7 @@ class TrustStore final : public SignatureVerifier {
   std::set<Identity> nodes_;
   std::set<std::string> revoked_unique_serial_numbers_;
   std::map<std::string, std::string> model_owners_;
+  std::shared_ptr<ChainCache> chain_cache_ = std::make_shared<ChainCache>();
 };
 
 }  // namespace twinfer::identity

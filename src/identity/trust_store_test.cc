@@ -70,6 +70,18 @@ TEST_F(TrustStoreTest, VerifiesOnlyTheSignedRecord) {
   }
 }
 
+TEST_F(TrustStoreTest, ACachedChainAppliesToNoOtherCertificateOrStore) {
+  const Credentials server = first.issue_credentials(Role::kServer, "a");
+  const std::string signature = server.sign_record("record");
+  const std::string digest = store.identify_signer("record", signature)->chain_digest;
+  EXPECT_EQ(store.identify_signer("other", server.sign_record("other"))->chain_digest, digest);
+  const Credentials renewed = first.issue_credentials(Role::kServer, "a");
+  EXPECT_NE(store.identify_signer("record", renewed.sign_record("record"))->chain_digest, digest);
+  EXPECT_THAT(store.replace_servers({}).identify_signer("record", signature),
+              IsError(ErrorCode::kPermissionDenied, "does not list"));
+  EXPECT_TRUE(store.identify_signer("record", signature).is_ok());
+}
+
 TEST_F(TrustStoreTest, RevokesARandomSerialNumberUnderAnyOrganisationAndACounterOnlyUnderItsOwn) {
   const Credentials random = first.issue_credentials(Role::kVendor, "random");
   const Credentials counted = first.issue_credentials(Role::kVendor, "counted");

@@ -19,9 +19,9 @@ auto get_precedence(const VerifiedRecord& record) {
 }  // namespace
 
 RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& records,
-                                     const identity::SignatureVerifier& verifier, NameStates names) {
+                                     const identity::SignatureVerifier& verifier, NameStates names,
+                                     std::vector<VerifiedRecord> verified_records) {
   RecordSet set;
-  std::vector<VerifiedRecord> verified_records;
   for (const wire::SignedRecord& signed_record : records) {
     if (Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier); record.is_ok()) {
       verified_records.push_back(*std::move(record));
@@ -56,14 +56,26 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
 
 RecordSet RecordSet::verify_records(const identity::SignatureVerifier& verifier) const {
   std::vector<wire::SignedRecord> records;
-  records.reserve(records_.size() + rejected_records_.size());
+  std::vector<VerifiedRecord> verified_records;
+  // The signatures are known to match, so one record decides for all of its chain.
+  std::map<std::string, Result<VerifiedRecord>> results_by_chain;
   for (const auto& [key, record] : records_) {
-    records.push_back(record.signed_record);
+    auto result = results_by_chain.find(record.signer.chain_digest);
+    if (result == results_by_chain.end()) {
+      result =
+          results_by_chain.emplace(record.signer.chain_digest, verify_lifecycle_record(record.signed_record, verifier))
+              .first;
+    }
+    if (result->second.is_ok()) {
+      verified_records.emplace_back(record).signer = result->second->signer;
+    } else {
+      records.push_back(record.signed_record);
+    }
   }
   for (const auto& [record, cause] : rejected_records_) {
     records.push_back(record);
   }
-  return restore_records(records, verifier, names_);
+  return restore_records(records, verifier, names_, std::move(verified_records));
 }
 
 Status RecordSet::check_owner(const std::string& model_name, const std::string& organisation,

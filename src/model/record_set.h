@@ -29,10 +29,11 @@ struct NameStates {
 
 class RecordSet {
  public:
-  // Verifies the records of a node's own storage, and passes them to add_stored_records(). An owner in `names` applies
-  // if no record of the name is accepted.
+  // Verifies the records of a node's own storage, and passes them to add_stored_records() after `verified_records`.
+  // An owner in `names` applies if no record of the name is accepted.
   static RecordSet restore_records(const std::vector<wire::SignedRecord>& records,
-                                   const identity::SignatureVerifier& verifier, NameStates names = {});
+                                   const identity::SignatureVerifier& verifier, NameStates names = {},
+                                   std::vector<VerifiedRecord> verified_records = {});
   // Replaces no owner.
   void add_names(NameStates names);
   const NameStates& get_names() const { return names_; }

@@ -185,9 +185,12 @@ void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& r
 }
 
 void ModelService::restart_idle_timer(uint64_t peer_id) {
-  Lifetime& timer = peers_.at(peer_id).idle_timer;
-  timer.cancel_callbacks();
-  loop_.post_after(kIdleTimeout, timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
+  Peer& peer = peers_.at(peer_id);
+  const bool is_retiring =
+      static_cast<model::RecordKind>(peer.announced_change.kind()) == model::RecordKind::kRetirement;
+  peer.idle_timer.cancel_callbacks();
+  loop_.post_after(is_retiring ? kRetirementIdleTimeout : kIdleTimeout,
+                   peer.idle_timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
 }
 
 ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::ModelQuery& query) {

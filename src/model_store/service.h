@@ -15,6 +15,9 @@ class ModelService {
  public:
   static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
+  // Of a connection that has announced a retirement, which blocks a rollback to its version. A running command sends
+  // its record at most 10 s after a majority has answered.
+  static constexpr Duration kRetirementIdleTimeout = std::chrono::seconds(30);
 
   // `prepare_activation` returns whether the vendor need not wait any longer. `abandon_preparation` returns
   // whether the pair cannot get bundles of the version, however long the vendor waits.

@@ -33,7 +33,7 @@ class FakeSignatureVerifier final : public SignatureVerifier {
     if (FakeSigner(signer).sign_record(record) != signature) {
       return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
     }
-    return RecordSigner{signer, "00", revoked_names.contains(signer.name)};
+    return RecordSigner{signer, "00", revoked_names.contains(signer.name), signer.to_string()};
   }
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override {
     return assigned_owners.contains(model_name) ? std::optional(assigned_owners.at(model_name)) : std::nullopt;
