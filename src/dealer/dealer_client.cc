@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "dealer/material_cache.h"
 #include "dealer/order.h"
@@ -82,15 +83,39 @@ std::vector<std::string> DealerClient::list_failed_dealers() const {
   return names;
 }
 
-bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
-  std::optional<size_t> max_limit_bytes;
-  for (const Link* link : select_links()) {
-    if (link->is_usable() && !has_failed_at_partner(*link)) {
-      max_limit_bytes =
-          std::max(max_limit_bytes.value_or(0), link->memory_limit_bytes == 0 ? SIZE_MAX : link->memory_limit_bytes);
+bool DealerClient::Link::lacks_memory(const protocol::Plan& plan) const {
+  return memory_limit_bytes > 0 && !fits_dealer_memory(plan, memory_limit_bytes);
+}
+
+std::vector<DealerInfo> DealerClient::list_replacement_dealers(const protocol::Plan& plan,
+                                                               std::set<std::string> refusing_names) const {
+  for (const auto& [name, link] : links_) {
+    if (link->lacks_memory(plan)) {
+      refusing_names.insert(name);
     }
   }
-  return max_limit_bytes && !fits_dealer_memory(plan, *max_limit_bytes);
+  const std::vector<Link*> selected_links = select_links();
+  std::vector<DealerInfo> dealers;
+  for (const Link* link : select_links(refusing_names)) {
+    if (std::ranges::count(selected_links, link) == 0 && !link->lacks_memory(plan)) {
+      dealers.push_back({link->dealer.endpoint.identity.name, link->dealer.region,
+                         !link->has_failed && !has_failed_at_partner(*link)});
+    }
+  }
+  return dealers;
+}
+
+bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
+  bool has_available_dealer = false;
+  for (const Link* link : preferences_ | std::views::join) {
+    if (link->is_usable() && !has_failed_at_partner(*link)) {
+      if (!link->lacks_memory(plan)) {
+        return false;
+      }
+      has_available_dealer = true;
+    }
+  }
+  return has_available_dealer;
 }
 
 std::vector<DealerInfo> DealerClient::get_dealers() const {
@@ -153,13 +178,14 @@ void DealerClient::cancel_bundle(BundleId bundle_id) {
   }
 }
 
-std::vector<DealerClient::Link*> DealerClient::select_links() const {
+std::vector<DealerClient::Link*> DealerClient::select_links(const std::set<std::string>& refusing_names) const {
   std::vector<Link*> selected;
   for (const std::vector<Link*>& links : preferences_) {
     size_t working_count = 0;
     for (size_t index = 0; index < links.size() && working_count < kDealersPerRegion; ++index) {
       selected.push_back(links[index]);
-      working_count += links[index]->has_failed || has_failed_at_partner(*links[index]) ? 0 : 1;
+      const bool is_refusing = refusing_names.contains(links[index]->dealer.endpoint.identity.name);
+      working_count += is_refusing || links[index]->has_failed || has_failed_at_partner(*links[index]) ? 0 : 1;
     }
   }
   return selected;

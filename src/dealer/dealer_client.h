@@ -32,6 +32,11 @@ class DealerClient {
   std::vector<std::string> list_failed_dealers() const;
   void set_partner_failures(std::set<std::string> dealer_names) { partner_failures_ = std::move(dealer_names); }
 
+  // The dealers beyond get_dealers() that replace `refusing_names` for the version of `plan`. Other versions do not use
+  // them, so that each dealer still caches few weight masks. The first request to one opens its connection.
+  std::vector<DealerInfo> list_replacement_dealers(const protocol::Plan& plan,
+                                                   std::set<std::string> refusing_names) const;
+
   // True if there is an available dealer, and each has reported a memory limit that is too low for `plan`.
   bool exceeds_memory_limits(const protocol::Plan& plan) const;
 
@@ -58,6 +63,7 @@ class DealerClient {
     Lifetime lifetime;
 
     bool is_usable() const { return connection != nullptr && heartbeat.is_peer_verified(); }
+    bool lacks_memory(const protocol::Plan& plan) const;
   };
   struct PendingBundle {
     BundleRequest request;
@@ -66,7 +72,8 @@ class DealerClient {
   };
 
   // Per region, the preferred dealers up to the last one that is needed for kDealersPerRegion working ones.
-  std::vector<Link*> select_links() const;
+  // Those in `refusing_names` do not count as working.
+  std::vector<Link*> select_links(const std::set<std::string>& refusing_names = {}) const;
   bool has_failed_at_partner(const Link& link) const {
     return partner_failures_.contains(link.dealer.endpoint.identity.name);
   }

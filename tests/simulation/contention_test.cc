@@ -209,6 +209,63 @@ TEST_F(SupplyContentionTest, ModelThatTheDealersRefuseDelaysNoOther) {
   }
 }
 
+class RefusingDealersTest : public SupplyContentionTest {
+ protected:
+  static constexpr size_t kDealerCount = 8;
+
+  // The first `small_dealer_count` dealers lack the memory for the model "other". The pair prefers the first four.
+  void start_with_small_dealers(size_t small_dealer_count) {
+    scenario_.dealer_count = kDealerCount;
+    start_two_models(ModelKind::kLargeResidual);
+    Cluster& cluster = simulation_->get_cluster();
+    cluster.set_dealer_memory_limit(
+        2 * get_node(0).process->server->get_catalog().find_active_version("tiny")->plan->weights_memory_bytes);
+    for (size_t index = 0; index < small_dealer_count; ++index) {
+      cluster.kill_dealer(index);
+      cluster.start_dealer(index);
+    }
+    simulation_->start_fault({.kind = FaultKind::kServerCrash});  // Empties the pools.
+  }
+  void expect_other_results(size_t scan_count) {
+    submit_other_scans(scan_count, Priority::kLive);
+    expect_timely_results(5);
+    EXPECT_THAT(simulation_->get_hospital(1).get_history(),
+                ::testing::Each(::testing::Field(&RequestRecord::status, client::RequestStatus::kSucceeded)));
+  }
+  dealer::DealerCounters get_dealer_counters(size_t index) {
+    return simulation_->get_cluster().find_dealer(index)->dealer->get_counters();
+  }
+};
+
+TEST_F(RefusingDealersTest, PairOrdersARefusedVersionFromTheNextDealers) {
+  start_with_small_dealers(6);
+  simulation_->run_for(3s);
+  expect_other_results(10);
+  finish_simulation();
+}
+
+TEST_F(RefusingDealersTest, PairSkipsDeadDealersForARefusedVersion) {
+  start_with_small_dealers(4);
+  for (const size_t index : {4, 5, 6}) {
+    simulation_->get_cluster().kill_dealer(index);
+  }
+  simulation_->run_for(3s);
+  expect_other_results(10);
+}
+
+TEST_F(RefusingDealersTest, VersionThatExceedsAllDealersMemoryAddsNoLoadToTheOtherDealers) {
+  start_with_small_dealers(kDealerCount);
+  simulation_->run_for(5s);
+  const dealer::DealerCounters initial = get_dealer_counters(kDealerCount - 1);
+  submit_other_scans(1, Priority::kLive);
+  expect_timely_results(5);
+  EXPECT_THAT(simulation_->get_hospital(1).get_history()[0].error_message,
+              ::testing::HasSubstr("the dealers refuse the model version"));
+  EXPECT_EQ(get_dealer_counters(kDealerCount - 1).abandoned_bundle_count, initial.abandoned_bundle_count);
+  EXPECT_EQ(get_dealer_counters(kDealerCount - 1).completed_bundle_count, initial.completed_bundle_count);
+  finish_simulation();
+}
+
 TEST_F(SupplyContentionTest, PairReplacesDealersThatOnlyTheFollowerCannotReach) {
   scenario_.dealer_count = 6;
   start_simulation();

@@ -147,6 +147,27 @@ TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAvoidablyAfterACutNearTheCapacit
   EXPECT_LE(simulate_fleet(scenario, 2 * kSeedCount).refused_count, 8);
 }
 
+// A known failure. No request expires with a deadline of 18 s and a cut of 9 s.
+TEST_F(FleetEventTest, DISABLED_NoRequestExpiresAfterACutOfHalfOfAShortDeadline) {
+  const FleetScenario scenario{.pair_count = 4,
+                               .scans_per_s = 18,
+                               .duration_s = 60,
+                               .deadline_s = 14,
+                               .faults = {{.kind = FaultKind::kPowerLoss, .start_s = 15, .duration_s = 7}}};
+  EXPECT_EQ(simulate_fleet(scenario, 4).refused_count, 0);
+}
+
+// A known failure. Without the flood, these links of 250 Mbit/s meet the target.
+TEST_F(FleetEventTest, DISABLED_FloodOfSlowLinksLeavesTheOtherHospitalsTimely) {
+  const FleetScenario scenario{
+      .pair_count = 4,
+      .scans_per_s = 1.6,
+      .duration_s = 60,
+      .flood_scans_per_s = 40,
+      .faults = {{.kind = FaultKind::kSlowLink, .start_s = 20, .duration_s = 60, .factor = 4}}};
+  expect_p99_within_target(simulate_fleet(scenario, 4));
+}
+
 TEST_F(FleetEventTest, LastingOverloadOfAllHospitalsKeepsMostResultsTimely) {
   const FleetOutcome outcome =
       simulate_fleet({.pair_count = 1, .scans_per_s = 8, .duration_s = 400, .measure_start_s = 200}, 2);

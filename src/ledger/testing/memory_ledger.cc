@@ -55,6 +55,9 @@ Result<std::vector<Watermark>> MemoryLedger::read_watermarks(std::optional<Sessi
 }
 
 Result<std::vector<LedgerRecord>> MemoryLedger::read_records(Watermark start, size_t max_record_count) {
+  if (is_damaged_) {
+    return make_error(ErrorCode::kDataLoss, "a page is malformed");
+  }
   std::vector<LedgerRecord> records;
   if (const auto session = sessions_.find(start.session_id); session != sessions_.end()) {
     for (size_t index = start.record_count; index < session->second.size() && records.size() < max_record_count;

@@ -19,6 +19,8 @@ class MemoryLedger final : public Ledger {
 
   // While set, every append fails with kIoFailure.
   void set_failing(bool is_failing) { is_failing_ = is_failing; }
+  // While set, read_records() fails with kDataLoss.
+  void set_damaged(bool is_damaged) { is_damaged_ = is_damaged; }
   // Ordered by session id and sequence number.
   std::vector<LedgerRecord> get_records() const;
   // In the order of appending.
@@ -38,6 +40,7 @@ class MemoryLedger final : public Ledger {
   std::set<WeightMaskId> weight_mask_ids_;
   std::vector<SeedUse> seed_uses_;
   bool is_failing_ = false;
+  bool is_damaged_ = false;
 };
 
 }  // namespace twinfer::ledger::testing

@@ -16,6 +16,13 @@ constexpr int kHeartbeatsPerSilenceTimeout = 5;
 // Running scans or jobs without any task or frame for this many session timeouts end the session.
 constexpr int kProgressTimeoutFactor = 6;
 
+// Both servers report the error, and their ledgers usually have the same path.
+Error explain_catch_up_failure(const ServerContext& server, const Error& error) {
+  return error.code == ErrorCode::kDataLoss
+             ? add_context(error, fmt::format("the ledger of {} is damaged", server.config.node.identity.name))
+             : error;
+}
+
 }  // namespace
 
 Session::Session(ServerContext& server, Handshake handshake, Callback<void(const Error&)> on_ended)
@@ -34,7 +41,8 @@ Session::Session(ServerContext& server, Handshake handshake, Callback<void(const
       engine_(server.loop, server.workers, link_, id_, server.pipeline_options),
       weight_verifier_(server, link_, engine_, [this](const Error& error) { end_session(error); }),
       source_(create_source()),
-      catch_up_(server.ledger_writer, link_, [this](const Error& error) { end_session(error); }),
+      catch_up_(server.ledger_writer, link_,
+                [this](const Error& error) { end_session(explain_catch_up_failure(server_, error)); }),
       lifecycle_catch_up_(server.model_store, link_, [this](const Error& error) { end_session(error); }),
       record_log_(server, id_, link_, [this](const Error& error) { end_session(error); }),
       batch_runner_(engine_, weight_verifier_, server.config.location.party, output_mask_key_) {

@@ -84,6 +84,29 @@ TEST_P(SessionTest, EmptyLedgerCatchesUpBeforeThePairIsReady) {
   expect_service();
 }
 
+TEST_P(SessionTest, FailedCatchUpNamesTheServerWhoseLedgerIsDamaged) {
+  start_pair();
+  submit_scans(10, 100ms);
+  run_for(1s);
+  harness_->kill_server(GetParam());
+  const auto backup = std::exchange(harness_->get_ledger(GetParam()), {});
+  harness_->get_ledger(get_partner(GetParam())).set_damaged(true);
+  harness_->start_server(GetParam());
+  run_for(1s);
+  const auto get_report = [this] { return harness_->get_server(Party::kLeader).report_load(); };
+  EXPECT_FALSE(harness_->get_loop().run_until([&] { return get_report().is_ready(); }, 5s));
+  ASSERT_TRUE(
+      harness_->get_loop().run_until([&] { return get_report().unready_reason().starts_with("no session"); }, 1s));
+  const std::string damaged_name = GetParam() == Party::kLeader ? "follower" : "leader";
+  EXPECT_THAT(get_report().unready_reason(), ::testing::HasSubstr("the ledger of " + damaged_name + " is damaged"));
+
+  // With the backup, no catch-up reads the damaged records.
+  harness_->kill_server(GetParam());
+  harness_->get_ledger(GetParam()) = backup;
+  restart_server(GetParam());
+  expect_service();
+}
+
 // Of every 1,000 sessions, each ledger lacks one, and has a second record of another.
 TEST_P(SessionTest, WatermarksOfPastSessionsAreBounded) {
   constexpr size_t kPageCount = LedgerCatchUp::kPageWatermarkCount;

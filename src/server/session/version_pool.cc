@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 namespace twinfer::server {
 namespace {
 
@@ -37,9 +39,20 @@ TimePoint VersionPool::get_oldest_order_time() const {
   return slot == slots_.end() ? TimePoint::max() : slot->order_time;
 }
 
+std::vector<supply::DealerInfo> VersionPool::list_dealers() const {
+  std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  if (!refusals_.empty()) {
+    const auto names = std::views::keys(refusals_);
+    const std::vector<supply::DealerInfo> replacements =
+        session_.server.dealer_client.list_replacement_dealers(*model_->served->plan, {names.begin(), names.end()});
+    dealers.insert(dealers.end(), replacements.begin(), replacements.end());
+  }
+  return dealers;
+}
+
 std::optional<Error> VersionPool::find_refusal() const {
   std::optional<Error> error;
-  for (const supply::DealerInfo& dealer : session_.source.get_dealers()) {
+  for (const supply::DealerInfo& dealer : list_dealers()) {
     if (const auto refusal = refusals_.find(dealer.name); refusal != refusals_.end()) {
       error = refusal->second.error;
     } else if (dealer.is_available) {
@@ -62,7 +75,7 @@ Result<bool> VersionPool::order_bundle() {
   const bool is_role_1_larger = half_bytes[protocol::kRole1] >= half_bytes[protocol::kRole0];
   const Party preferred_party = is_follower_emptier == is_role_1_larger ? Party::kFollower : Party::kLeader;
   const size_t extra_bytes = model_->cost.order_memory_bytes + model_->tiled->scan_memory_bytes;
-  std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
+  std::vector<supply::DealerInfo> dealers = list_dealers();
   std::erase_if(dealers, [&](const supply::DealerInfo& entry) {
     return refusals_.contains(entry.name) && server.loop.get_time() < refusals_.at(entry.name).retry_time;
   });

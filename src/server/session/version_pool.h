@@ -115,6 +115,8 @@ class VersionPool {
 
   const protocol::ByRole<size_t>& get_half_bytes() const { return model_->served->plan->cost.bundle_bytes; }
   bool can_drop(const Slot& slot) const { return slot.is_ready() || session_.source.can_abort_work(); }
+  // The source's dealers, and the replacements of those that have refused this version.
+  std::vector<supply::DealerInfo> list_dealers() const;
   void handle_half(SlotIterator slot, const Status& outcome);
   void fail_slot(SlotIterator slot, const Error& error);
   void drop_slot(SlotIterator slot);
