@@ -427,6 +427,37 @@ def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_an
     apply_and_expect(second_number, f"the update is for another cluster than {cluster_id}")
 
 
+def test_the_fleet_check_names_a_gateway_that_needs_the_previous_ca(fleet):
+    fleet.start_nodes("pair0-party0", "pair0-party1", "ward")
+    fleet.edit_cluster_file("Replace a CA", "clinic")
+    fleet.apply_cluster_file()
+    fleet.edit_cluster_file("Remove the previous CA", "clinic")
+    fleet.send_file("editor", "cluster.toml", "status")
+
+    def check_fleet():
+        return fleet.run_section("Check the fleet", "status", check=False)
+
+    wait_until(lambda: "ward of clinic is connected with an invalid certificate" in check_fleet().stderr)
+    assert check_fleet().returncode == 1
+    fleet.renew_certificate("ward")
+    fleet.run_section("Restart a node", "ward")
+    wait_until(lambda: (result := check_fleet()).returncode == 0 and "ward" in result.stdout)
+
+
+def test_a_lost_ca_is_replaced(fleet):
+    directory = fleet.root / "clinic"
+    (directory / "ca.key").unlink()
+    previous = (directory / "ca.crt").read_text()
+    fleet.send_file("editor", "cluster.toml", "clinic")
+    (directory / "ca.crt").write_text(previous[:200])
+    assert "does not have ca.crt" in fleet.run_section("Replace a CA", "clinic", check=False).stderr
+    (directory / "ca.crt").write_text(previous)
+    fleet.edit_cluster_file("Replace a CA", "clinic")
+    fleet.edit_cluster_file("Remove the previous CA", "clinic")
+    assert previous not in fleet.cluster_file.read_text()
+    assert (directory / "ca.crt").read_text() in fleet.cluster_file.read_text()
+
+
 def test_pairs_are_signed_by_a_replaced_ca_and_by_an_intermediate_ca(fleet):
     def sign_pairs():
         fleet.send_file("editor", "cluster.toml", "operator0")

@@ -40,6 +40,12 @@ std::vector<NodeQuery> list_nodes(const config::ClusterConfig& cluster) {
   return nodes;
 }
 
+// A monitor's file need not list every hospital.
+bool uses_unlisted_authority(const wire::ConnectedGateways::Gateway& gateway, const config::ClusterConfig& cluster) {
+  const std::set<std::string> keys = cluster.trust_store.list_authority_keys(gateway.hospital_name());
+  return !gateway.authority_key().empty() && !keys.empty() && !keys.contains(gateway.authority_key());
+}
+
 // Fills the statuses of `nodes`. Returns the gateways that are connected to any server.
 Result<Json> query_fleet(const MonitorOptions& options, const config::ClusterConfig& cluster,
                          std::vector<NodeQuery>& nodes) {
@@ -53,11 +59,14 @@ Result<Json> query_fleet(const MonitorOptions& options, const config::ClusterCon
     nodes[index].status = answers[index].status;
     for (const wire::MonitorResponse& response : answers[index].responses) {
       for (const auto& gateway : response.gateways().gateways()) {
-        const Json fields = {{"hospital", gateway.hospital_name()},
-                             {"name", gateway.description().gateway_name()},
-                             {"software_version", gateway.description().software_version()},
-                             {"pairs_serial_number", gateway.description().pairs_serial_number()},
-                             {"pair_update_error", gateway.description().pair_update_error()}};
+        Json fields = {{"hospital", gateway.hospital_name()},
+                       {"name", gateway.description().gateway_name()},
+                       {"software_version", gateway.description().software_version()},
+                       {"pairs_serial_number", gateway.description().pairs_serial_number()},
+                       {"pair_update_error", gateway.description().pair_update_error()}};
+        if (uses_unlisted_authority(gateway, cluster)) {
+          fields["uses_unlisted_ca"] = true;
+        }
         gateways[format_json_line(fields)] = fields;
       }
     }
@@ -261,6 +270,21 @@ Status check_serving_pairs(const StatusOptions& options, const config::ClusterCo
   return {};
 }
 
+Status check_gateway_certificates(const Json& gateways) {
+  std::set<std::string> names;
+  for (const Json& gateway : gateways) {
+    if (gateway.contains("uses_unlisted_ca")) {
+      names.insert(fmt::format("{} of {}", format_cell(gateway, "name"), format_cell(gateway, "hospital")));
+    }
+  }
+  if (!names.empty()) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "gateway {} is connected with an invalid certificate: no CA in this cluster file issued it",
+                      fmt::join(names, ", "));
+  }
+  return {};
+}
+
 Status run_status(const StatusOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto cluster, config::load_cluster_config(options.cluster_path));
   std::vector<NodeQuery> nodes = list_nodes(cluster);
@@ -301,7 +325,7 @@ Status run_status(const StatusOptions& options) {
     return make_error(ErrorCode::kUnavailable, "{} servers lack the share of a version that other servers have",
                       server_count);
   }
-  return {};
+  return check_gateway_certificates(gateways);
 }
 
 }  // namespace

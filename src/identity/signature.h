@@ -25,6 +25,7 @@ struct RecordSigner {
   bool is_revoked = false;
   // Of the signature's certificates. Any verifier returns the same result for all valid signatures with this digest.
   std::string chain_digest;
+  std::string authority_key;  // Of the CA that verified the certificates, as in TrustStore::list_authority_keys().
 
   // Such as "vendor publisher of acme (certificate 5F3A09C1D27E44B8)".
   std::string to_string() const { return fmt::format("{} (certificate {})", identity.to_string(), serial_number); }

@@ -66,6 +66,12 @@ bool has_counter_serial_number(const Certificate& certificate) {
   return get_serial_number(certificate).size() <= kMaxCounterSerialNumberDigits;
 }
 
+std::string compute_key_fingerprint(const Certificate& certificate) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  TWINFER_CHECK(X509_pubkey_digest(certificate.get(), EVP_sha256(), digest.data(), nullptr) == 1);
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
 }  // namespace
 
 Result<TrustStore> TrustStore::create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes) {
@@ -194,14 +200,19 @@ Result<RecordSigner> TrustStore::identify_subject(const CertificateChain& chain,
   if ((*role == Role::kServer || *role == Role::kDealer) && !nodes_.contains(identity)) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file does not list {}", identity.to_string());
   }
-  return RecordSigner{identity, get_serial_number(chain.front())};
+  return RecordSigner{.identity = identity,
+                      .serial_number = get_serial_number(chain.front()),
+                      .authority_key = compute_key_fingerprint(authority->certificate)};
 }
 
-Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain) const {
+Result<Identity> TrustStore::authenticate_chain(const CertificateChain& chain, std::string* authority_key) const {
   TWINFER_ASSIGN_OR_RETURN(const RecordSigner subject, identify_subject(chain, 0));
   if (subject.is_revoked) {
     return make_error(ErrorCode::kPermissionDenied, "the cluster file revokes certificate {} of {}",
                       subject.serial_number, subject.identity.to_string());
+  }
+  if (authority_key != nullptr) {
+    *authority_key = subject.authority_key;
   }
   return subject.identity;
 }
@@ -215,9 +226,7 @@ std::set<std::string> TrustStore::list_authority_keys(const std::string& organis
   std::set<std::string> fingerprints;
   for (const Authority& authority : authorities_) {
     if (authority.organisation == organisation) {
-      std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-      TWINFER_CHECK(X509_pubkey_digest(authority.certificate.get(), EVP_sha256(), digest.data(), nullptr) == 1);
-      fingerprints.insert(fmt::format("{:02x}", fmt::join(digest, "")));
+      fingerprints.insert(compute_key_fingerprint(authority.certificate));
     }
   }
   return fingerprints;

@@ -36,7 +36,8 @@ class TrustStore final : public SignatureVerifier {
   static Result<TrustStore> create_store(const std::vector<Organisation>& organisations, std::set<Identity> nodes);
 
   // Checks the signatures, validity periods, revocations, role and name. The caller checks possession of the key.
-  Result<Identity> authenticate_chain(const CertificateChain& chain) const;
+  // `authority_key` receives the entry of list_authority_keys() that verified the chain.
+  Result<Identity> authenticate_chain(const CertificateChain& chain, std::string* authority_key = nullptr) const;
   // Ignores validity periods: a stored record outlives the certificate that signed it.
   Result<RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override;
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override;

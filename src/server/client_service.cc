@@ -339,6 +339,7 @@ wire::ConnectedGateways ClientService::list_gateways() const {
     if (client.description ? !client.description->gateway_name().empty() : client.has_pending_versions) {
       wire::ConnectedGateways::Gateway& gateway = *gateways.add_gateways();
       gateway.set_hospital_name(client.connection->get_peer().organisation);
+      gateway.set_authority_key(client.connection->get_peer_authority_key());
       if (client.description) {
         *gateway.mutable_description() = *client.description;
       } else {

@@ -131,6 +131,8 @@ class Connection {
   static constexpr Duration kLingerTimeout = std::chrono::seconds(2);
 
   virtual const identity::Identity& get_peer() const = 0;
+  // Of the CA that verified the peer, as in TrustStore::list_authority_keys(). Empty without TLS.
+  virtual std::string get_peer_authority_key() const { return {}; }
   // Of the protocol that the two sides' roles select.
   virtual int get_protocol_version() const { return ProtocolVersions().client.maximum; }
 

@@ -35,7 +35,8 @@ int verify_peer(X509_STORE_CTX* store_context, void* trust_store) {
   }
   auto* session = static_cast<SSL*>(X509_STORE_CTX_get_ex_data(store_context, SSL_get_ex_data_X509_STORE_CTX_idx()));
   auto& handshake = *static_cast<HandshakeState*>(SSL_get_app_data(session));
-  auto peer = static_cast<const identity::TrustStore*>(trust_store)->authenticate_chain(chain);
+  auto peer =
+      static_cast<const identity::TrustStore*>(trust_store)->authenticate_chain(chain, &handshake.authority_key);
   if (peer.is_ok() && handshake.expected_peer && *peer != *handshake.expected_peer) {
     peer = make_error(ErrorCode::kPermissionDenied, "the peer is {}, expected {}", peer->to_string(),
                       handshake.expected_peer->to_string());

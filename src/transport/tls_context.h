@@ -17,6 +17,7 @@ struct HandshakeState {
   std::optional<identity::Identity> expected_peer;  // Set on the connecting side only.
   std::optional<Result<identity::Identity>> result;
   identity::CertificateChain chain;
+  std::string authority_key;
 };
 
 using TlsSession = std::unique_ptr<SSL, void (*)(SSL*)>;

@@ -28,6 +28,7 @@ class TlsConnection final : public Connection {
   TlsConnection(EventLoop& loop, TlsStream& stream, Identity peer)
       : stream_(stream.weak_from_this()),
         peer_(std::move(peer)),
+        peer_authority_key_(stream.get_peer_authority_key()),
         protocol_version_(stream.get_protocol_version()),
         path_(stream.get_path()) {
     mailbox_ = std::make_shared<Mailbox>(
@@ -40,6 +41,7 @@ class TlsConnection final : public Connection {
   }
 
   const Identity& get_peer() const override { return peer_; }
+  std::string get_peer_authority_key() const override { return peer_authority_key_; }
   int get_protocol_version() const override { return protocol_version_; }
   void start_receiving(MessageLimits limits, ConnectionCallbacks callbacks) override {
     mailbox_->set_callbacks(std::make_shared<ConnectionCallbacks>(std::move(callbacks)));
@@ -60,6 +62,7 @@ class TlsConnection final : public Connection {
  private:
   std::weak_ptr<TlsStream> stream_;
   Identity peer_;
+  std::string peer_authority_key_;
   int protocol_version_;
   std::shared_ptr<Mailbox> mailbox_;
   std::shared_ptr<TcpPath> path_;

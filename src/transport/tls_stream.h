@@ -72,6 +72,7 @@ class TlsStream : public std::enable_shared_from_this<TlsStream> {
   const Strand& get_strand() const { return strand_; }
   const std::shared_ptr<TcpPath>& get_path() const { return path_; }
   int get_protocol_version() const { return protocol_version_; }
+  const std::string& get_peer_authority_key() const { return handshake_.authority_key; }
 
  private:
   enum class Phase { kHandshake, kOpen, kClosing, kClosed };
