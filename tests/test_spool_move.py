@@ -12,7 +12,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
-from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
@@ -121,6 +121,27 @@ def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_ui
         correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
     assert store_scan(shared, correction) == 200
     moving.pacs.wait_for_report(correction)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["OTHER", "RIGHT"]
+    assert list_hold_causes(moving) == ["possible_correction"]
+
+
+@pytest.mark.parametrize("is_correction_moved", [False, True])
+def test_move_finds_a_corrected_copy_behind_many_images_with_its_acquisition_time(gateways, is_correction_moved):
+    moving, shared = gateways
+    acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
+    correction = create_scan(0, PatientID="RIGHT", **acquisition)
+    correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
+    moving.pacs.select_status = lambda report: OUT_OF_RESOURCES if report.PatientID == "WRONG" else SUCCESS
+    first, second = reversed(gateways) if is_correction_moved else gateways
+    assert store_scan(first, create_scan(0, PatientID="WRONG", **acquisition)) == store_scan(second, correction) == 200
+    moving.pacs.wait_for_report(correction)
+    wait_until(lambda: not second.send_request("/v1/reports").json["reports"])
+    for seed in range(1, 18):
+        assert store_scan(shared, create_scan(seed, PatientID="OTHER", **acquisition)) == 200
+    moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")

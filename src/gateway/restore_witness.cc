@@ -1,5 +1,7 @@
 #include "gateway/restore_witness.h"
 
+#include <spdlog/spdlog.h>
+
 #include "gateway/logged_changes.h"
 
 namespace twinfer::gateway {

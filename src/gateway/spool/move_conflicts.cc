@@ -10,8 +10,10 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr uint64_t kReadBatchSize = 512;
-// The newest ones, since a device may give all its images one acquisition time.
+// A device may give all its images one acquisition time. Older ones are loaded only if their sketch is nearly equal.
 constexpr size_t kMaxComparedCopyCount = 16;
+// Of one picture, such as a phantom's. Its newest copies have held the older ones.
+constexpr size_t kMaxSimilarCopyCount = 16;
 
 using StoredRequests = std::map<std::string, wire::SpooledRequest>;
 
@@ -84,10 +86,14 @@ bool hold_other_models_versions(Transaction& transaction, const RequestContents&
   return has_other_version;
 }
 
+const std::string& get_copy_time(const wire::SpooledRequest& stored) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  return image.acquisition_time().empty() ? image.study_time() : image.acquisition_time();
+}
+
 // The values that a correction with new UIDs may keep.
 std::set<std::string> list_copy_keys(const wire::SpooledRequest& stored) {
-  const wire::ImageIdentifiers& image = stored.origin().identifiers();
-  return {image.acquisition_time().empty() ? image.study_time() : image.acquisition_time(), stored.input_checksum()};
+  return {get_copy_time(stored), stored.input_checksum()};
 }
 
 }  // namespace
@@ -187,7 +193,7 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
     }
     bool has_conflict = is_excluded(*request);
     has_conflict |= hold_other_models_versions(transaction, *request, model_names);
-    has_conflict |= find_other_patients_copies(transaction, moved);
+    has_conflict |= find_other_patients_copies(transaction, *request);
     for (const auto& [id, foreign] : foreign_requests[moved.instance_digest()]) {
       if (!are_equal_images(moved, foreign)) {
         has_conflict = true;
@@ -199,13 +205,15 @@ size_t MoveConflictDetector::hold_conflicting_reports(Transaction& transaction,
       ReportQueue::hold_report(transaction, request->id, HoldCause::kPossibleCorrection);
     }
   }
+  similar_pictures_.clear();
   return conflict_count;
 }
 
 bool MoveConflictDetector::read_new_requests(Transaction& transaction) {
-  const SqlRows rows =
-      transaction.query_rows("SELECT id, record, number FROM requests WHERE number > ?1 ORDER BY number LIMIT ?2",
-                             {last_number_, kReadBatchSize});
+  const SqlRows rows = transaction.query_rows(
+      "SELECT id, record, number, (SELECT count(*) FROM reports WHERE request_id = id) FROM requests "
+      "WHERE number > ?1 ORDER BY number LIMIT ?2",
+      {last_number_, kReadBatchSize});
   for (const SqlRow& row : rows) {
     last_number_ = row[2].integer;
     const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
@@ -213,15 +221,40 @@ bool MoveConflictDetector::read_new_requests(Transaction& transaction) {
       for (const std::string& key : list_copy_keys(*stored)) {
         ids_by_copy_key_.emplace(key, row[0].bytes);
       }
+      auto& pictures = row[3].integer != 0 ? undelivered_pictures_ : other_pictures_;
+      pictures[get_copy_time(*stored)].push_back({row[0].bytes, last_number_, get_sketch(*stored)});
     }
   }
   return rows.size() == kReadBatchSize;
 }
 
-bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction,
-                                                      const wire::SpooledRequest& moved) const {
+const std::set<std::string>& MoveConflictDetector::find_similar_ids(const RequestContents& request) {
+  SimilarPictures& similar = similar_pictures_[request.id];
+  const uint64_t compared_number = std::exchange(similar.last_number, last_number_);
+  for (const auto* pictures : {&undelivered_pictures_, &other_pictures_}) {
+    const auto position = pictures->find(get_copy_time(request.stored));
+    if (position == pictures->end() || request.version == nullptr ||
+        (pictures == &other_pictures_ && request.delivery_context.empty())) {
+      continue;
+    }
+    const PictureSketch sketch(model::get_input_shape(request.version->manifest), get_sketch(request.stored));
+    for (auto picture = position->second.rbegin();
+         !sketch.is_empty() && picture != position->second.rend() && picture->number > compared_number; ++picture) {
+      if (sketch.compare_signs(picture->sketch) == PictureRelation::kNearlyEqual) {
+        similar.ids.insert(picture->id);
+      }
+      if (similar.ids.size() >= kMaxSimilarCopyCount) {
+        return similar.ids;
+      }
+    }
+  }
+  return similar.ids;
+}
+
+bool MoveConflictDetector::find_other_patients_copies(Transaction& transaction, const RequestContents& request) {
+  const wire::SpooledRequest& moved = request.stored;
   bool has_copy = false;
-  std::set<std::string> ids;
+  std::set<std::string> ids = find_similar_ids(request);
   for (const std::string& key : list_copy_keys(moved)) {
     auto [position, end] = ids_by_copy_key_.equal_range(key);
     for (size_t count = 0; end != position && count < kMaxComparedCopyCount; ++count) {

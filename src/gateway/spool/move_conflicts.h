@@ -29,20 +29,37 @@ class MoveConflictDetector {
   // Reads a bounded number of the requests that it has not seen yet, and returns whether more may remain. Repeat it
   // before the first batch, so that no transaction reads them all.
   bool read_new_requests(Transaction& transaction);
+  // The requests read so far that have a nearly equal picture and the time of `request`, if either has a report. The
+  // first call may compare them all, so make it outside a transaction. A repetition compares only the new ones.
+  const std::set<std::string>& find_similar_ids(const RequestContents& request);
   // Call it after inserting `requests`. Returns how many of them have a conflict.
   size_t hold_conflicting_reports(Transaction& transaction, std::span<const RequestContents* const> requests);
 
  private:
+  struct ForeignPicture {
+    std::string id;
+    uint64_t number = 0;
+    std::string sketch;
+  };
+  struct SimilarPictures {
+    uint64_t last_number = 0;  // Of the compared requests.
+    std::set<std::string> ids;
+  };
+
   void read_new_exclusions(Transaction& transaction);
 
   // Also holds their reports.
-  bool find_other_patients_copies(Transaction& transaction, const wire::SpooledRequest& moved) const;
+  bool find_other_patients_copies(Transaction& transaction, const RequestContents& request);
   bool is_excluded(const RequestContents& request) const;
 
   const uint64_t move_id_;
   std::multimap<std::string, std::shared_ptr<const wire::Exclusion>> refused_images_;  // By SOP instance UID.
   // The index has only the requests with an undelivered report.
   std::multimap<std::string, std::string> ids_by_copy_key_;
+  // By get_copy_time(), oldest first.
+  std::map<std::string, std::vector<ForeignPicture>> undelivered_pictures_;
+  std::map<std::string, std::vector<ForeignPicture>> other_pictures_;
+  std::map<std::string, SimilarPictures> similar_pictures_;  // By the id of a request of the present batch.
   uint64_t last_number_ = 0;
   std::set<std::string> rejected_study_uids_;
   uint64_t exclusion_time_us_ = 0;

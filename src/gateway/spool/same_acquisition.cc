@@ -82,10 +82,6 @@ bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const w
                : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid()));
 }
 
-const std::string& get_sketch(const wire::SpooledRequest& stored) {
-  return stored.picture_sketch().empty() ? stored.former_sketch() : stored.picture_sketch();
-}
-
 bool may_be_copy(const wire::SpooledRequest& stored) {
   return !stored.instance_digest().empty() && !stored.origin().identifiers().is_anonymized();
 }
@@ -361,6 +357,10 @@ bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSket
                             const wire::SpooledRequest& second) {
   return may_be_copies(first, second) &&
          is_nearly_equal(first.input_checksum(), first_sketch, second.input_checksum(), get_sketch(second));
+}
+
+const std::string& get_sketch(const wire::SpooledRequest& stored) {
+  return stored.picture_sketch().empty() ? stored.former_sketch() : stored.picture_sketch();
 }
 
 PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored) {

@@ -63,6 +63,7 @@ bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest
 bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSketch& first_sketch,
                             const wire::SpooledRequest& second);
 PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored);
+const std::string& get_sketch(const wire::SpooledRequest& stored);
 // Whether one of the exclusion's images is a copy of `image`. Absent if that depends on the absent `file_sketch`.
 std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
                                      const std::optional<PictureSketch>& file_sketch);

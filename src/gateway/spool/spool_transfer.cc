@@ -435,6 +435,9 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
       return summary;
     }
     if (last_number > progress.last_number) {
+      for (const ExportedRequest& request : batch) {
+        detector.find_similar_ids(request.contents);
+      }
       TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
         import_batch(transaction, batch, state.move_id(), progress, detector, summary);
         return Status();
