@@ -104,6 +104,24 @@ def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
     assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
 
 
+@pytest.mark.parametrize("command", ["cancel", "erase"])
+def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway, command):
+    gateway.store_scans([first_scan := create_scan(1, PatientID="PATIENT")])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command(command, "--patient-id", "PATIENT")
+    restore_spool(gateway, backup_directory)
+    gateway.store_scans([first_scan, later_scan := create_scan(2, PatientID="PATIENT")])
+    for match in json.loads(gateway.run_requests_command("find", "--patient-id", "PATIENT", "--json").stdout)[
+        "requests"
+    ]:
+        if first_scan.SOPInstanceUID in json.dumps(match):
+            gateway.run_requests_command(command, "--request-id", match["request_id"])
+    gateway.send_request("/v1/reports/release", method="POST")
+    deliver_reports(gateway)
+    assert [len(gateway.pacs.find_reports(scan)) for scan in (first_scan, later_scan)] == [0, 1]
+
+
 @pytest.mark.parametrize("evidence", ["command", "witness", "age", "move"])
 def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, evidence):
     history = [create_scan(index, PatientID=name) for index, name in enumerate(["WRONG", "ERASED", "KEPT"] * 2)]

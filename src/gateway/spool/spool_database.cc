@@ -48,6 +48,24 @@ void recount_reports(Transaction& transaction) {
   }
 }
 
+// Format 3 held these reports with the cause that a general release ends.
+void hold_lost_outcomes(Transaction& transaction) {
+  constexpr uint64_t kPageRowCount = 1024;  // PostgreSQL ends a transaction that is idle for 2 s.
+  for (std::string last_id(1, '\0'); !last_id.empty();) {
+    const SqlRows rows = transaction.query_rows(
+        "SELECT request_id, (SELECT record FROM requests WHERE id = request_id) FROM reports "
+        "WHERE request_id > ?1 AND hold_cause = ?2 ORDER BY request_id LIMIT ?3",
+        {last_id, uint64_t(HoldCause::kRestoredSpool), kPageRowCount});
+    for (const SqlRow& row : rows) {
+      const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+      if (stored.is_ok() && stored->is_outcome_lost() && RequestState(stored->state()) == RequestState::kFailed) {
+        ReportQueue::hold_report(transaction, row[0].bytes, HoldCause::kLostOutcome);
+      }
+    }
+    last_id = rows.empty() ? "" : rows.back()[0].bytes;
+  }
+}
+
 // Its gateways cannot read a converted spool, and would refuse every upload with a status that senders do not retry.
 Status check_no_earlier_release_runs(storage::SqlConnection& connection) {
   const auto read_former_state = [&]() -> Result<std::string> {
@@ -106,6 +124,7 @@ void Transaction::execute_statement(const std::string& sql, storage::SqlParamete
 }
 
 uint64_t Transaction::allocate_event_number() {
+  has_writes_ = true;  // The watermark must never count an event that the stored state lacks.
   state_.set_event_count(state_.event_count() + 1);
   return state_.event_count();
 }
@@ -208,6 +227,7 @@ void SpoolDatabase::prepare_tables(const SpoolOptions& options, const Status& cr
   index_former_acquisitions(transaction_);
   state.clear_has_unlisted_loss();
   recount_reports(transaction_);
+  hold_lost_outcomes(transaction_);
   const std::string identity = connection.read_storage_identity("spool");
   const std::string stored_identity = std::exchange(*state.mutable_storage_identity(), identity);
   const bool is_old = idle_time_us_ > int64_t(to_microseconds(options.max_downtime));

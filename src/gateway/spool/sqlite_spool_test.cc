@@ -1,6 +1,7 @@
 // The files and the clock of a spool in SQLite.
 #include "base/file.h"
 #include "gateway/spool/input_codec.h"
+#include "gateway/spool/request_search.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -159,6 +160,29 @@ TEST_F(SqliteSpoolTest, LaterFormatVersionIsRefused) {
                   ->run_script("PRAGMA user_version = 5")
                   .is_ok());
   EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 5, expected 4"));
+}
+
+TEST_F(SqliteSpoolTest, CancellationThatChangesNoRowIsNoRestore) {
+  const RequestId id = add_request().id;
+  const SearchResult matches = *find_requests(spool_->get_database(), {IdentifierKind::kRequestId, id.to_bytes()});
+  end_pending_requests();
+  ASSERT_TRUE(cancel_requests(spool_->get_database(), matches, {ErrorCode::kFailedPrecondition, "cancelled"}).is_ok());
+  add_request({.delivery_context = "later"});
+  EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("later"));
+}
+
+TEST_F(SqliteSpoolTest, LostOutcomeWithTheHoldCauseOfFormat3StaysHeldAfterTheGeneralRelease) {
+  add_request({.delivery_context = "scores"});
+  end_pending_requests();
+  add_request({.delivery_context = "failure"});
+  ASSERT_TRUE(spool_->get_database().declare_restored("the test declares it").is_ok());
+  end_pending_requests(Error{ErrorCode::kNotFound, "the version is retired"});
+  run_in_transaction([](Transaction& transaction) {
+    transaction.execute_statement("UPDATE reports SET hold_cause = ?1", {uint64_t(HoldCause::kRestoredSpool)});
+  });
+  reopen_spool();
+  ASSERT_TRUE(spool_->get_reports().release_holds(std::nullopt).is_ok());
+  EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("scores"));
 }
 
 }  // namespace
