@@ -92,10 +92,6 @@ bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const w
   return first.sop_instance_uid() != second.sop_instance_uid() && has_other_patient(first, second);
 }
 
-const std::string& get_sketch(const wire::SpooledRequest& stored) {
-  return stored.picture_sketch().empty() ? stored.former_sketch() : stored.picture_sketch();
-}
-
 bool may_be_copy(const wire::SpooledRequest& stored) {
   return !stored.instance_digest().empty() && !stored.origin().identifiers().is_anonymized();
 }
@@ -392,6 +388,10 @@ bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSket
                             const wire::SpooledRequest& second) {
   return may_be_copies(first, second) &&
          is_nearly_equal(first.input_checksum(), first_sketch, second.input_checksum(), get_sketch(second));
+}
+
+const std::string& get_sketch(const wire::SpooledRequest& stored) {
+  return stored.picture_sketch().empty() ? stored.former_sketch() : stored.picture_sketch();
 }
 
 PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored) {
