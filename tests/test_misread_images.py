@@ -237,6 +237,17 @@ def test_values_above_16_of_32_allocated_bits_are_refused(model, write_scan):
     assert "have more bits" in model.read_error(write_scan(GRAY, 16, uid.RLELossless, frame, BitsAllocated=32))
 
 
+@pytest.mark.parametrize("syntax", [uid.RLELossless, uid.JPEG2000Lossless])
+def test_undeclared_second_frame_is_refused(model, tmp_path, syntax):
+    dataset = create_image_dataset(GRAY, 8, **create_window(0, 255))
+    dataset.compress(syntax)
+    frame = pydicom.encaps.get_frame(dataset.PixelData, 0, number_of_frames=1)
+    dataset.PixelData = encapsulate([frame], fragments_per_frame=4)
+    assert_picture(model, write_dataset(dataset, tmp_path / "scan.dcm"))
+    dataset.PixelData = encapsulate([frame, frame])
+    assert "several compressed frames" in model.read_error(write_dataset(dataset, tmp_path / "scan.dcm"))
+
+
 def test_missing_column_is_refused(model, write_scan, tmp_path):
     samples = GRAY[:63, :95].copy()
     samples[-4:] = 0

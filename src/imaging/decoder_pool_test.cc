@@ -55,6 +55,7 @@ TEST(DecoderPoolTest, MemoryIsLimited) {
 
 TEST(DecoderPoolTest, KilledChildDoesNotCondemnTheFile) {
   EXPECT_EQ(decode_with_script("kill -KILL $$").code, ErrorCode::kUnavailable);
+  EXPECT_EQ(decode_with_script("kill -ALRM $$").code, ErrorCode::kUnavailable);
 }
 
 TEST(DecoderPoolTest, MissingProgramIsUnavailable) {

@@ -183,9 +183,10 @@ Error DecoderProcess::describe_failure(bool has_timed_out) {
     return make_error(ErrorCode::kInvalidArgument, "decoding the file took longer than the limit of {} s",
                       to_seconds(options_.timeout));
   }
-  // SIGKILL and SIGTERM come from outside, so the same file may succeed later.
+  // SIGKILL and SIGTERM come from outside, so the same file may succeed later. A worker's alarm precedes the timeout
+  // only if this process was suspended.
   const int signal_number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
-  if (signal_number == SIGKILL || signal_number == SIGTERM) {
+  if (signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGALRM) {
     return make_error(ErrorCode::kUnavailable, "the decoder process was killed with SIG{}",
                       sigabbrev_np(signal_number));
   }

@@ -124,8 +124,9 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
     statements.push_back({name, std::move(views)});
     return true;
   };
-  if (!attributes.view_code.empty()) {
-    statements.push_back({"ViewCodeSequence", {{attributes.view_code.substr(attributes.view_code.rfind('\\') + 1)}}});
+  const std::string code_meaning = attributes.view_code.substr(attributes.view_code.rfind('\\') + 1);
+  if (!attributes.view_code.empty() && !is_unspecified_view(code_meaning)) {
+    statements.push_back({"ViewCodeSequence", {{code_meaning}}});
   } else if (!add_single_view("AcquisitionDeviceProcessingDescription", attributes.processing_description)) {
     add_single_view("ProtocolName", attributes.protocol_name);
   }
@@ -245,12 +246,13 @@ Status check_purpose(const DicomAttributes& attributes) {
   const std::string description = normalize_words(attributes.image_type + ' ' + attributes.series_description);
   if (contains_phrase(normalize_words(attributes.quality_control_image + ' ' + attributes.quality_control_subject),
                       {"YES", "BOTH"}) ||
-      contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "FLAT FIELD", "TEST PATTERN"})) {
+      contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "CHESTPHANTOM", "THORAXPHANTOM",
+                                    "FLAT FIELD", "TEST PATTERN"})) {
     return make_ineligibility_error(IneligibilityCause::kQualityControl, "the image is for quality control");
   }
   if (is_dose_screen(attributes) || is_report(attributes) ||
-      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "EXAM PROTOCOL", "PATIENT PROTOCOL",
-                                    "SCANNED DOCUMENT"}) ||
+      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "SCREEN SHOT", "SCREEN CAPTURE",
+                                    "EXAM PROTOCOL", "PATIENT PROTOCOL", "SCANNED DOCUMENT"}) ||
       contains_phrase(normalize_words(attributes.conversion_type), {"SD", "DRW", "SYN"})) {
     return make_ineligibility_error(IneligibilityCause::kNotAnatomy, "the image is a dose screen or another document");
   }

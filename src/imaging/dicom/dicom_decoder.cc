@@ -99,7 +99,13 @@ Result<std::string> join_fragments(DcmPixelData& element, E_TransferSyntax synta
   std::string stream;
   for (DcmObject* item = sequence->nextInContainer(nullptr); (item = sequence->nextInContainer(item)) != nullptr;) {
     if (Uint8* bytes = nullptr; static_cast<DcmPixelItem*>(item)->getUint8Array(bytes).good() && bytes != nullptr) {
-      stream.append(reinterpret_cast<const char*>(bytes), item->getLength());
+      const std::string_view fragment(reinterpret_cast<const char*>(bytes), item->getLength());
+      // Each frame starts with its codec's header.
+      constexpr size_t kHeaderByteCount = 8;
+      if (stream.size() >= kHeaderByteCount && fragment.starts_with(stream.substr(0, kHeaderByteCount))) {
+        return make_attribute_error(DCM_PixelData, "has several compressed frames; expected 1");
+      }
+      stream.append(fragment);
     }
   }
   return stream;

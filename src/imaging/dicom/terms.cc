@@ -84,9 +84,9 @@ const TermSet kKnownBodyParts = {
     "LUNG",    "NECK",  "PELVIS",  "SHOULDER", "SKULL",  "SPINE", "THIGH",    "THORAX", "TOE",   "TSPINE",    "WRIST"};
 
 // The other words that devices join to a body part without a separator.
-const TermSet kQualifiers = {"ABD",    "AP",     "CXR",      "ERECT",   "FRONTAL", "LEFT", "LT",      "MOBILE",
-                             "PA",     "PORT",   "PORTABLE", "RIGHT",   "RT",      "RX",   "SITTING", "STANDING",
-                             "SUPINE", "TORACE", "TORAX",    "UPRIGHT", "XR",      "XRAY"};
+const TermSet kQualifiers = {"ABD",     "AP",       "CXR",    "ERECT",    "FRONTAL", "LAO",     "LEFT", "LPO", "LT",
+                             "MOBILE",  "PA",       "PORT",   "PORTABLE", "RAO",     "RIGHT",   "RPO",  "RT",  "RX",
+                             "SITTING", "STANDING", "SUPINE", "TORACE",   "TORAX",   "UPRIGHT", "XR",   "XRAY"};
 // Likewise. L or R may precede or follow these.
 const TermSet kSidedQualifiers = {"CROSSTABLE", "DECUB",  "LAT",    "LATERAL", "LATERALE", "OBL",
                                   "OBLIQUE",    "PERFIL", "PROFIL", "SEITL",   "SEITLICH", "XTABLE"};
@@ -114,6 +114,7 @@ constexpr const char* kFrontalPhrases =
 // Without single Latin letters, which also mean "in", or name a room.
 constexpr const char* kConjunctions = "AND,UND,ET,SI,JA,OG,OCH,VE,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
+    "CHESTLL,CHESTRL,THORAXLL,THORAXRL,TORACELL,"
     "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,XTABLE,XTBL,CROSSTABLE,CROSS TABLE,"
     "LATERAL,LAT,LATL,LLAT,RLAT,LL,RL,LATERALE,LATERAAL,LATERALIS,LATERALNA,LATERAALI,LATEROLATERAL,LATEROLATERALE,"
     "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PERFIL,DWARS,ZIJDELINGS,"
@@ -350,9 +351,9 @@ std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruli
   }
   // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
   if (words.find("DECUBITUS") != std::string::npos ||
-      contains_phrase(words,
-                      {"DECUB", "LLD", "RLD", "SEITENLAGE", "LINKSSEITENLAGE", "RECHTSSEITENLAGE", "DECUBITO LAT",
-                       "DECUBITO LATERAL", "DECUBITO LATERALE", "デ ク ビ タ ス", "측 와 위", "側 臥", "侧 卧"})) {
+      contains_phrase(
+          words, {"DECUB", "LLD", "RLD", "DECUBS", "SEITENLAGE", "LINKSSEITENLAGE", "RECHTSSEITENLAGE", "DECUBITO LAT",
+                  "DECUBITO LATERAL", "DECUBITO LATERALE", "デ ク ビ タ ス", "측 와 위", "側 臥", "侧 卧"})) {
     return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
   }
   if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
