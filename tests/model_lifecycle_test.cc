@@ -174,8 +174,9 @@ class ModelLifecycleTest : public ::testing::Test {
       internet_.set_isolated(fmt::format("server{}", index), is_isolated);
     }
   }
-  bool is_serving(size_t index, const Shares& shares) const {
+  bool is_serving(size_t index, const Shares& shares, bool names_version = false) const {
     wire::ModelQuery query;
+    query.set_version_id(names_version ? shares[0].version->id.to_bytes() : "");
     query.set_model_name(shares[0].version->manifest.name);
     return model_store::answer_model_query(processes_[index]->catalog, query).answer.version_id() ==
            shares[0].version->id.to_bytes();
@@ -575,6 +576,60 @@ TEST_F(ModelLifecycleTest, ATransferEndsNeitherARestrictionNorARetirement) {
   EXPECT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
   ASSERT_TRUE(restrict_model({"south"}).is_ok());
   EXPECT_TRUE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelLifecycleTest, ARetirementWithoutItsCaYieldsOnlyToAnActivation) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.untrusted_names = {vendor_.name};
+  reload_servers();
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_FALSE(is_serving(1, second_, /*names_version=*/true));
+  cut_power();
+  replace_disk(0);
+  loop_.run_for(10s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(is_serving(index, first_, /*names_version=*/true));
+    EXPECT_FALSE(is_serving(index, second_, /*names_version=*/true));
+  }
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, second_) && is_serving(1, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, AServerCopiesNoShareThatItDeletedBeforeTheRemovalOfItsCa) {
+  publish_versions();
+  processes_[4].reset();
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  verifier_.untrusted_names = {vendor_.name};
+  cut_power();
+  start_replication(0);
+  loop_.run_for(1min);
+  ASSERT_TRUE(has_share_file(4, first_));
+  EXPECT_FALSE(is_serving(4, first_, /*names_version=*/true));
+  EXPECT_FALSE(has_share_file(0, first_));
+}
+
+TEST_F(ModelLifecycleTest, AFormerOwnersRetirementOutlastsTheRevocationOfItsCertificate) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  use_vendor(other_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ARevokedActivationStopsAllVersionsUntilItsVersionIsDeleted) {
+  publish_versions();
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true) || is_serving(0, second_, /*names_version=*/true));
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
 }
 
 TEST_F(ModelLifecycleTest, ANewServerLearnsTheOwnerAndTheSuspensionOfANameWithRevokedRecords) {

@@ -101,17 +101,37 @@ def test_accepted_scans_wait_while_their_restriction_is_revoked(start_cluster, m
     restriction = ["restrict", "chest", "--hospitals", "hospital0"]
     with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
         run_model_command(cluster, *restriction)
-        cluster.publish_model(models[0])
+        version = cluster.publish_model(models[0])
         gateway, expected_logits = Gateway(cluster), classify_scan(cluster, scan)["logits_fixed_point"]
         cluster.kill_node("dealer0")
         request_ids = [gateway.submit_scan(scan).json["request_id"] for _ in range(60)]
         credentials = issue_certificate(cluster, "vendor", "renewed")
         revoke_certificate(cluster, "vendor", "vendor")
+        run_model_command(cluster, "activate", version, *credentials)
         cluster.restart_node("dealer0")
         time.sleep(5)  # Enough for the ten refusals that end a request whose error is final.
         run_model_command(cluster, *restriction, *credentials)
         results = map(gateway.wait_for_result, request_ids)
         assert [result.get("logits_fixed_point") for result in results] == [expected_logits] * 60
+
+
+def test_a_version_scores_no_scan_while_its_activation_is_revoked(start_cluster, models, scan):
+    with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
+        version = cluster.publish_model(models[0])
+        gateway, expected_logits = Gateway(cluster), classify_scan(cluster, scan)["logits_fixed_point"]
+        cluster.stop_nodes(SERVER_NAMES, signal.SIGKILL)
+        request_id = gateway.submit_scan(scan).json["request_id"]
+        cluster.kill_node("dealer0")
+        cluster.restart_nodes(SERVER_NAMES)
+        credentials = issue_certificate(cluster, "vendor", "renewed")
+        revoke_certificate(cluster, "vendor", "vendor")
+        for name in SERVER_NAMES:
+            wait_until(lambda name=name: cluster.get_metric(name, "twinfer_unserved_model_count") == 1)
+        cluster.restart_node("dealer0")
+        assert gateway.submit_scan(scan, f"?version={version}").status == 503
+        assert gateway.send_request(f"/v1/requests/{request_id}").json["status"] == "pending"
+        run_model_command(cluster, "renew-records", "--include-revoked", *credentials)
+        assert gateway.wait_for_result(request_id).get("logits_fixed_point") == expected_logits
 
 
 def test_a_revoked_retirement_can_be_repeated(start_cluster, models):

@@ -327,6 +327,7 @@ Result<ModelVersionId> ModelResolver::select_version(const Query& query) const {
     return make_error(ErrorCode::kNotFound, "model '{}' has no {}version {}: its vendor retired it", name,
                       queried_id ? "" : "active ", version_id.to_hex());
   }
+  TWINFER_RETURN_IF_ERROR(records_.check_unverifiable_retirement(name, version_id));
   return version_id;
 }
 

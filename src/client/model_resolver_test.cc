@@ -218,6 +218,18 @@ TEST_F(ModelResolverTest, ReturnsToALowerSequenceOnlyWhenTheSignerIsRevoked) {
   expect_active_version(resolve_model());
 }
 
+TEST_F(ModelResolverTest, ACachedVersionStaysRetiredAfterTheRemovalOfTheRetirementsCa) {
+  start_fleet(1);
+  start_client();
+  const ModelVersionId version_id = models_[0].version->id;
+  ASSERT_TRUE(resolve_model(1s, version_id).is_ok());
+  const identity::testing::FakeSigner signer({identity::Role::kVendor, "vendor", "previous"});
+  client_->restore_records({model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 1000, version_id}, signer)});
+  verifier_.untrusted_names.insert("previous");
+  ASSERT_TRUE(client_->set_pairs(entries_).is_ok());
+  expect_error(resolve_model(1s, version_id), ErrorCode::kNotFound);
+}
+
 TEST_F(ModelResolverTest, RefusesTheCachedVersionWhileBothPartiesHaveALaterActivationThatItCannotVerify) {
   start_fleet(1);
   start_client();

@@ -27,6 +27,9 @@ RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& reco
       verified_records.push_back(*std::move(record));
     } else {
       set.rejected_records_.emplace_back(signed_record, record.get_error());
+      if (const Result<LifecycleRecord> parsed = parse_lifecycle_record(signed_record); parsed.is_ok()) {
+        set.unverifiable_records_.emplace(get_record_key(*parsed), *parsed);
+      }
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
@@ -44,7 +47,9 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
   for (VerifiedRecord& record : records) {
     if (const Status status = check_owner(record.model_name, record.signer.identity.organisation, verifier);
         !status.is_ok()) {
-      if (record.kind == RecordKind::kRetirement && !record.signer.is_revoked) {
+      if (record.signer.is_revoked) {
+        unverifiable_records_.emplace(get_record_key(record), record);
+      } else if (record.kind == RecordKind::kRetirement) {
         previous_owner_retirements_.emplace(get_record_key(record), record);
       }
       rejected_records_.emplace_back(std::move(record.signed_record), status.get_error());
@@ -146,6 +151,40 @@ const VerifiedRecord* RecordSet::find_retirement(const std::string& model_name, 
   }
   const auto entry = previous_owner_retirements_.find(get_record_key(key));
   return entry == previous_owner_retirements_.end() ? nullptr : &entry->second;
+}
+
+Status RecordSet::check_unverifiable_retirement(const std::string& model_name, ModelVersionId version_id) const {
+  const std::string key =
+      get_record_key({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id});
+  const VerifiedRecord* activation = find_activation(model_name);
+  if (!unverifiable_records_.contains(key) || records_.contains(key) ||
+      (activation != nullptr && activation->version_id == version_id)) {
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "version {} of model '{}' is retired, by a certificate that the cluster file no longer accepts",
+                    version_id.to_hex(), model_name);
+}
+
+Status RecordSet::check_activation_signer(const std::string& model_name) const {
+  const std::string key = get_record_key({.kind = RecordKind::kActivation, .model_name = model_name});
+  const LifecycleRecord* invalid_activation = nullptr;
+  if (const auto entry = records_.find(key); entry != records_.end()) {
+    invalid_activation = entry->second.signer.is_revoked ? &entry->second : nullptr;
+  } else if (unverifiable_records_.contains(key)) {
+    invalid_activation = &unverifiable_records_.at(key);
+  }
+  if (invalid_activation == nullptr) {
+    return {};
+  }
+  if (const VerifiedRecord* retirement = find_retirement(model_name, invalid_activation->version_id);
+      retirement != nullptr && retirement->is_forced) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no version of model {} is served until its vendor renews or replaces its activation, whose "
+                    "certificate the cluster file no longer accepts",
+                    model_name);
 }
 
 Status RecordSet::check_access(const std::string& model_name, const std::string& hospital_name) const {

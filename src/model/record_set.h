@@ -7,7 +7,7 @@
 // - A record whose certificate is revoked has no effect. It loses against any other, except that a revoked
 //   activation or restriction still supersedes earlier ones, which the vendor may have replaced.
 // - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital.
-// - A retirement outlasts the transfer of its name.
+// - A retirement outlasts the transfer of its name. One that no CA verifies any more yields only to an activation.
 #pragma once
 
 #include <map>
@@ -62,6 +62,11 @@ class RecordSet {
   const VerifiedRecord* find_activation(const std::string& model_name) const;
   const VerifiedRecord* find_restriction(const std::string& model_name) const;
   const VerifiedRecord* find_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // kNotFound if the version is not activated, and has a stored retirement that can no longer be verified.
+  Status check_unverifiable_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // kUnavailable while the name's activation is revoked or unverifiable, since a stolen key may have published its
+  // versions. A valid activation ends that, as does the forced retirement of the activated version.
+  Status check_activation_signer(const std::string& model_name) const;
   // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`, and
   // kUnavailable if is_suspended().
   Status check_access(const std::string& model_name, const std::string& hospital_name) const;
@@ -89,6 +94,8 @@ class RecordSet {
   NameStates names_;
   std::vector<std::pair<wire::SignedRecord, Error>> rejected_records_;
   std::map<std::string, VerifiedRecord> previous_owner_retirements_;  // By key. Also in `rejected_records_`.
+  // By key: the rejected records that fail verification, or whose signer is revoked.
+  std::map<std::string, LifecycleRecord> unverifiable_records_;
 };
 
 }  // namespace twinfer::model

@@ -507,6 +507,7 @@ void ModelStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<v
 
 bool ModelStore::lacks_version(const std::string& model_name, ModelVersionId version_id) const {
   return !share_byte_counts_.contains(version_id) &&
+         catalog_.get_records().check_unverifiable_retirement(model_name, version_id).is_ok() &&
          check_not_retired(model_name, version_id, /*is_copy=*/true).is_ok();
 }
 
@@ -611,7 +612,11 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
-    version.set_is_retired(catalog_.find_retirement(*model->version) != nullptr);
+    // Another server would copy the share without its unverifiable retirement. The vendor may still activate it.
+    version.set_is_retired(
+        catalog_.find_retirement(*model->version) != nullptr ||
+        (!vendor_organisation &&
+         !catalog_.get_records().check_unverifiable_retirement(version.model_name(), version_id).is_ok()));
     if (const auto entry = share_byte_counts_.find(version_id); entry != share_byte_counts_.end()) {
       version.set_share_byte_count(entry->second);
     }

@@ -414,6 +414,8 @@ Status ClientService::handle_attempt(uint64_t client_id, const wire::Attempt& me
   } else if (const Status access = server_.catalog.get_records().check_access(model_name, hospital_name);
              !access.is_ok()) {
     attempt->send_refusal(access.get_error(), {});
+  } else if (const Status signer = server_.catalog.get_records().check_activation_signer(model_name); !signer.is_ok()) {
+    attempt->send_refusal(signer.get_error(), {});
   } else if (const Status validity =
                  check_attempt(*model, message.is_seed(), payload.size() + share.discarded_payload_bytes);
              !validity.is_ok()) {

@@ -33,6 +33,9 @@ class FakeSignatureVerifier final : public SignatureVerifier {
     if (FakeSigner(signer).sign_record(record) != signature) {
       return make_error(ErrorCode::kPermissionDenied, "the signature does not match the record");
     }
+    if (untrusted_names.contains(signer.name)) {
+      return make_error(ErrorCode::kPermissionDenied, "invalid certificate: no CA in the cluster file issued it");
+    }
     return RecordSigner{signer, "00", revoked_names.contains(signer.name), signer.to_string()};
   }
   std::optional<std::string> find_assigned_owner(const std::string& model_name) const override {
@@ -40,6 +43,7 @@ class FakeSignatureVerifier final : public SignatureVerifier {
   }
 
   std::set<std::string> revoked_names;
+  std::set<std::string> untrusted_names;  // Their CA is removed.
   std::map<std::string, std::string> assigned_owners;
 };
 
