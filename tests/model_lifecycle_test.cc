@@ -578,6 +578,54 @@ TEST_F(ModelLifecycleTest, ATransferEndsNeitherARestrictionNorARetirement) {
   EXPECT_TRUE(check_access(0, "south").is_ok());
 }
 
+TEST_F(ModelLifecycleTest, ATransferSuspendsNoModelWhoseRestrictionHadEnded) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok() && restrict_model({}).is_ok());
+  const wire::ModelInventory earlier_inventory = processes_[2]->store->get_inventory();
+  verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  processes_[0]->store->copy_names(earlier_inventory, [](const Status& /*status*/) {});
+  loop_.run_for(1s);
+  EXPECT_TRUE(check_access(0, "south").is_ok());
+  cut_power();
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(check_access(0, "south").is_ok() && check_access(1, "south").is_ok());
+
+  use_vendor(other_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  verifier_.untrusted_names = {other_vendor_.name};
+  for (size_t reload_count = 0; reload_count < 2; ++reload_count) {
+    reload_servers();
+    EXPECT_THAT(check_access(1, "south"), IsError(ErrorCode::kUnavailable, "renews its restriction"));
+  }
+}
+
+TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareWithTheRetirementOfItsFormerOwner) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  replace_disk(0);
+  loop_.run_for(10s);
+  cut_power();
+  EXPECT_TRUE(has_share_file(0, second_));
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ARivalsRetirementOnOneServerSpreadsToNoServerWithThatVersion) {
+  publish_versions();
+  const model::LifecycleRecord record{RecordKind::kRetirement, "tiny", 1, second_[0].version->id};
+  disks_[2]->files[model::get_record_key(record)] =
+      model::sign_lifecycle_record(record, identity::testing::FakeSigner(other_vendor_)).SerializeAsString();
+  verifier_.assigned_owners = {{"tiny", vendor_.organisation}};
+  restart_server(2);
+  ASSERT_FALSE(is_serving(2, second_, /*names_version=*/true));
+  start_replication(0);
+  loop_.run_for(1min);
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
+}
+
 TEST_F(ModelLifecycleTest, ARetirementWithoutItsCaYieldsOnlyToAnActivation) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
@@ -590,6 +638,7 @@ TEST_F(ModelLifecycleTest, ARetirementWithoutItsCaYieldsOnlyToAnActivation) {
   replace_disk(0);
   loop_.run_for(10s);
   for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(has_share_file(index, second_));
     EXPECT_TRUE(is_serving(index, first_, /*names_version=*/true));
     EXPECT_FALSE(is_serving(index, second_, /*names_version=*/true));
   }
@@ -603,7 +652,8 @@ TEST_F(ModelLifecycleTest, AServerCopiesNoShareThatItDeletedBeforeTheRemovalOfIt
   processes_[4].reset();
   ASSERT_TRUE(force_retirement(first_).is_ok());
   verifier_.untrusted_names = {vendor_.name};
-  cut_power();
+  restart_server(4);
+  reload_servers();
   start_replication(0);
   loop_.run_for(1min);
   ASSERT_TRUE(has_share_file(4, first_));

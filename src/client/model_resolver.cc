@@ -323,11 +323,10 @@ Result<ModelVersionId> ModelResolver::select_version(const Query& query) const {
     TWINFER_RETURN_IF_ERROR(check_rejected_activations(*activation));
   }
   const ModelVersionId version_id = queried_id ? *queried_id : activation->version_id;
-  if (records_.find_retirement(name, version_id) != nullptr) {
+  if (records_.find_stored_retirement(name, version_id) != nullptr) {
     return make_error(ErrorCode::kNotFound, "model '{}' has no {}version {}: its vendor retired it", name,
                       queried_id ? "" : "active ", version_id.to_hex());
   }
-  TWINFER_RETURN_IF_ERROR(records_.check_unverifiable_retirement(name, version_id));
   return version_id;
 }
 

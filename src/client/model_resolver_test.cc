@@ -222,6 +222,11 @@ TEST_F(ModelResolverTest, ACachedVersionStaysRetiredAfterTheRemovalOfTheRetireme
   start_fleet(1);
   start_client();
   const ModelVersionId version_id = models_[0].version->id;
+  edit_answers("pair0-party0", [this, version_id](wire::ModelAnswer& answer, Buffer& description) {
+    answer.set_version_id(version_id.to_bytes());
+    answer.clear_error();
+    description = Buffer::copy_from(model::view_as_bytes(models_[0].version->description));
+  });
   ASSERT_TRUE(resolve_model(1s, version_id).is_ok());
   const identity::testing::FakeSigner signer({identity::Role::kVendor, "vendor", "previous"});
   client_->restore_records({model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 1000, version_id}, signer)});

@@ -26,15 +26,34 @@ RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& reco
     if (Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier); record.is_ok()) {
       verified_records.push_back(*std::move(record));
     } else {
-      set.rejected_records_.emplace_back(signed_record, record.get_error());
-      if (const Result<LifecycleRecord> parsed = parse_lifecycle_record(signed_record); parsed.is_ok()) {
-        set.unverifiable_records_.emplace(get_record_key(*parsed), *parsed);
-      }
+      set.add_unverifiable_record(signed_record, record.get_error());
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
   set.add_names(std::move(names));
+  for (const std::string& name : set.previous_owner_unrestricted_names_) {
+    if (!set.records_.contains(get_record_key({RecordKind::kRestriction, name}))) {
+      set.names_.restricted_names.erase(name);
+    }
+  }
   return set;
+}
+
+void RecordSet::add_unverifiable_record(const wire::SignedRecord& signed_record, const Error& cause) {
+  rejected_records_.emplace_back(signed_record, cause);
+  if (const Result<LifecycleRecord> record = parse_lifecycle_record(signed_record); record.is_ok()) {
+    unverifiable_records_.emplace(get_record_key(*record), *record);
+  }
+}
+
+bool RecordSet::add_rejected_record(const wire::SignedRecord& signed_record,
+                                    const identity::SignatureVerifier& verifier) {
+  const Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier);
+  if (record.is_ok() && check_owner(record->model_name, record->signer.identity.organisation, verifier).is_ok()) {
+    return false;
+  }
+  record.is_ok() ? add_stored_records({*record}, verifier) : add_unverifiable_record(signed_record, record.get_error());
+  return true;
 }
 
 void RecordSet::add_names(NameStates names) {
@@ -51,6 +70,8 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
         unverifiable_records_.emplace(get_record_key(record), record);
       } else if (record.kind == RecordKind::kRetirement) {
         previous_owner_retirements_.emplace(get_record_key(record), record);
+      } else if (record.kind == RecordKind::kRestriction && record.hospital_names.empty()) {
+        previous_owner_unrestricted_names_.insert(record.model_name);
       }
       rejected_records_.emplace_back(std::move(record.signed_record), status.get_error());
     } else if (is_newer(record)) {
@@ -80,7 +101,14 @@ RecordSet RecordSet::verify_records(const identity::SignatureVerifier& verifier)
   for (const auto& [record, cause] : rejected_records_) {
     records.push_back(record);
   }
-  return restore_records(records, verifier, names_, std::move(verified_records));
+  RecordSet set = restore_records(records, verifier, names_, std::move(verified_records));
+  // A former owner's record may precede the name's last restriction.
+  for (const std::string& name : names_.restricted_names) {
+    if (excludes_hospitals(name)) {
+      set.names_.restricted_names.insert(name);
+    }
+  }
+  return set;
 }
 
 Status RecordSet::check_owner(const std::string& model_name, const std::string& organisation,
@@ -153,17 +181,17 @@ const VerifiedRecord* RecordSet::find_retirement(const std::string& model_name, 
   return entry == previous_owner_retirements_.end() ? nullptr : &entry->second;
 }
 
-Status RecordSet::check_unverifiable_retirement(const std::string& model_name, ModelVersionId version_id) const {
-  const std::string key =
-      get_record_key({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id});
-  const VerifiedRecord* activation = find_activation(model_name);
-  if (!unverifiable_records_.contains(key) || records_.contains(key) ||
-      (activation != nullptr && activation->version_id == version_id)) {
-    return {};
+const LifecycleRecord* RecordSet::find_stored_retirement(const std::string& model_name,
+                                                         ModelVersionId version_id) const {
+  if (const VerifiedRecord* retirement = find_retirement(model_name, version_id)) {
+    return retirement;
   }
-  return make_error(ErrorCode::kNotFound,
-                    "version {} of model '{}' is retired, by a certificate that the cluster file no longer accepts",
-                    version_id.to_hex(), model_name);
+  const auto entry = unverifiable_records_.find(
+      get_record_key({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id}));
+  const VerifiedRecord* activation = find_activation(model_name);
+  const bool is_activated = activation != nullptr && activation->version_id == version_id;
+  return entry == unverifiable_records_.end() || records_.contains(entry->first) || is_activated ? nullptr
+                                                                                                 : &entry->second;
 }
 
 Status RecordSet::check_activation_signer(const std::string& model_name) const {
@@ -204,6 +232,11 @@ Status RecordSet::check_access(const std::string& model_name, const std::string&
 
 bool RecordSet::is_suspended(const std::string& model_name) const {
   return names_.restricted_names.contains(model_name) && find_restriction(model_name) == nullptr;
+}
+
+bool RecordSet::excludes_hospitals(const std::string& model_name) const {
+  const VerifiedRecord* restriction = find_restriction(model_name);
+  return restriction == nullptr ? is_suspended(model_name) : !restriction->hospital_names.empty();
 }
 
 bool RecordSet::contains_record(const wire::SignedRecord& record) const {

@@ -6,7 +6,8 @@
 //   unforced one.
 // - A record whose certificate is revoked has no effect. It loses against any other, except that a revoked
 //   activation or restriction still supersedes earlier ones, which the vendor may have replaced.
-// - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital.
+// - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital,
+//   unless its former owner had ended that restriction.
 // - A retirement outlasts the transfer of its name. One that no CA verifies any more yields only to an activation.
 #pragma once
 
@@ -40,6 +41,8 @@ class RecordSet {
   // Unlike check_record(), it accepts revoked signers. If several organisations signed records of one name, the signer
   // of its first activation owns it.
   void add_stored_records(std::vector<VerifiedRecord> records, const identity::SignatureVerifier& verifier);
+  // Adds a record that fails verification or has the wrong owner. Returns false for any other.
+  bool add_rejected_record(const wire::SignedRecord& signed_record, const identity::SignatureVerifier& verifier);
   // The set under a changed cluster file, which may also accept a record that the previous one rejected.
   RecordSet verify_records(const identity::SignatureVerifier& verifier) const;
 
@@ -62,8 +65,9 @@ class RecordSet {
   const VerifiedRecord* find_activation(const std::string& model_name) const;
   const VerifiedRecord* find_restriction(const std::string& model_name) const;
   const VerifiedRecord* find_retirement(const std::string& model_name, ModelVersionId version_id) const;
-  // kNotFound if the version is not activated, and has a stored retirement that can no longer be verified.
-  Status check_unverifiable_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // As find_retirement(), or else a retirement that can no longer be verified, unless its version is activated. That
+  // one admits no new request, and deletes nothing.
+  const LifecycleRecord* find_stored_retirement(const std::string& model_name, ModelVersionId version_id) const;
   // kUnavailable while the name's activation is revoked or unverifiable, since a stolen key may have published its
   // versions. A valid activation ends that, as does the forced retirement of the activated version.
   Status check_activation_signer(const std::string& model_name) const;
@@ -72,6 +76,8 @@ class RecordSet {
   Status check_access(const std::string& model_name, const std::string& hospital_name) const;
   // Whether the name's restriction is revoked, rejected or lost.
   bool is_suspended(const std::string& model_name) const;
+  // Whether check_access() fails for any hospital.
+  bool excludes_hospitals(const std::string& model_name) const;
   // Whether `record` is in force, byte for byte. Verifies nothing.
   bool contains_record(const wire::SignedRecord& record) const;
 
@@ -88,6 +94,7 @@ class RecordSet {
 
  private:
   const VerifiedRecord* find_record(const LifecycleRecord& key) const;
+  void add_unverifiable_record(const wire::SignedRecord& signed_record, const Error& cause);
   bool is_newer(const VerifiedRecord& record) const;
 
   std::map<std::string, VerifiedRecord> records_;
@@ -96,6 +103,7 @@ class RecordSet {
   std::map<std::string, VerifiedRecord> previous_owner_retirements_;  // By key. Also in `rejected_records_`.
   // By key: the rejected records that fail verification, or whose signer is revoked.
   std::map<std::string, LifecycleRecord> unverifiable_records_;
+  std::set<std::string> previous_owner_unrestricted_names_;
 };
 
 }  // namespace twinfer::model

@@ -45,10 +45,9 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
                       name);
   }
   TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(query.version_id()));
-  if (catalog.get_records().find_retirement(name, version_id) != nullptr) {
+  if (catalog.get_records().find_stored_retirement(name, version_id) != nullptr) {
     return make_error(ErrorCode::kNotFound, "version {} of model '{}' is retired", version_id.to_hex(), name);
   }
-  TWINFER_RETURN_IF_ERROR(catalog.get_records().check_unverifiable_retirement(name, version_id));
   if (auto model = catalog.find_version(version_id); model && model->version->manifest.name == name) {
     TWINFER_RETURN_IF_ERROR(catalog.get_records().check_activation_signer(name));
     return model;

@@ -156,6 +156,21 @@ void ModelStore::adopt_record(model::VerifiedRecord record) {
   save_owners();
 }
 
+Status ModelStore::copy_rejected_retirement(const wire::SignedRecord& signed_record) {
+  TWINFER_ASSIGN_OR_RETURN(const model::LifecycleRecord record, model::parse_lifecycle_record(signed_record));
+  const std::string key = model::get_record_key(record);
+  if (catalog_.find_version(record.version_id) != nullptr || is_activated(record.model_name, record.version_id) ||
+      catalog_.get_records().get_records().contains(key) ||
+      catalog_.get_records().find_stored_retirement(record.model_name, record.version_id) != nullptr) {
+    return {};
+  }
+  if (model::RecordSet records = catalog_.get_records(); records.add_rejected_record(signed_record, verifier_)) {
+    unsaved_files_[key] = signed_record.SerializeAsString();
+    catalog_.set_records(std::move(records));
+  }
+  return {};
+}
+
 void ModelStore::save_owners() {
   for (const auto& [name, owner] : catalog_.get_records().get_owners()) {
     if (std::exchange(saved_owners_[name], owner) != owner) {
@@ -218,7 +233,7 @@ void ModelStore::update_retention() {
 }
 
 bool ModelStore::is_retained(const std::string& model_name, ModelVersionId version_id) const {
-  const model::VerifiedRecord* retirement = catalog_.get_records().find_retirement(model_name, version_id);
+  const model::LifecycleRecord* retirement = catalog_.get_records().find_stored_retirement(model_name, version_id);
   return retirement != nullptr && !retirement->is_forced;
 }
 
@@ -506,9 +521,8 @@ void ModelStore::read_chunk(ModelVersionId version_id, size_t offset, Callback<v
 }
 
 bool ModelStore::lacks_version(const std::string& model_name, ModelVersionId version_id) const {
-  return !share_byte_counts_.contains(version_id) &&
-         catalog_.get_records().check_unverifiable_retirement(model_name, version_id).is_ok() &&
-         check_not_retired(model_name, version_id, /*is_copy=*/true).is_ok();
+  const model::LifecycleRecord* retirement = catalog_.get_records().find_stored_retirement(model_name, version_id);
+  return !share_byte_counts_.contains(version_id) && (retirement == nullptr || !retirement->is_forced);
 }
 
 bool ModelStore::is_owner(const std::string& organisation, ModelVersionId version_id) const {
@@ -543,6 +557,11 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
   enqueue_operation(std::move(on_done), [=, this](Callback<void(Status)>& on_done) -> Status {
     if (source == RecordSource::kOwnOperator && catalog_.get_records().contains_record(signed_record)) {
       on_done({});
+      return {};
+    }
+    if (source == RecordSource::kRejectedAtOwnOperator) {
+      TWINFER_RETURN_IF_ERROR(copy_rejected_retirement(signed_record));
+      flush_changes(std::move(on_done));
       return {};
     }
     TWINFER_ASSIGN_OR_RETURN(const auto record, model::verify_lifecycle_record(signed_record, verifier_));
@@ -612,11 +631,10 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
-    // Another server would copy the share without its unverifiable retirement. The vendor may still activate it.
-    version.set_is_retired(
-        catalog_.find_retirement(*model->version) != nullptr ||
-        (!vendor_organisation &&
-         !catalog_.get_records().check_unverifiable_retirement(version.model_name(), version_id).is_ok()));
+    // The vendor may still activate a version whose retirement is unverifiable.
+    version.set_is_retired(vendor_organisation ? catalog_.find_retirement(*model->version) != nullptr
+                                               : catalog_.get_records().find_stored_retirement(version.model_name(),
+                                                                                               version_id) != nullptr);
     if (const auto entry = share_byte_counts_.find(version_id); entry != share_byte_counts_.end()) {
       version.set_share_byte_count(entry->second);
     }
@@ -629,6 +647,13 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
     *(record.signer.is_revoked ? inventory.add_revoked_records() : inventory.add_records()) = record.signed_record;
   }
   if (!vendor_organisation) {
+    for (const auto& [signed_record, cause] : catalog_.get_records().get_rejected_records()) {
+      const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+      if (record.is_ok() && record->kind == model::RecordKind::kRetirement && !record->is_forced &&
+          catalog_.find_version(record->version_id) != nullptr) {
+        *inventory.add_revoked_records() = signed_record;
+      }
+    }
     model::NameStates names = catalog_.get_records().get_names();
     for (const std::string& name : names.restricted_names) {
       names.owners.try_emplace(name);
@@ -637,7 +662,7 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
       wire::NameState& state = *inventory.add_names();
       state.set_model_name(name);
       state.set_owner(owner);
-      state.set_has_restriction(names.restricted_names.contains(name));
+      state.set_has_restriction(catalog_.get_records().excludes_hospitals(name));
     }
   }
   return inventory;

@@ -18,7 +18,7 @@
 
 namespace twinfer::model_store {
 
-enum class RecordSource { kVendorOrPartner, kOwnOperator, kRevokedAtOwnOperator, kHospital };
+enum class RecordSource { kVendorOrPartner, kOwnOperator, kRevokedAtOwnOperator, kRejectedAtOwnOperator, kHospital };
 
 struct ModelStoreLimits {
   size_t max_version_count = 32;
@@ -109,6 +109,9 @@ class ModelStore {
   void adopt_contents(StoreContents contents);
   void adopt_records(model::RecordSet records);
   void adopt_record(model::VerifiedRecord record);
+  // Stores a former owner's or an unverifiable retirement, so that its share may be copied. It affects no version that
+  // this server has or that is activated, since another vendor may have won the name on the source.
+  Status copy_rejected_retirement(const wire::SignedRecord& signed_record);
   // Adds each changed owner to `unsaved_files_`.
   void save_owners();
   Status check_record_limit(const model::VerifiedRecord& record) const;
