@@ -8,8 +8,7 @@
 
 **Fix.** An announced record goes only over the announcing connections. If some have ended and no majority remains, it is not sent at all.
 
-**Left.** A command that is suspended between that check and its send can still reach a server whose connection has survived. The other command must also have failed to reach that server.
-The retirement then exits with 1, and `status` and an alert report the model.
+**Left.** [A record that is delayed after that check](bug-delayed-retirement.md).
 
 **Cost.** A server whose connection ends during the command gets the record only from other servers, and the command may have to be repeated.
 

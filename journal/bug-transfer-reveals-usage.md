@@ -18,3 +18,6 @@ operator. The rows of 0.2.0 go to the owner at the upgrade.
 
 **Test.** `test_a_transfer_of_a_name_leaves_its_former_usage_with_the_former_vendor`, and
 `CounterStoreTest.ACounterNamesAVendorOnlyIfAllOfItsCountsAreFromThatVendorsTime`.
+
+A later review (by a model) noted that a counter with scans from the last second before a transfer is written after it, and so belongs to neither vendor. That is the
+[documented rule](../docs/operations/usage.md) for that day. The hospital and the operators still see the whole count.

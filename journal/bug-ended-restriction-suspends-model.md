@@ -1,0 +1,16 @@
+# The upgrade suspended a transferred model whose restriction had ended
+
+**Found by.** An independent tester of the operator's tools (a model). It was a regression.
+
+**Symptom.** On 0.2.0, a vendor ended its restriction with `--all-hospitals`, and the name was transferred. After the upgrade, no hospital was served.
+
+**Cause.** Any rejected restriction suspended its name, even one that excludes nobody.
+
+**Fix.** A former owner's restriction to all hospitals suspends nothing while its certificate is valid. Servers report a restriction to each other only if it excludes a hospital, so one that
+has missed a later restriction is still suspended by the others.
+
+**Left.** A restriction that had not ended, or whose certificate is no longer accepted, suspends the model by design. The changelog has the upgrade step.
+
+**Cost.** None.
+
+**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` in `tests/model_lifecycle_test.cc`.

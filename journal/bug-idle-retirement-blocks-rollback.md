@@ -1,0 +1,13 @@
+# A suspended or disconnected `model retire` blocked a rollback for 5 minutes
+
+**Found by.** A review of [an earlier fix](bug-crossing-commands.md) (by a model).
+
+**Symptom.** `model activate` failed with "another command is retiring", also with `--force`.
+
+**Cause.** An announcement lasts as long as its connection, whose idle timeout is made for uploads.
+
+**Fix.** A connection that has announced a retirement has an idle timeout of 30 s. The record takes no other connection, so the command then changes nothing.
+
+**Cost.** A retirement may have to be repeated if a majority of the servers answer over 30 s later than the others.
+
+**Test.** `ADisconnectedRetirementBlocksARollbackForAtMostThirtySeconds` in `tests/model_lifecycle_test.cc`.

@@ -1,0 +1,17 @@
+# A stolen certificate's version scored scans after the revocation
+
+**Found by.** An independent tester of the operator's tools (a model).
+
+**Symptom.** `status` said that no server serves the model, but accepted requests, and new ones that named the version, got its scores.
+
+**Cause.** A revocation removed only the name's active version. A request with a version id needs no activation.
+
+**Fix.** While a name's activation is revoked or has no CA, servers refuse all of its versions as unavailable, so accepted requests wait. A valid activation ends that, as does
+the forced retirement of the activated version.
+
+**Left.** A share has no signature, so only the vendor knows which versions are its own. The runbook now has it delete the others before it activates one.
+
+**Cost.** After a revocation without a renewal, pinned gateways and accepted requests wait for the vendor too.
+
+**Test.** `test_a_version_scores_no_scan_while_its_activation_is_revoked` in `tests/test_model_records.py`, and `ARevokedActivationStopsAllVersions…` in `tests/model_lifecycle_test.cc`.
+`test_accepted_scans_wait_while_their_restriction_is_revoked` relied on this bug, since it never renewed the activation. It now does so before its wait, so that the restriction alone holds the scans.
