@@ -18,4 +18,4 @@ last gateway. A SQLite copy that opens under another name is a clone, whose orig
 lacks no scan. A copy that is restored under another gateway's name equals a clone, and still needs `spool mark-restored`.
 
 **Tests.** `test_recent_copy_of_a_running_spool_holds_a_replayed_report`, also after a recovery and a move, and
-`RestoreWitnessTest.CopyFromTheMiddleOfARunShowsARestoreUnlessItIsAClone`.
+`RestoreWitnessTest.CopyFromTheMiddleOfARunShowsARestoreUnlessItIsAClone`. The case `rename` is an expected failure.

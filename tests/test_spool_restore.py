@@ -1,6 +1,7 @@
 """The steps of "Restore a backup" in docs/spool.md, and what a restored spool assumes about the PACS."""
 
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -158,7 +159,10 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
-@pytest.mark.parametrize("command", [None, "recover", "move"])
+RENAMED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="under another name, it equals a clone")
+
+
+@pytest.mark.parametrize("command", [None, "recover", "move", pytest.param("rename", marks=RENAMED_COPY)])
 def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path, request, command):
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
@@ -172,6 +176,8 @@ def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_pat
     if command == "move":
         set_database_url(gateway, request.getfixturevalue("replicated_postgres").create_database())
         move_without_witnesses(gateway)
+    elif command == "rename":  # To another certificate of gateway0's hospital.
+        gateway.config_file.write_text(gateway.config_file.read_text().replace("gateway0", "hospital0"))
     elif command:
         run_spool_command(gateway, command)
     gateway.cluster.restart_node("gateway0")
@@ -225,8 +231,13 @@ def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_acce
     assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
 
 
-def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path):
-    set_access_log_file(gateway, tmp_path / "access.log")
+UNKNOWN_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.2.0 logs no request's state")
+
+
+@pytest.mark.parametrize("former_entry_index", [None, pytest.param(0, marks=UNKNOWN_STATE), 1])
+def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entry_index):
+    """The cancellation with `former_entry_index` gets the entry of release 0.2.0. Its index equals its ended_count."""
+    set_access_log_file(gateway, log_file := tmp_path / "access.log")
     gateway.wait_for_result(submit_scan(gateway))
     gateway.cluster.kill_node("pair0-party0")
     gateway.store_scans(create_scan(index, PatientID=name) for index, name in enumerate(["PENDING", "ENDED"]))
@@ -239,6 +250,8 @@ def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path):
     statuses = [request["status"] for request in list_requests(gateway)]
     assert statuses == ["succeeded", "failed", "succeeded"]
     gateway.run_requests_command("cancel", "--patient-id", "ENDED")
+    if former_entry_index is not None:
+        log_file.write_text(re.sub(f'"ended_count": ?{former_entry_index},', "", log_file.read_text()))
     restore_spool(gateway, backup_directory)
     assert [request["status"] for request in list_requests(gateway)] == statuses
     assert list_hold_causes(gateway) == deliver_reports(gateway) == []
@@ -282,13 +295,37 @@ def test_entry_that_is_repeated_late_undoes_no_resend(gateway, tmp_path):
     assert gateway.send_request(f"/v1/requests/{upload_id}").status == 200
 
 
-def test_running_gateway_repeats_the_erasures_of_its_access_log(gateway, tmp_path, replicated_postgres):
-    set_access_log_file(gateway, tmp_path / "access.log")
+def restart_on_new_database(gateway, postgres):
     stop_gateway(gateway)
     shutil.rmtree(gateway.data_directory)
-    gateway.cluster.database_url = replicated_postgres.create_database()
+    gateway.cluster.database_url = postgres.create_database()
     set_database_url(gateway, gateway.cluster.database_url)
     gateway.cluster.restart_node("gateway0")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not say which part has taken effect")
+def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, tmp_path, replicated_postgres):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    restart_on_new_database(gateway, replicated_postgres)
+    gateway.store_scans([create_scan(PatientID="ERASED")])
+    store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
+    restore_snapshot, url = take_snapshot(gateway), gateway.cluster.database_url
+    query_database(
+        url, "CREATE TABLE fault (id BYTEA REFERENCES exclusions); INSERT INTO fault SELECT id FROM exclusions"
+    )
+    gateway.run_requests_command("erase", "--patient-id", "ERASED", check=False)
+    query_database(url, "DROP TABLE fault")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    stop_gateway(gateway)
+    restore_snapshot(includes_watermark=True)
+    run_spool_command(gateway, "mark-restored")
+    gateway.cluster.restart_node("gateway0")
+    assert list_requests(gateway) == []
+
+
+def test_running_gateway_repeats_the_erasures_of_its_access_log(gateway, tmp_path, replicated_postgres):
+    set_access_log_file(gateway, tmp_path / "access.log")
+    restart_on_new_database(gateway, replicated_postgres)
     gateway.store_scans([create_scan(PatientID="ERASED")])
     path = f"/v1/requests/{list_requests(gateway)[0]['request_id']}"
     restore_snapshot = take_snapshot(gateway)

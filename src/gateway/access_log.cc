@@ -95,7 +95,7 @@ void AccessLog::record_event(const Caller& caller, const AccessEvent& event) con
   }
   size_t index = 0;
   do {
-    if (event.ended_count > 0) {
+    if (event.action == "cancel" && event.outcome == "ok") {
       entry["ended_count"] = std::clamp(event.ended_count, index, index + kMaxIdCountPerLine) - index;
     }
     Json& ids = entry["request_ids"] = Json::array();

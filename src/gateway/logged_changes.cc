@@ -53,7 +53,9 @@ LoggedChanges read_logged_changes(const std::filesystem::path& path) {
       }
     }
     const auto* action = std::ranges::find(kLoggedActionNames, entry["action"].get<std::string>());
-    const size_t ended_count = entry["ended_count"].is_number_unsigned() ? entry["ended_count"].get<size_t>() : 0;
+    // Release 0.2.0 does not log it, so any of the requests may have had a confirmed result.
+    const size_t ended_count =
+        entry["ended_count"].is_number_unsigned() ? entry["ended_count"].get<size_t>() : SIZE_MAX;
     size_t index = 0;
     for (const Json& text : entry["request_ids"]) {
       const bool has_ended = index++ < ended_count;

@@ -135,6 +135,24 @@ TEST_F(SpoolRecoveryTest, DamagedHeadersOfAllTableLeavesLoseNothing) {
   EXPECT_THAT(*spool_->get_documents().list_documents("kind"), ElementsAre(std::pair("key", "value")));
 }
 
+TEST_F(SpoolRecoveryTest, RepetitionReportsTheLossOfAReportUntilTheSpoolIsOpened) {
+  send_image("A", 1);
+  end_pending_requests();
+  std::string context;
+  run_in_transaction([&](Transaction& transaction) {
+    context = transaction.query_rows("SELECT context FROM reports").at(0)[0].bytes;
+  });
+  spool_.reset();
+  std::string file = *read_file(path_, 1 << 30);
+  file.at(file.find(context)) ^= 1;
+  ASSERT_TRUE(write_file_durably(path_, file).is_ok());
+  EXPECT_EQ(recover_spool(options_)->incomplete_requests.size(), 1);
+  EXPECT_TRUE(recover_spool(options_)->has_unlisted_loss);
+  reopen_spool();
+  spool_.reset();
+  EXPECT_FALSE(recover_spool(options_)->has_unlisted_loss);
+}
+
 TEST_F(SpoolRecoveryTest, DamageThatAReadFindsRefusesEveryLaterWrite) {
   const RequestRecord record = add_request();
   ASSERT_TRUE(spool_->run_maintenance().is_ok());
