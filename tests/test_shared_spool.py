@@ -356,13 +356,13 @@ def previous_gateway(tmp_path):
     cluster = Cluster(release, tmp_path / "cluster")
     (scan,) = write_scans(tmp_path / "scans", 1).iterdir()
     with start_postgres() as postgres:
-        setting = f"database_url={postgres.create_database()}"
-        with cluster.run_nodes("--dealers", 2, "--gateways", 2, "--gateway-set", setting):
+        url = postgres.create_database()
+        with cluster.run_nodes("--dealers", 2, "--gateways", 2, "--gateway-set", f"database_url={url}"):
             cluster.publish_model(compile_linear_model(release.run_process, tmp_path, "chest"))
             gateway = Gateway(cluster, "gateway1")
             gateway.wait_for_result(gateway.submit_scan(scan).json["request_id"])
             cluster.stop_nodes(["gateway0"], signal.SIGTERM)
-            gateway.scan = scan
+            gateway.scan, gateway.database_url = scan, url
             yield gateway
 
 
@@ -382,6 +382,8 @@ def test_spool_is_converted_only_after_the_previous_release_has_stopped(previous
 def test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable(previous_gateway, twinfer_binary):
     gateway, cluster = previous_gateway, Cluster(Program(twinfer_binary), previous_gateway.cluster.directory)
     cluster.send_signal(["gateway1"], signal.SIGSTOP)
+    sessions = "FROM pg_stat_activity WHERE usename = current_user AND pid <> pg_backend_pid()"
+    query_database(gateway.database_url, f"SELECT pg_terminate_backend(pid) {sessions}")  # One may hold the lock.
     cluster.restart_node("gateway0")
     cluster.send_signal(["gateway1"], signal.SIGCONT)
     # The first upload may share a transaction that the pause has broken.
