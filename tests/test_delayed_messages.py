@@ -11,10 +11,11 @@ import pytest
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
-from mock_pacs import create_scan
+from mock_pacs import create_scan, start_reporting_gateway
 from pydicom.uid import generate_uid
 from small_models import compile_linear_model
-from test_gateway_corrections import create_noise, run_command
+from spot_model import compile_spot_model
+from test_gateway_corrections import create_noise, list_reports, reject_associations, run_command
 from test_gateway_corrections import create_scan as create_large_scan
 from test_gateway_resends import change_scan
 
@@ -129,6 +130,24 @@ def test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_or
             correction = assign_new_uids(scan, PatientID="REFILED", **defect)
             gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
         assert finish_uploads() == [503, 503, 200]
+
+
+def test_slow_uploads_that_end_during_their_refused_correction_get_no_report(run_twinfer, start_cluster, tmp_path):
+    model, scan = compile_spot_model(run_twinfer, tmp_path), create_large_scan(PixelData=create_noise(0))
+    pixels = scan.pixel_array.repeat(8, 0).repeat(8, 1)  # Prolongs the time between the correction's transactions.
+    size = {"Rows": pixels.shape[0], "Columns": pixels.shape[1]}
+    correction = assign_new_uids(scan, PatientID="REFILED", ViewPosition="LL", PixelData=pixels.tobytes(), **size)
+    with (
+        start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=model) as gateway,
+        reject_associations(gateway.pacs),
+        open_connection(gateway) as connection,
+        contextlib.ExitStack() as stack,
+    ):
+        finish_uploads = start_slow_uploads(stack, gateway, [assign_new_uids(scan) for _ in range(8)])
+        connection.request("POST", "/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        accepted_count = finish_uploads().count(200)
+        assert connection.getresponse().status == 202
+        assert len(list_reports(gateway, "/held")) == accepted_count
 
 
 def test_change_without_a_match_refuses_a_slow_first_upload(gateways):

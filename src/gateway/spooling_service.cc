@@ -302,6 +302,9 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   return database.run_write([&](Transaction& transaction) -> Status {
     TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));
     store_exclusion(transaction, exclusion);
+    if (submission.compared_event_count) {
+      hold_concurrent_originals(transaction, exclusion, *submission.compared_event_count);
+    }
     return Status();
   });
 }

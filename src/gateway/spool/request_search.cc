@@ -235,7 +235,7 @@ Status add_originals_of_refused_pictures(SpoolDatabase& database, SearchResult& 
   std::map<CandidateKey, std::vector<ComparedPicture>> pictures_by_key;
   for (const auto& [id, exclusion] : result.exclusions) {
     for (const wire::RefusedPicture& picture : exclusion.pictures()) {
-      const PictureSketch sketch({kSketchPreprocessing.height, kSketchPreprocessing.width}, picture.sketch());
+      const PictureSketch sketch = parse_sketch(picture);
       for (const CandidateKey& key : list_candidate_keys(picture.acquisition_time(), "")) {
         pictures_by_key[key].push_back({exclusion, picture, sketch});
       }

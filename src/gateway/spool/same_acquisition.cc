@@ -288,6 +288,21 @@ bool has_undelivered_report(const wire::SpooledRequest& stored) {
   return stored.report_outcome() == wire::REPORT_OUTCOME_UNSPECIFIED;
 }
 
+// kDistinct unless `stored` may be another patient's copy.
+PictureRelation compare_refused_picture(Transaction& transaction, const wire::SpooledRequest& stored,
+                                        const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
+                                        const PictureSketch& sketch) {
+  const wire::ImageIdentifiers& image = stored.origin().identifiers();
+  if (!may_be_copy(stored) || !has_other_patient(exclusion.identifiers(), image) ||
+      !are_times_compatible(picture.acquisition_time(), image.acquisition_time())) {
+    return PictureRelation::kDistinct;
+  }
+  const auto version = transaction.read_version(stored.version_id());
+  const bool is_comparable = !sketch.is_empty() && version != nullptr &&
+                             PictureSketch::has_all_cells(model::get_input_shape(version->manifest));
+  return is_comparable ? sketch.compare_signs(get_sketch(stored)) : PictureRelation::kUnknown;
+}
+
 PictureSketch compute_former_sketch(Transaction& transaction, const RequestRecord& record) {
   const std::string id = record.id.to_bytes();
   const ring::Shape& shape = model::get_input_shape(record.version->manifest);
@@ -427,18 +442,36 @@ bool is_original_of_refused_picture(Transaction& transaction, const wire::Spoole
                                     const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
                                     const PictureSketch& sketch) {
   const wire::ImageIdentifiers& image = stored.origin().identifiers();
-  if (!may_be_copy(stored) || !has_other_patient(exclusion.identifiers(), image) ||
-      !are_times_compatible(picture.acquisition_time(), image.acquisition_time())) {
-    return false;
-  }
-  const auto version = transaction.read_version(stored.version_id());
-  const PictureRelation relation = sketch.is_empty() || version == nullptr ||
-                                           !PictureSketch::has_all_cells(model::get_input_shape(version->manifest))
-                                       ? PictureRelation::kUnknown
-                                       : sketch.compare_signs(get_sketch(stored));
+  const PictureRelation relation = compare_refused_picture(transaction, stored, exclusion, picture, sketch);
   return relation == PictureRelation::kNearlyEqual ||
          (relation == PictureRelation::kUnknown && stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&
           has_equal_time(image, picture.acquisition_time(), exclusion.identifiers().study_time()));
+}
+
+PictureSketch parse_sketch(const wire::RefusedPicture& picture) {
+  return {{kSketchPreprocessing.height, kSketchPreprocessing.width}, picture.sketch()};
+}
+
+void hold_concurrent_originals(Transaction& transaction, const wire::Exclusion& exclusion,
+                               uint64_t compared_event_count) {
+  if (exclusion.pictures().empty() || transaction.get_state().event_count() == compared_event_count) {
+    return;
+  }
+  const wire::RefusedPicture& picture = exclusion.pictures(0);
+  const PictureSketch sketch = parse_sketch(picture);
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT id, record FROM requests WHERE number > ?1", {compared_event_count})) {
+    const Result<wire::SpooledRequest> stored = open_request(transaction, row[0].bytes, row[1].bytes);
+    if (!stored.is_ok() || !has_undelivered_report(*stored)) {
+      continue;
+    }
+    const bool has_same_instance =
+        stored->origin().identifiers().sop_instance_uid() == exclusion.identifiers().sop_instance_uid();
+    if (compare_refused_picture(transaction, *stored, exclusion, picture, sketch) >=
+        (has_same_instance ? PictureRelation::kUnknown : PictureRelation::kNearlyEqual)) {
+      hold_copy(transaction, row[0].bytes, exclusion.message_id());
+    }
+  }
 }
 
 void index_earlier_acquisitions(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored) {

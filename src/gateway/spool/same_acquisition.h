@@ -74,5 +74,9 @@ std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wir
 bool is_original_of_refused_picture(Transaction& transaction, const wire::SpooledRequest& stored,
                                     const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
                                     const PictureSketch& sketch);
+PictureSketch parse_sketch(const wire::RefusedPicture& picture);
+// For the exclusion of one image. Holds the reports of its copies that were accepted after `compared_event_count`.
+void hold_concurrent_originals(Transaction& transaction, const wire::Exclusion& exclusion,
+                               uint64_t compared_event_count);
 
 }  // namespace twinfer::gateway
