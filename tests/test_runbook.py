@@ -44,8 +44,11 @@ def fleet(tmp_path, twinfer_binary):
         new_fleet.add_pair(0)
         yield new_fleet
     for path in tmp_path.glob("machines/*/pid"):
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(int(path.read_text()), signal.SIGKILL)
+        pid = int(path.read_text())
+        # Another process may have reused the pid of a node that has exited.
+        with contextlib.suppress(FileNotFoundError, PermissionError, ProcessLookupError):
+            if path.parent.samefile(f"/proc/{pid}/cwd"):
+                os.kill(pid, signal.SIGKILL)
     for path in tmp_path.glob("machines/*/log"):
         print(path, path.read_text(), sep="\n")
 
