@@ -12,3 +12,6 @@ replaced silently, so the test is for the character.
 
 **Test.** `ReportTest.FailsForAUidThatStartsWithAnEqualsSign`, `ReportAndOverlayAreBuiltForEveryValueThatIsAccepted`, and
 `test_uid_that_starts_with_an_equals_sign_is_refused`.
+
+The control of the script `uid_with_equals_sign_crashes_gateway` sends nearly one picture for two patients, which now
+[holds the first report](bug-correction-with-new-uids.md). It passes with two distinct pictures.
