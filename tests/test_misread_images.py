@@ -105,6 +105,45 @@ def test_wrong_pixel_representation_is_refused(model, write_scan, minimum, data_
     assert "wrap around" in model.read_error(write_scan(samples, 16, PixelRepresentation=int(minimum == 0)))
 
 
+@pytest.mark.parametrize(("bits_stored", "low_bit"), [(8, 0), (10, 0), (12, 0), (12, 4)])
+@pytest.mark.parametrize("is_signed", [False, True])
+def test_wrong_pixel_representation_below_16_bits_is_refused(model, write_scan, bits_stored, low_bit, is_signed):
+    minimum = -(1 << bits_stored - 1) if is_signed else 0
+    maximum = minimum + (1 << bits_stored) - 1
+    samples = scale_brightness(minimum, maximum, np.int16 if is_signed else np.uint16) << low_bit
+    attributes = {"HighBit": low_bit + bits_stored - 1, **create_window(minimum, maximum)}
+    assert_picture(model, write_scan(samples, bits_stored, **attributes))
+    path = write_scan(samples, bits_stored, PixelRepresentation=int(not is_signed), **attributes)
+    assert "the pixel values" in model.read_error(path)
+
+
+def test_ringing_of_a_white_label_on_black_is_no_wrong_sign(model, write_scan):
+    samples = GRAY // 2
+    samples[:8] = np.random.default_rng(0).integers(5, size=(8, 96))
+    samples[1:8:2] ^= 255
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+
+
+RESEMBLES_RINGING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wrapped values resemble a label")
+
+
+@pytest.mark.parametrize("mask", [-1, pytest.param(0xFFF, marks=RESEMBLES_RINGING)])
+def test_slightly_negative_values_declared_unsigned_are_refused(model, write_scan, mask):
+    path = write_scan(scale_brightness(-200, 2000, np.int16) & mask, 12, PixelRepresentation=0)
+    assert model.classify_scan(path)["status"] != "succeeded"
+
+
+@pytest.mark.parametrize(("is_rgb", "is_rle"), [(True, False), (False, True), (True, True)])
+def test_swapped_dimensions_of_rgb_and_rle_frames_are_refused(model, tmp_path, is_rgb, is_rle):
+    samples = GRAY[:72].copy()
+    dataset = create_image_dataset(np.dstack([samples] * 3) if is_rgb else samples, 8, **create_window(0, 255))
+    if is_rle:
+        dataset.compress(uid.RLELossless)
+    assert_picture(model, write_dataset(dataset, tmp_path / "scan.dcm"), samples)
+    dataset.Rows, dataset.Columns = dataset.Columns, dataset.Rows
+    assert "contradicts the pixels" in model.read_error(write_dataset(dataset, tmp_path / "scan.dcm"))
+
+
 @pytest.mark.parametrize("shape", [(96, 72), (72, 96)])
 def test_swapped_rows_and_columns_are_refused(model, write_scan, shape):
     samples = GRAY[: shape[0], : shape[1]].copy()
@@ -119,6 +158,17 @@ def test_values_in_the_high_byte_above_bits_stored_are_refused(model, write_scan
     assert_picture(model, write_scan(samples, 16, **window))
 
 
+@pytest.mark.parametrize("bits_stored", [9, 10, 11])
+@pytest.mark.parametrize("factor", [128, 257])
+def test_scaled_8_bit_values_above_bits_stored_are_refused(model, write_scan, bits_stored, factor):
+    assert "pixel values have more bits" in model.read_error(write_scan(GRAY.astype(np.uint16) * factor, bits_stored))
+
+
+def test_8_bit_values_may_be_repeated_in_the_high_byte(model, write_scan):
+    pixel_data = (GRAY.astype("<u2") * 257).tobytes()
+    assert_picture(model, write_scan(GRAY, 8, BitsAllocated=16, PixelData=pixel_data, **create_window(0, 255)))
+
+
 def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_scan):
     samples = scale_brightness(500, 3500, np.uint16)[:95] + np.random.default_rng(0).integers(
         200, size=(95, 96), dtype=np.uint16
@@ -126,7 +176,7 @@ def test_swapped_sides_of_a_nearly_square_noisy_image_are_refused(model, write_s
     assert model.classify_scan(write_scan(samples, 12, Rows=96, Columns=95))["status"] != "succeeded"
 
 
-WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both readings are equally smooth")
+WITHOUT_EVIDENCE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pixels fit both row lengths")
 
 
 @pytest.mark.parametrize("period_count", [3, pytest.param(0, marks=WITHOUT_EVIDENCE)])
@@ -143,7 +193,14 @@ def test_diagonal_stripes_are_no_swapped_dimensions(model, write_scan, shape):
     assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tilt resembles the shear of swapped dimensions")
+@pytest.mark.parametrize(("period", "contrast"), [(3, 60), (7, 60), pytest.param(7, 0, marks=WITHOUT_EVIDENCE)])
+def test_diagonal_grid_is_no_swapped_dimensions(model, write_scan, period, contrast):
+    rows, columns = np.indices((210, 211))
+    picture = 100 + contrast * np.cos(4 * np.pi * columns / 211)
+    samples = np.rint(picture + 30 * np.sin(2 * np.pi * (rows + columns) / period)).astype(np.uint8)
+    assert_picture(model, write_scan(samples, 8, **create_window(0, 255)), samples)
+
+
 def test_tilted_radiographs_have_no_swapped_dimensions(model, write_scan, shared_data):
     for path in sorted(shared_data.glob("scans/test/*/*.png"))[::3]:
         canvas = Image.new("L", (500, 501))
@@ -178,6 +235,17 @@ def test_values_above_16_of_32_allocated_bits_are_refused(model, write_scan):
     segments = [b"".join(bytes([len(row) - 1]) + row.tobytes() for row in plane) for plane in planes]
     frame = struct.pack("<5I44x", 4, *(64 + index * len(segments[0]) for index in range(4))) + b"".join(segments)
     assert "have more bits" in model.read_error(write_scan(GRAY, 16, uid.RLELossless, frame, BitsAllocated=32))
+
+
+@pytest.mark.parametrize("syntax", [uid.RLELossless, uid.JPEG2000Lossless])
+def test_undeclared_second_frame_is_refused(model, tmp_path, syntax):
+    dataset = create_image_dataset(GRAY, 8, **create_window(0, 255))
+    dataset.compress(syntax)
+    frame = pydicom.encaps.get_frame(dataset.PixelData, 0, number_of_frames=1)
+    dataset.PixelData = encapsulate([frame], fragments_per_frame=4)
+    assert_picture(model, write_dataset(dataset, tmp_path / "scan.dcm"))
+    dataset.PixelData = encapsulate([frame, frame])
+    assert "several compressed frames" in model.read_error(write_dataset(dataset, tmp_path / "scan.dcm"))
 
 
 def test_missing_column_is_refused(model, write_scan, tmp_path):

@@ -19,19 +19,41 @@ auto get_precedence(const VerifiedRecord& record) {
 }  // namespace
 
 RecordSet RecordSet::restore_records(const std::vector<wire::SignedRecord>& records,
-                                     const identity::SignatureVerifier& verifier, NameStates names) {
+                                     const identity::SignatureVerifier& verifier, NameStates names,
+                                     std::vector<VerifiedRecord> verified_records) {
   RecordSet set;
-  std::vector<VerifiedRecord> verified_records;
   for (const wire::SignedRecord& signed_record : records) {
     if (Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier); record.is_ok()) {
       verified_records.push_back(*std::move(record));
     } else {
-      set.rejected_records_.emplace_back(signed_record, record.get_error());
+      set.add_unverifiable_record(signed_record, record.get_error());
     }
   }
   set.add_stored_records(std::move(verified_records), verifier);
   set.add_names(std::move(names));
+  for (const std::string& name : set.previous_owner_unrestricted_names_) {
+    if (!set.records_.contains(get_record_key({RecordKind::kRestriction, name}))) {
+      set.names_.restricted_names.erase(name);
+    }
+  }
   return set;
+}
+
+void RecordSet::add_unverifiable_record(const wire::SignedRecord& signed_record, const Error& cause) {
+  rejected_records_.emplace_back(signed_record, cause);
+  if (const Result<LifecycleRecord> record = parse_lifecycle_record(signed_record); record.is_ok()) {
+    unverifiable_records_.emplace(get_record_key(*record), *record);
+  }
+}
+
+bool RecordSet::add_rejected_record(const wire::SignedRecord& signed_record,
+                                    const identity::SignatureVerifier& verifier) {
+  const Result<VerifiedRecord> record = verify_lifecycle_record(signed_record, verifier);
+  if (record.is_ok() && check_owner(record->model_name, record->signer.identity.organisation, verifier).is_ok()) {
+    return false;
+  }
+  record.is_ok() ? add_stored_records({*record}, verifier) : add_unverifiable_record(signed_record, record.get_error());
+  return true;
 }
 
 void RecordSet::add_names(NameStates names) {
@@ -44,8 +66,12 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
   for (VerifiedRecord& record : records) {
     if (const Status status = check_owner(record.model_name, record.signer.identity.organisation, verifier);
         !status.is_ok()) {
-      if (record.kind == RecordKind::kRetirement && !record.signer.is_revoked) {
+      if (record.signer.is_revoked) {
+        unverifiable_records_.emplace(get_record_key(record), record);
+      } else if (record.kind == RecordKind::kRetirement) {
         previous_owner_retirements_.emplace(get_record_key(record), record);
+      } else if (record.kind == RecordKind::kRestriction && record.hospital_names.empty()) {
+        previous_owner_unrestricted_names_.insert(record.model_name);
       }
       rejected_records_.emplace_back(std::move(record.signed_record), status.get_error());
     } else if (is_newer(record)) {
@@ -56,14 +82,33 @@ void RecordSet::add_stored_records(std::vector<VerifiedRecord> records, const id
 
 RecordSet RecordSet::verify_records(const identity::SignatureVerifier& verifier) const {
   std::vector<wire::SignedRecord> records;
-  records.reserve(records_.size() + rejected_records_.size());
+  std::vector<VerifiedRecord> verified_records;
+  // The signatures are known to match, so one record decides for all of its chain.
+  std::map<std::string, Result<VerifiedRecord>> results_by_chain;
   for (const auto& [key, record] : records_) {
-    records.push_back(record.signed_record);
+    auto result = results_by_chain.find(record.signer.chain_digest);
+    if (result == results_by_chain.end()) {
+      result =
+          results_by_chain.emplace(record.signer.chain_digest, verify_lifecycle_record(record.signed_record, verifier))
+              .first;
+    }
+    if (result->second.is_ok()) {
+      verified_records.emplace_back(record).signer = result->second->signer;
+    } else {
+      records.push_back(record.signed_record);
+    }
   }
   for (const auto& [record, cause] : rejected_records_) {
     records.push_back(record);
   }
-  return restore_records(records, verifier, names_);
+  RecordSet set = restore_records(records, verifier, names_, std::move(verified_records));
+  // A former owner's record may precede the name's last restriction.
+  for (const std::string& name : names_.restricted_names) {
+    if (excludes_hospitals(name)) {
+      set.names_.restricted_names.insert(name);
+    }
+  }
+  return set;
 }
 
 Status RecordSet::check_owner(const std::string& model_name, const std::string& organisation,
@@ -136,6 +181,40 @@ const VerifiedRecord* RecordSet::find_retirement(const std::string& model_name, 
   return entry == previous_owner_retirements_.end() ? nullptr : &entry->second;
 }
 
+const LifecycleRecord* RecordSet::find_stored_retirement(const std::string& model_name,
+                                                         ModelVersionId version_id) const {
+  if (const VerifiedRecord* retirement = find_retirement(model_name, version_id)) {
+    return retirement;
+  }
+  const auto entry = unverifiable_records_.find(
+      get_record_key({.kind = RecordKind::kRetirement, .model_name = model_name, .version_id = version_id}));
+  const VerifiedRecord* activation = find_activation(model_name);
+  const bool is_activated = activation != nullptr && activation->version_id == version_id;
+  return entry == unverifiable_records_.end() || records_.contains(entry->first) || is_activated ? nullptr
+                                                                                                 : &entry->second;
+}
+
+Status RecordSet::check_activation_signer(const std::string& model_name) const {
+  const std::string key = get_record_key({.kind = RecordKind::kActivation, .model_name = model_name});
+  const LifecycleRecord* invalid_activation = nullptr;
+  if (const auto entry = records_.find(key); entry != records_.end()) {
+    invalid_activation = entry->second.signer.is_revoked ? &entry->second : nullptr;
+  } else if (unverifiable_records_.contains(key)) {
+    invalid_activation = &unverifiable_records_.at(key);
+  }
+  if (invalid_activation == nullptr) {
+    return {};
+  }
+  if (const VerifiedRecord* retirement = find_retirement(model_name, invalid_activation->version_id);
+      retirement != nullptr && retirement->is_forced) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "no version of model {} is served until its vendor renews or replaces its activation, whose "
+                    "certificate the cluster file no longer accepts",
+                    model_name);
+}
+
 Status RecordSet::check_access(const std::string& model_name, const std::string& hospital_name) const {
   if (const VerifiedRecord* restriction = find_restriction(model_name)) {
     if (!restriction->hospital_names.empty() && !restriction->hospital_names.contains(hospital_name)) {
@@ -153,6 +232,11 @@ Status RecordSet::check_access(const std::string& model_name, const std::string&
 
 bool RecordSet::is_suspended(const std::string& model_name) const {
   return names_.restricted_names.contains(model_name) && find_restriction(model_name) == nullptr;
+}
+
+bool RecordSet::excludes_hospitals(const std::string& model_name) const {
+  const VerifiedRecord* restriction = find_restriction(model_name);
+  return restriction == nullptr ? is_suspended(model_name) : !restriction->hospital_names.empty();
 }
 
 bool RecordSet::contains_record(const wire::SignedRecord& record) const {

@@ -6,8 +6,9 @@
 //   unforced one.
 // - A record whose certificate is revoked has no effect. It loses against any other, except that a revoked
 //   activation or restriction still supersedes earlier ones, which the vendor may have replaced.
-// - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital.
-// - A retirement outlasts the transfer of its name.
+// - A name keeps its owner when its records lose their validity. If it had a restriction, it then admits no hospital,
+//   unless its former owner had ended that restriction.
+// - A retirement outlasts the transfer of its name. One that no CA verifies any more yields only to an activation.
 #pragma once
 
 #include <map>
@@ -29,16 +30,19 @@ struct NameStates {
 
 class RecordSet {
  public:
-  // Verifies the records of a node's own storage, and passes them to add_stored_records(). An owner in `names` applies
-  // if no record of the name is accepted.
+  // Verifies the records of a node's own storage, and passes them to add_stored_records() after `verified_records`.
+  // An owner in `names` applies if no record of the name is accepted.
   static RecordSet restore_records(const std::vector<wire::SignedRecord>& records,
-                                   const identity::SignatureVerifier& verifier, NameStates names = {});
+                                   const identity::SignatureVerifier& verifier, NameStates names = {},
+                                   std::vector<VerifiedRecord> verified_records = {});
   // Replaces no owner.
   void add_names(NameStates names);
   const NameStates& get_names() const { return names_; }
   // Unlike check_record(), it accepts revoked signers. If several organisations signed records of one name, the signer
   // of its first activation owns it.
   void add_stored_records(std::vector<VerifiedRecord> records, const identity::SignatureVerifier& verifier);
+  // Adds a record that fails verification or has the wrong owner. Returns false for any other.
+  bool add_rejected_record(const wire::SignedRecord& signed_record, const identity::SignatureVerifier& verifier);
   // The set under a changed cluster file, which may also accept a record that the previous one rejected.
   RecordSet verify_records(const identity::SignatureVerifier& verifier) const;
 
@@ -61,11 +65,19 @@ class RecordSet {
   const VerifiedRecord* find_activation(const std::string& model_name) const;
   const VerifiedRecord* find_restriction(const std::string& model_name) const;
   const VerifiedRecord* find_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // As find_retirement(), or else a retirement that can no longer be verified, unless its version is activated. That
+  // one admits no new request, and deletes nothing.
+  const LifecycleRecord* find_stored_retirement(const std::string& model_name, ModelVersionId version_id) const;
+  // kUnavailable while the name's activation is revoked or unverifiable, since a stolen key may have published its
+  // versions. A valid activation ends that, as does the forced retirement of the activated version.
+  Status check_activation_signer(const std::string& model_name) const;
   // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`, and
   // kUnavailable if is_suspended().
   Status check_access(const std::string& model_name, const std::string& hospital_name) const;
   // Whether the name's restriction is revoked, rejected or lost.
   bool is_suspended(const std::string& model_name) const;
+  // Whether check_access() fails for any hospital.
+  bool excludes_hospitals(const std::string& model_name) const;
   // Whether `record` is in force, byte for byte. Verifies nothing.
   bool contains_record(const wire::SignedRecord& record) const;
 
@@ -82,12 +94,16 @@ class RecordSet {
 
  private:
   const VerifiedRecord* find_record(const LifecycleRecord& key) const;
+  void add_unverifiable_record(const wire::SignedRecord& signed_record, const Error& cause);
   bool is_newer(const VerifiedRecord& record) const;
 
   std::map<std::string, VerifiedRecord> records_;
   NameStates names_;
   std::vector<std::pair<wire::SignedRecord, Error>> rejected_records_;
   std::map<std::string, VerifiedRecord> previous_owner_retirements_;  // By key. Also in `rejected_records_`.
+  // By key: the rejected records that fail verification, or whose signer is revoked.
+  std::map<std::string, LifecycleRecord> unverifiable_records_;
+  std::set<std::string> previous_owner_unrestricted_names_;
 };
 
 }  // namespace twinfer::model
