@@ -12,7 +12,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from mock_pacs import create_scan, start_reporting_gateway
-from pydicom.uid import generate_uid
+from pydicom.uid import SecondaryCaptureImageStorage, generate_uid
 from small_models import compile_linear_model
 from spot_model import compile_spot_model
 from test_gateway_corrections import create_noise, list_reports, reject_associations, run_command
@@ -110,9 +110,13 @@ def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateway
         assert finish_uploads() == [503]
 
 
-def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways):
+OTHER_CLASS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")
+
+
+@pytest.mark.parametrize("change", [{}, pytest.param({"SOPClassUID": SecondaryCaptureImageStorage}, marks=OTHER_CLASS)])
+def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways, change):
     scan = create_scan(PatientID="MISORDERED")
-    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF")
+    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF", **change)
     with contextlib.ExitStack() as stack:
         finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
         gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)

@@ -251,6 +251,37 @@ def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gatew
     assert len(drop_held_reports(gateway)) == held_count
 
 
+@pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
+def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, keyword):
+    first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
+    resend = change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([first, change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid()), resend])
+    assert list_patients(gateway, first) == ["VERSIONED"] * 2
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize("view", ["PA", "LL"])
+def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, view):
+    first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([first, change_scan(first, PixelData=create_noise(11))])
+        send_scan(gateway, change_scan(first, PatientID="HOLDER", SOPInstanceUID=uid.generate_uid(), ViewPosition=view))
+    (dropped_id,) = drop_held_reports(gateway)
+    response = gateway.send_request("/v1/requests/erase", '{"patient_id": "HOLDER"}').json
+    expected = (3, False) if view == "PA" else (0, True)
+    assert (response["request_count"], dropped_id in response["other_patient_request_ids"]) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="orientations are compared only for one instance")
+def test_cropped_correction_with_new_uids_and_another_orientation_holds_the_report(gateway):
+    scan = create_scan(PixelData=create_noise(15), PatientOrientation=["R", "F"])
+    attributes = {"PatientID": "RIGHT", "AcquisitionDateTime": scan.AcquisitionDateTime} | WINDOW
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan, create_image_dataset(scan.pixel_array[30:, :40:-1], 8, **attributes)])
+    assert len(drop_held_reports(gateway)) == 1
+
+
 def test_distinct_picture_with_another_orientation_in_the_same_second_holds_nothing(gateway):
     scan = create_scan(PixelData=create_noise(12), PatientOrientation=["R", "F"])
     other = create_scan(PatientID="OTHER", PixelData=create_noise(13), AcquisitionDateTime=scan.AcquisitionDateTime)
@@ -499,6 +530,36 @@ def test_note_of_the_former_patient_does_not_hold_the_correction(gateway, furthe
             send_note(gateway, scan, "113037", listed_uids)
         gateway.store_scans([change_scan(scan, PatientID="REFILED")])
     assert list_patients(gateway, scan) == ["REFILED"] * 2
+
+
+@pytest.mark.parametrize(("patient_id", "issuers"), [("EQUAL", ["EAST", "WEST"]), ("", ["", ""])])
+def test_note_does_not_hold_a_correction_with_an_equal_id(gateway, patient_id, issuers):
+    scan = create_scan(PatientID=patient_id, IssuerOfPatientID=issuers[0])
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        send_note(gateway, scan, "113037", [scan.SOPInstanceUID])
+        gateway.store_scans([change_scan(scan, PatientName="Birch^Bob", IssuerOfPatientID=issuers[1])])
+    assert len(list_patients(gateway, scan)) == 2
+    assert {str(report.PatientName) for report in gateway.pacs.find_reports(scan)} == {"Birch^Bob"}
+
+
+def test_duplicate_after_a_note_of_the_corrected_patient_is_held(gateway):
+    scan = create_scan(PatientID="MISFILED")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        send_note(gateway, correction := change_scan(scan, PatientID="REFILED"), "113037", [scan.SOPInstanceUID])
+        gateway.store_scans([correction, scan])
+    assert list_patients(gateway, scan) == []
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a request shows that a note has the former patient")
+def test_note_does_not_hold_the_correction_of_an_erased_request(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="FORGOTTEN")])
+    run_command(gateway, "erase", patient_id="FORGOTTEN")
+    send_note(gateway, scan, "113037", [scan.SOPInstanceUID])
+    gateway.store_scans([change_scan(scan, PatientID="REFILED")])
+    assert drop_held_reports(gateway) == []
 
 
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):

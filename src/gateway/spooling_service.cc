@@ -289,6 +289,7 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
   const auto& [withdrawn_ids, held_ids] = submission.invalidated_requests;
   exclusion.mutable_withdrawn_ids()->Assign(withdrawn_ids.begin(), withdrawn_ids.end());
   exclusion.mutable_held_ids()->Assign(held_ids.begin(), held_ids.end());
+  exclusion.mutable_held_ids()->Add(submission.held_copy_ids.begin(), submission.held_copy_ids.end());
   if (!file_contents.empty() && !exclusion.is_temporary() && !submission.identifiers.is_anonymized()) {
     const Result<PictureSketch> sketch = create_file_sketch(submission, file_contents);
     const std::string signs = sketch.is_ok() ? sketch->serialize_signs() : "";

@@ -30,6 +30,14 @@ bool is_wrong_patient_note(const DicomAttributes& attributes) {
   return code == "113037" || code == "113038";
 }
 
+// Other modalities' instances are too many and too large to be decoded for a sketch. A radiograph whose Modality was
+// changed still has the SOP class of a CR or DX image.
+bool may_correct_radiograph(const DicomAttributes& attributes, const Error& refusal) {
+  return imaging::find_ineligibility_cause(refusal) != imaging::IneligibilityCause::kModality ||
+         attributes.sop_class_uid == "1.2.840.10008.5.1.4.1.1.1" ||
+         attributes.sop_class_uid == "1.2.840.10008.5.1.4.1.1.1.1";
+}
+
 // A PACS may forward the gateway's own results, also for a model that accepts every image.
 Status check_is_not_result(const DicomAttributes& attributes) {
   using enum imaging::IneligibilityCause;
@@ -157,7 +165,9 @@ StoreOutcome DicomIntake::submit_instance(Submission submission, const DicomAttr
     const bool can_correct = !attributes.sop_instance_uid.empty() &&
                              (acceptance.get_error().code != ErrorCode::kUnavailable || service_.is_spool_reachable());
     const Status status = can_correct ? service_.apply_refused_image(submission, file_contents) : Status();
-    std::ignore = service_.record_exclusion(submission, acceptance.get_error(), file_contents);
+    std::ignore = service_.record_exclusion(
+        submission, acceptance.get_error(),
+        may_correct_radiograph(attributes, acceptance.get_error()) ? file_contents : std::string_view());
     return refuse_instance(status.is_ok() ? acceptance.get_error() : status.get_error());
   }
   instances_.count_outcome(acceptance->is_duplicate ? "duplicate" : "accepted");

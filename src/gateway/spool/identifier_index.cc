@@ -3,6 +3,7 @@
 #include <set>
 
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/same_acquisition.h"
 #include "imaging/dicom_attributes.h"
 
 namespace twinfer::gateway {
@@ -36,15 +37,24 @@ std::string compute_rejection_digest(Transaction& transaction, const wire::Image
 // Whether a request shows that `note` names the patient of the rejected images, and not the corrected one.
 bool names_former_patient(Transaction& transaction, const wire::Exclusion& note, const wire::ImageIdentifiers& image) {
   const bool lists_all_instances = std::ranges::count(note.rejected_uids(), imaging::kAllInstances) > 0;
-  const auto is_rejected_request = [&](const std::string& id) {
+  std::map<int64_t, bool> has_notes_patient_by_time;  // Of the instance's requests.
+  for (const std::string& id :
+       list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid(), "", INT32_MAX)) {
     const Result<wire::SpooledRequest> stored = load_request(transaction, id);
-    return stored.is_ok() && stored->origin().identifiers().patient_id() == note.identifiers().patient_id() &&
-           (stored->origin().identifiers().sop_instance_uid() == image.sop_instance_uid() ||
-            (lists_all_instances && stored->acceptance_time_us() <= note.time_us()));
-  };
-  return std::ranges::any_of(
-      list_indexed_ids(transaction, IdentifierKind::kStudyInstanceUid, image.study_instance_uid(), "", INT32_MAX),
-      is_rejected_request);
+    if (!stored.is_ok()) {
+      continue;
+    }
+    const bool has_same_instance = stored->origin().identifiers().sop_instance_uid() == image.sop_instance_uid();
+    const bool has_notes_patient = !has_other_patient(stored->origin().identifiers(), note.identifiers());
+    if (has_notes_patient && (has_same_instance || lists_all_instances) &&
+        stored->acceptance_time_us() <= note.time_us()) {
+      return true;
+    }
+    if (has_same_instance) {
+      has_notes_patient_by_time[stored->acceptance_time_us()] = has_notes_patient;
+    }
+  }
+  return !has_notes_patient_by_time.empty() && has_notes_patient_by_time.begin()->second;
 }
 
 void merge_ids(const google::protobuf::RepeatedPtrField<std::string>& previous_ids,
@@ -173,8 +183,7 @@ bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers
                                 includes_whole_study ? imaging::kAllInstances : image.sop_instance_uid())});
   return std::ranges::any_of(rows, [&](const SqlRow& row) {
     const std::optional<wire::Exclusion> note = open_exclusion(transaction, row[0].bytes, row[1].bytes);
-    return !note || note->identifiers().patient_id() == image.patient_id() ||
-           !names_former_patient(transaction, *note, image);
+    return !note || !has_other_patient(note->identifiers(), image) || !names_former_patient(transaction, *note, image);
   });
 }
 

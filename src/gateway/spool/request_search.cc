@@ -254,6 +254,11 @@ Status add_originals_of_refused_pictures(SpoolDatabase& database, SearchResult& 
       });
 }
 
+bool has_rejected_report(const wire::SpooledRequest& stored) {
+  return stored.superseding_id().empty() && (stored.report_outcome() == wire::REPORT_OUTCOME_DROPPED ||
+                                             stored.report_outcome() == wire::REPORT_OUTCOME_CANCELLED);
+}
+
 Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) {
   std::set<std::string> known_ids;
   std::map<CandidateKey, std::vector<const FoundRequest*>> requests_by_key;
@@ -283,13 +288,16 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
       if (!is_other_patients_copy(request->stored, sketch->second, *stored)) {
         continue;
       }
-      result.kept_copy_ids.insert(*id);
-      if (row[2].integer < request->event_number && stored->superseding_id().empty() &&
-          (stored->report_outcome() == wire::REPORT_OUTCOME_DROPPED ||
-           stored->report_outcome() == wire::REPORT_OUTCOME_CANCELLED)) {
-        result.kept_copy_ids.erase(*id);
-        known_ids.insert(row[0].bytes);
-        add_matches(transaction, std::array{row[0].bytes}, {}, rejected);
+      SearchResult versions;  // The candidate, and the request that has its report now.
+      add_matches(transaction, std::array{row[0].bytes, find_last_version(transaction, row[0].bytes)}, {}, versions);
+      const bool is_rejected = row[2].integer < request->event_number && !versions.requests.empty() &&
+                               has_rejected_report(versions.requests.back().stored);
+      for (const FoundRequest& version : versions.requests) {
+        result.kept_copy_ids.insert(version.id);
+        if (is_rejected && version.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&
+            known_ids.insert(version.id.to_bytes()).second) {
+          rejected.requests.push_back(version);
+        }
       }
     }
   };

@@ -241,6 +241,19 @@ std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const w
   return lineage;
 }
 
+std::string find_last_version(Transaction& transaction, std::string id) {
+  Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  for (size_t count = 0; count < kMaxLineageCount && stored.is_ok() && !stored->superseding_id().empty(); ++count) {
+    Result<wire::SpooledRequest> successor = load_request(transaction, stored->superseding_id());
+    if (!successor.is_ok() || successor->key_digest() != stored->key_digest()) {
+      break;
+    }
+    id = stored->superseding_id();
+    stored = std::move(successor);
+  }
+  return id;
+}
+
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
   const auto input = input_digests.find(stored.version_id());
   return input != input_digests.end() && !input->second.digest.empty() &&

@@ -61,6 +61,8 @@ Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<
 bool are_times_compatible(const std::string& first, const std::string& second);
 // `stored`, and the nearest other versions of its image.
 std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored);
+// The last request with the key of `id` that supersedes it, or `id`.
+std::string find_last_version(Transaction& transaction, std::string id);
 // Whether both the stored request and the submission have an input under the former's version.
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
 PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,

@@ -73,21 +73,6 @@ Result<ComparedPicture> decode_with_any_window(const AcquiredImage& image, const
   return decode_picture(image, unwindowed);
 }
 
-// A device's copy may lack the issuer that the PACS adds to its own. The name and the birth date then decide.
-bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
-  const auto are_different = [](const std::string& value, const std::string& other_value) {
-    return !value.empty() && !other_value.empty() && value != other_value;
-  };
-  const bool has_other_issuer = first.issuer_of_patient_id() != second.issuer_of_patient_id() &&
-                                (are_different(first.issuer_of_patient_id(), second.issuer_of_patient_id()) ||
-                                 are_different(first.name_tag(), second.name_tag()) ||
-                                 are_different(first.birth_date_tag(), second.birth_date_tag()));
-  return first.patient_id() != second.patient_id() || has_other_issuer ||
-         (first.has_patient_digest() && second.has_patient_digest()
-              ? first.patient_digest() != second.patient_digest()
-              : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid());
-}
-
 bool has_other_instance_and_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
   return first.sop_instance_uid() != second.sop_instance_uid() && has_other_patient(first, second);
 }
@@ -446,6 +431,45 @@ bool is_original_of_refused_picture(Transaction& transaction, const wire::Spoole
   return relation == PictureRelation::kNearlyEqual ||
          (relation == PictureRelation::kUnknown && stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&
           has_equal_time(image, picture.acquisition_time(), exclusion.identifiers().study_time()));
+}
+
+// A device's copy may lack the issuer that the PACS adds to its own. The name and the birth date then decide.
+bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second) {
+  const auto are_different = [](const std::string& value, const std::string& other_value) {
+    return !value.empty() && !other_value.empty() && value != other_value;
+  };
+  const bool has_other_issuer = first.issuer_of_patient_id() != second.issuer_of_patient_id() &&
+                                (are_different(first.issuer_of_patient_id(), second.issuer_of_patient_id()) ||
+                                 are_different(first.name_tag(), second.name_tag()) ||
+                                 are_different(first.birth_date_tag(), second.birth_date_tag()));
+  return first.patient_id() != second.patient_id() || has_other_issuer ||
+         (first.has_patient_digest() && second.has_patient_digest()
+              ? first.patient_digest() != second.patient_digest()
+              : first.patient_id().empty() && first.study_instance_uid() != second.study_instance_uid());
+}
+
+void hold_copies_of_predecessors(Transaction& transaction, const ResendMatch& match,
+                                 const wire::SpooledRequest& successor) {
+  for (const auto& [id, predecessor] : match.predecessors) {
+    if (transaction.get_state().held_count() == 0 || !predecessor.is_ok() ||
+        predecessor->key_digest() != successor.key_digest() ||
+        (predecessor->input_digest() == successor.input_digest() &&
+         predecessor->origin().identifiers().acquisition_time() ==
+             successor.origin().identifiers().acquisition_time()) ||
+        transaction
+            .query_rows("SELECT 1 FROM reports WHERE request_id = ?1 AND hold_cause = ?2",
+                        {id, uint64_t(HoldCause::kPossibleCorrection)})
+            .empty()) {
+      continue;
+    }
+    const PictureSketch sketch = load_sketch(transaction, *predecessor);
+    for (const std::string& copy_id : list_candidate_ids(transaction, {predecessor->origin().identifiers()})) {
+      const Result<wire::SpooledRequest> copy = load_request(transaction, copy_id);
+      if (copy.is_ok() && has_undelivered_report(*copy) && is_other_patients_copy(*predecessor, sketch, *copy)) {
+        hold_copy(transaction, copy_id, successor.message_id());
+      }
+    }
+  }
 }
 
 PictureSketch parse_sketch(const wire::RefusedPicture& picture) {

@@ -20,6 +20,7 @@ struct AcquiredImage {
   std::vector<std::string>* held_copy_ids = nullptr;  // If not null, receives the requests whose reports are held.
 };
 
+struct ResendMatch;
 struct StoredPicture;
 
 // The sketches of recently compared requests, so that each image does not decrypt a whole backlog. Thread-safe.
@@ -59,6 +60,11 @@ void hold_concurrent_copies(Transaction& transaction, const std::string& id, std
                             uint64_t message_id);
 // For an inserted request: a copy of an earlier version of its image may state that version's acquisition time.
 void index_earlier_acquisitions(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
+// A held image that its patient sends again with other pixels or another time holds its former copies, as an equal
+// resend does. Precedes supersede_requests().
+void hold_copies_of_predecessors(Transaction& transaction, const ResendMatch& match,
+                                 const wire::SpooledRequest& successor);
+bool has_other_patient(const wire::ImageIdentifiers& first, const wire::ImageIdentifiers& second);
 // Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);

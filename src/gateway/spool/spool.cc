@@ -150,7 +150,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
         invalidate_report(transaction, similar, request.receipt);
       }
       for (const std::string& id : request.held_copy_ids) {
-        ReportQueue::hold_report(transaction, id, HoldCause::kPossibleCorrection);
+        ReportQueue::hold_report(transaction, find_last_version(transaction, id), HoldCause::kPossibleCorrection);
       }
     };
     const auto list_copies = [&] {
@@ -182,6 +182,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     contents.stored.mutable_origin()->set_intake_us(
         int64_t(to_microseconds(std::chrono::steady_clock::now() - request.submission_time)));
     invalidate_similar_reports();
+    hold_copies_of_predecessors(transaction, match, contents.stored);
     supersede_requests(transaction, std::move(match), contents);
     insert_request(transaction, contents, acceptor_token_);
     index_earlier_acquisitions(transaction, contents.id, contents.stored);
