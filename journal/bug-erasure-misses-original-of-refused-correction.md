@@ -16,3 +16,6 @@ An accepted correction had the same gap for a model that has left `dicom.models`
 
 **Test.** `test_search_finds_the_original_of_a_refused_correction`, `test_erasure_after_a_refused_correction_spares_other_patients`,
 `test_erasure_names_the_original_of_a_refused_correction_with_other_pixels` and `test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed`.
+
+**Corrected after a test.** An independent tester of the fix (a model) found that a correction with new UIDs that met a full spool held a report, and did not name it.
+The exclusion now also stores the ids of those holds (`test_erasure_finds_a_report_that_was_held_for_an_earlier_version`).

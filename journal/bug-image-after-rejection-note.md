@@ -18,3 +18,11 @@
 omits the patient. That alone would hold a correction that keeps its UIDs. So a note of another patient does not count if that patient has a request for
 the instance, or after a list that was too long, any earlier request in the study. If the gateway never saw the original, such a correction cannot be told from it, and is held.
 See `test_early_note_with_the_corrected_patient_holds_the_report` and `test_note_of_the_former_patient_does_not_hold_the_correction`.
+
+**Corrected after a test.** An independent tester of the fix (a model) found two mistakes. Only the IDs were compared, so a correction to another issuer, or
+between two names without an ID, was held (`test_note_does_not_hold_a_correction_with_an_equal_id`). And after a note with the corrected patient, the correction's own
+request made a duplicate of the original count as a correction. A request after the note now counts only if it is the instance's first
+(`test_duplicate_after_a_note_of_the_corrected_patient_is_held`).
+
+**No fix exists** if the original is erased, has expired or never arrived. A note for A and an image for B are then the same messages, whether the note has the former
+patient or the corrected one. The report is held (`test_note_does_not_hold_the_correction_of_an_erased_request`).

@@ -11,3 +11,8 @@
 **Cost.** One query for each earlier version, when a correction is accepted or enters the cache.
 
 **Test.** `test_correction_with_new_uids_of_any_version_holds_the_report`.
+
+**Corrected after a test.** An independent tester of the fix (a model) found that `erase` missed a report that was held for an earlier version. A search now follows a copy to the
+last request with its key (`test_erasure_finds_a_report_that_was_held_for_an_earlier_version`). It also sent the changed version after the correction, and both patients
+got a report. A changed resend of a held image now holds that image's copies, as an equal one does
+(`test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids`). That reads each undelivered report with a compatible time, in the accepting transaction.

@@ -23,6 +23,9 @@ upload of another patient gets 503 or `A700` once if either image lacks an acqui
 `ResendRuleTest.SlowOriginalDoesNotOutlastItsErasedCorrectionWithNewUids` and `ErasureOfAPatientDoesNotConcernAnEqualAccessionNumber`.
 
 **A correction with another modality.** An independent tester of the fix (a model) changed the correction's modality too, so it left no sketch
-(`test_slow_first_upload_does_not_outlast_its_correction_with_another_modality`). Such an image is now sketched too. One that cannot be decoded
+(`test_slow_first_upload_does_not_outlast_its_correction_with_another_modality`). The first fix sketched every such image. One that cannot be decoded
 leaves no picture, or forwarded documents with a placeholder time would refuse slow uploads without end. The median upload of a skipped
 CT slice of 512 x 512 pixels rose from 6 to 17 ms (200 slices, one run on a loaded machine).
+
+**Partly undone.** An independent tester of the fix (a model) measured 1.8 s instead of 0.04 s for a skipped JPEG 2000 mammogram, which also delayed chest images. So only an
+instance with the SOP class of a CR or DX image is sketched despite its modality. A correction that changes both stays open, as the test's expected failure.
