@@ -17,6 +17,10 @@ is not above the primary's. Until then nothing is confirmed, and the error says 
 | Only the time of the last replayed commit | A restored machine's clock may be in the past too |
 | Wait for the replay of every commit | A query on the standby can delay the replay by 30 s |
 
+A first version also asked the standby after a transaction without a write, such as an opening's new check for gateways of 0.2.0. A restarted
+standby reports no current position while its primary is idle, so the gateway did not start. A rerun of `wal_archiver_counts_as_standby` showed that.
+Such a transaction is no longer verified: every operation on a shared spool writes. `test_gateway_starts_on_an_idle_database_whose_standby_has_restarted` covers it.
+
 **Cost.** One more pipelined statement per transaction, which shows whether it has a commit record. After a reconnection the gateway is
 unready until the standby's replay has caught up, so `recovery_min_apply_delay` cannot be used. With one host in the URL, nothing can be checked.
 

@@ -123,6 +123,19 @@ def test_gateway_starts_although_the_former_primary_accepts_connections(hospital
     assert hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202
 
 
+def test_gateway_starts_on_an_idle_database_whose_standby_has_restarted(hospital):
+    primary = hospital.primary
+    hospital.cluster.stop_nodes(["gateway0", "gateway1"], signal.SIGTERM)
+    wait_until(
+        lambda: query_database(primary.url, "SELECT flush_lsn = pg_current_wal_lsn() FROM pg_stat_replication") == "t"
+    )
+    primary.standby.stop_server()
+    primary.standby.start_server()
+    wait_until(lambda: query_database(primary.url, "SELECT sync_state FROM pg_stat_replication") == "sync")
+    hospital.cluster.restart_node("gateway0")
+    assert hospital.gateways[0].submit_scan(hospital.scans[0]).status == 202
+
+
 def test_results_that_arrive_during_a_database_outage_are_stored_after_it(hospital):
     def count_evaluations():
         return hospital.cluster.read_metrics("pair0-party0")["succeeded_attempts_total"]

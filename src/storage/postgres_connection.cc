@@ -162,8 +162,10 @@ class PostgresConnection final : public SqlConnection {
       const uint64_t process_id = client_after.empty() ? 0 : client_after[0][0].integer;
       const bool is_unchanged =
           process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
-      status_ =
-          status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0, !writes.empty()) : status_;
+      // A restarted standby reports no current position until the primary writes again.
+      if (status_.is_ok() && !writes.empty()) {
+        status_ = verify_replication(replication, is_unchanged ? process_id : 0);
+      }
     }
     if (!status_.is_ok()) {
       select_next_host();
@@ -246,7 +248,7 @@ class PostgresConnection final : public SqlConnection {
   // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits, and may have
   // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0.
   // Once the standby has received such a commit, that client is known to be the standby.
-  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id, bool has_writes) {
+  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
     const bool is_synchronous = replication[kIsSynchronous].integer != 0;
     if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
       is_replicated_ = is_synchronous && (hosts_.size() > 1 || replication[kIsStandbyOnlyCandidate].integer != 0);
@@ -267,7 +269,7 @@ class PostgresConnection final : public SqlConnection {
                          "a client other than the standby may have acknowledged the commit; check "
                          "synchronous_standby_names and the standby");
     }
-    if (has_writes && !is_history_verified_) {
+    if (!is_history_verified_) {
       if (const Status status = verify_history(*position); !status.is_ok()) {
         standby_->select_next_host();
         return add_context(status.get_error(),
@@ -276,7 +278,7 @@ class PostgresConnection final : public SqlConnection {
       is_history_verified_ = true;
     }
     is_replicated_ = true;
-    standby_process_id_ = is_history_verified_ ? sole_process_id : 0;
+    standby_process_id_ = sole_process_id;
     return {};
   }
 
