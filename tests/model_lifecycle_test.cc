@@ -174,8 +174,9 @@ class ModelLifecycleTest : public ::testing::Test {
       internet_.set_isolated(fmt::format("server{}", index), is_isolated);
     }
   }
-  bool is_serving(size_t index, const Shares& shares) const {
+  bool is_serving(size_t index, const Shares& shares, bool names_version = false) const {
     wire::ModelQuery query;
+    query.set_version_id(names_version ? shares[0].version->id.to_bytes() : "");
     query.set_model_name(shares[0].version->manifest.name);
     return model_store::answer_model_query(processes_[index]->catalog, query).answer.version_id() ==
            shares[0].version->id.to_bytes();
@@ -577,6 +578,110 @@ TEST_F(ModelLifecycleTest, ATransferEndsNeitherARestrictionNorARetirement) {
   EXPECT_TRUE(check_access(0, "south").is_ok());
 }
 
+TEST_F(ModelLifecycleTest, ATransferSuspendsNoModelWhoseRestrictionHadEnded) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok() && restrict_model({}).is_ok());
+  const wire::ModelInventory earlier_inventory = processes_[2]->store->get_inventory();
+  verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  processes_[0]->store->copy_names(earlier_inventory, [](const Status& /*status*/) {});
+  loop_.run_for(1s);
+  EXPECT_TRUE(check_access(0, "south").is_ok());
+  cut_power();
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(check_access(0, "south").is_ok() && check_access(1, "south").is_ok());
+
+  use_vendor(other_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  verifier_.untrusted_names = {other_vendor_.name};
+  for (size_t reload_count = 0; reload_count < 2; ++reload_count) {
+    reload_servers();
+    EXPECT_THAT(check_access(1, "south"), IsError(ErrorCode::kUnavailable, "renews its restriction"));
+  }
+}
+
+TEST_F(ModelLifecycleTest, ANewServerCopiesARetainedShareWithTheRetirementOfItsFormerOwner) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  replace_disk(0);
+  loop_.run_for(10s);
+  cut_power();
+  EXPECT_TRUE(has_share_file(0, second_));
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ARivalsRetirementOnOneServerSpreadsToNoServerWithThatVersion) {
+  publish_versions();
+  const model::LifecycleRecord record{RecordKind::kRetirement, "tiny", 1, second_[0].version->id};
+  disks_[2]->files[model::get_record_key(record)] =
+      model::sign_lifecycle_record(record, identity::testing::FakeSigner(other_vendor_)).SerializeAsString();
+  verifier_.assigned_owners = {{"tiny", vendor_.organisation}};
+  restart_server(2);
+  ASSERT_FALSE(is_serving(2, second_, /*names_version=*/true));
+  start_replication(0);
+  loop_.run_for(1min);
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ARetirementWithoutItsCaYieldsOnlyToAnActivation) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.untrusted_names = {vendor_.name};
+  reload_servers();
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_FALSE(is_serving(1, second_, /*names_version=*/true));
+  cut_power();
+  replace_disk(0);
+  loop_.run_for(10s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(has_share_file(index, second_));
+    EXPECT_TRUE(is_serving(index, first_, /*names_version=*/true));
+    EXPECT_FALSE(is_serving(index, second_, /*names_version=*/true));
+  }
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, second_) && is_serving(1, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, AServerCopiesNoShareThatItDeletedBeforeTheRemovalOfItsCa) {
+  publish_versions();
+  processes_[4].reset();
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  verifier_.untrusted_names = {vendor_.name};
+  restart_server(4);
+  reload_servers();
+  start_replication(0);
+  loop_.run_for(1min);
+  ASSERT_TRUE(has_share_file(4, first_));
+  EXPECT_FALSE(is_serving(4, first_, /*names_version=*/true));
+  EXPECT_FALSE(has_share_file(0, first_));
+}
+
+TEST_F(ModelLifecycleTest, AFormerOwnersRetirementOutlastsTheRevocationOfItsCertificate) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  use_vendor(other_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ARevokedActivationStopsAllVersionsUntilItsVersionIsDeleted) {
+  publish_versions();
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true) || is_serving(0, second_, /*names_version=*/true));
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
+}
+
 TEST_F(ModelLifecycleTest, ANewServerLearnsTheOwnerAndTheSuspensionOfANameWithRevokedRecords) {
   publish_versions();
   ASSERT_TRUE(restrict_model({"north"}).is_ok());
@@ -684,6 +789,49 @@ TEST_F(ModelLifecycleTest, ARetirementWhoseAnnouncementsEndedChangesNothing) {
     EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "repeat it"));
     EXPECT_FALSE(list_models().versions.at(second_[0].version->id).is_retired);
   }
+}
+
+TEST_F(ModelLifecycleTest, ADisconnectedRetirementBlocksARollbackForAtMostThirtySeconds) {
+  publish_versions();
+  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  set_isolated({5}, true);  // The announcement waits for this server.
+  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                 [](const Result<ServerReport>& report) { EXPECT_FALSE(report.is_ok()); });
+  loop_.run_for(1s);
+  set_isolated({5}, false);
+  internet_.set_isolated("other machine", true);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+              IsError(ErrorCode::kFailedPrecondition, "another command is retiring"));
+  loop_.run_for(30s);
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  internet_.set_isolated("other machine", false);
+  loop_.run_for(2min);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+}
+
+// The partition delays the record as a suspension of the command does.
+TEST_F(ModelLifecycleTest, DISABLED_ADelayedRetirementYieldsToARollbackThatMissedAServer) {
+  publish_versions();
+  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  set_isolated({5}, true);
+  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                 [](const Result<ServerReport>& /*report*/) {});
+  loop_.run_for(1s);
+  set_isolated({5}, false);
+  internet_.set_isolated("other machine", true);
+  for (size_t index = 0; index < 4; ++index) {
+    restart_server(index);
+  }
+  internet_.set_partitioned("vendor", "server4", true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  internet_.set_partitioned("vendor", "server4", false);
+  internet_.set_isolated("other machine", false);
+  loop_.run_for(2min);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
 }
 
 TEST_F(ModelLifecycleTest, AnAnnouncedRecordIsNotRepeatedOverANewConnection) {
@@ -828,7 +976,7 @@ TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeav
   EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
 }
 
-TEST_F(ModelLifecycleTest, DISABLED_AReloadVerifiesNoThousandRecordsInOneTask) {
+TEST_F(ModelLifecycleTest, AReloadVerifiesNoThousandRecordsInOneTask) {
   struct CountingVerifier final : identity::SignatureVerifier {
     Result<identity::RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override {
       ++verification_count;

@@ -8,6 +8,7 @@ import random
 import signal
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -41,10 +42,10 @@ def send_scan(gateway, scan):
         return association.send_c_store(scan).Status
 
 
-def send_note(gateway, scan, title, listed_uids=()):
+def create_note(scan, title, listed_uids):
     references = [change_scan(Dataset(), ReferencedSOPInstanceUID=listed_uid) for listed_uid in listed_uids]
     series = change_scan(Dataset(), ReferencedSOPSequence=references)
-    note = change_scan(
+    return change_scan(
         scan,
         SOPClassUID=uid.KeyObjectSelectionDocumentStorage,
         SOPInstanceUID=uid.generate_uid(),
@@ -52,6 +53,10 @@ def send_note(gateway, scan, title, listed_uids=()):
         CurrentRequestedProcedureEvidenceSequence=[change_scan(Dataset(), ReferencedSeriesSequence=[series])],
         ConceptNameCodeSequence=[change_scan(Dataset(), CodeValue=title, CodingSchemeDesignator="DCM")],
     )
+
+
+def send_note(gateway, scan, title, listed_uids=()):
+    note = create_note(scan, title, listed_uids)
     with gateway.open_association(sop_class=note.SOPClassUID) as association:
         assert association.send_c_store(note).Status == INELIGIBLE
 
@@ -217,6 +222,55 @@ def test_correction_with_new_uids_and_without_any_time_holds_the_report(gateway,
     assert len(drop_held_reports(gateway)) == 1
 
 
+@pytest.mark.parametrize("source_index", [0, 1])
+@pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
+def test_correction_with_new_uids_of_any_version_holds_the_report(gateway, keyword, source_index):
+    first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
+    versions = [first, change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})]
+    with reject_associations(gateway.pacs):
+        correction = change_scan(versions[source_index], PatientID="RIGHT", SOPInstanceUID=uid.generate_uid())
+        gateway.store_scans([*versions, correction])
+    assert list_patients(gateway, first) == ["RIGHT"] * 2
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize(
+    ("change", "held_count"),
+    [
+        ({"PatientName": "Birch^Bob"}, 1),
+        ({"PatientBirthDate": "19800202"}, 1),
+        ({"PatientName": "ALDER^ANN^^", "PatientBirthDate": ""}, 0),
+    ],
+)
+def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gateway, change, held_count):
+    scan = create_scan(PatientName="Alder^Ann", PatientBirthDate="19500101")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(
+            [scan, change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)]
+        )
+    assert len(drop_held_reports(gateway)) == held_count
+
+
+def test_distinct_picture_with_another_orientation_in_the_same_second_holds_nothing(gateway):
+    scan = create_scan(PixelData=create_noise(12), PatientOrientation=["R", "F"])
+    other = create_scan(PatientID="OTHER", PixelData=create_noise(13), AcquisitionDateTime=scan.AcquisitionDateTime)
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan, other])
+    assert drop_held_reports(gateway) == []
+
+
+@pytest.mark.parametrize("saturated_index", [0, 1])
+def test_saturating_window_does_not_hide_a_correction_without_a_time(gateway, saturated_index):
+    pixels = np.frombuffer(create_noise(14), np.uint8).reshape(HEIGHT, WIDTH) // 2
+    pixels[np.ix_(np.arange(HEIGHT) % 16 < 11, np.arange(WIDTH) * 256 // WIDTH % 16 < 11)] += 128
+    scans = [create_scan(PatientID=name, PixelData=pixels.tobytes(), StudyTime="") for name in ["WRONG", "RIGHT"]]
+    scans[saturated_index].update({"WindowCenter": 64, "WindowWidth": 128})
+    with reject_associations(gateway.pacs):
+        gateway.store_scans(scans)
+    assert len(drop_held_reports(gateway)) == 1
+    assert [list_patients(gateway, scan) for scan in scans] == [[], ["RIGHT"] * 2]
+
+
 @pytest.mark.parametrize("center", [95, 250])
 def test_saturated_picture_with_new_uids_holds_the_report_of_the_same_second(gateway, center):
     wrong = create_scan(PatientID="WRONG", PixelData=create_noise(4))
@@ -261,7 +315,6 @@ def test_search_names_the_delivered_original_of_a_recompressed_copy_without_a_ti
     assert gateway.send_request("/v1/requests/find", '{"patient_id": "LATER"}').json["other_patient_request_ids"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended report without a time is indexed by its input")
 def test_search_names_the_delivered_original_of_a_recompressed_copy_with_an_added_time(gateway):
     gateway.store_scans([wrong := create_scan(PatientID="UNTIMED", PixelData=create_noise(8), StudyTime="")])
     list_patients(gateway, wrong)
@@ -285,15 +338,19 @@ def test_erasure_includes_a_dropped_original_with_other_uids_and_names_an_undeci
     assert f"--request-id {kept_request['request_id']}" in warnings
 
 
-REFUSED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused copy counts as a correction")
-
-
-@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, pytest.param({"ViewPosition": "LL"}, marks=REFUSED_COPY)])
+@pytest.mark.parametrize("change", [{}, {"WindowWidth": 260}, {"ViewPosition": "LL"}, {"PixelData": b"00"}])
 def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
         send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
     assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+
+
+def test_equal_resends_of_an_image_and_its_anonymized_copy_get_no_second_report(gateway):
+    scan = create_scan(PatientID="IDENTIFIED")
+    gateway.store_scans([scan, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES")] * 2)
+    assert list_patients(gateway, scan) == ["IDENTIFIED"] * 2 + ["PSEUDONYM"] * 2
+    assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 
 
 def test_correction_with_another_window_names_the_delivered_report(gateway):
@@ -306,12 +363,40 @@ def test_correction_with_another_window_names_the_delivered_report(gateway):
     assert reports["WRONG"].SOPInstanceUID in uids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an exclusion does not name the request that it corrects")
 def test_search_finds_the_original_of_a_refused_correction(gateway):
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     list_patients(gateway, scan)
     send_scan(gateway, change_scan(scan, PatientID="LATERAL", ViewPosition="LL"))
     assert len(run_command(gateway, "find", patient_id="LATERAL")) == 1
+
+
+def test_erasure_after_a_refused_correction_spares_other_patients(gateway):
+    scans = [create_scan(PatientID="MISLABELED") for _ in range(2)]
+    gateway.store_scans([*scans, create_scan(PatientID="OBLIQUE", IssuerOfPatientID="WEST")])
+    for scan in scans:
+        send_scan(gateway, change_scan(scan, PatientID="OBLIQUE", IssuerOfPatientID="EAST", ViewPosition="LL"))
+    assert b"matches 2 patients" in gateway.send_request("/v1/requests/erase", '{"patient_id": "OBLIQUE"}').body
+    gateway.store_scans(scans[1:])
+    run_command(gateway, "erase", patient_id="OBLIQUE", issuer_of_patient_id="EAST")
+    assert [len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) for scan in scans] == [0, 2]
+
+
+@pytest.mark.parametrize("has_new_uid", [False, True])
+@pytest.mark.parametrize("is_delivered", [False, True])
+def test_erasure_names_the_original_of_a_refused_correction_with_other_pixels(gateway, has_new_uid, is_delivered):
+    scan = create_scan(PatientID="WRONG", PixelData=create_noise(9))
+    pixels = compress_lossily(scan, 75) if is_delivered else b"00"
+    correction = change_scan(scan, PatientID="RECOMPRESSED", ViewPosition="LL", PixelData=pixels)
+    if has_new_uid:
+        correction.SOPInstanceUID = uid.generate_uid()
+    with contextlib.nullcontext() if is_delivered else reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        if is_delivered:
+            list_patients(gateway, scan)
+        send_scan(gateway, correction)
+    warnings = gateway.run_requests_command("erase", "--patient-id", "RECOMPRESSED").stderr
+    (original,) = run_command(gateway, "erase", study_instance_uid=scan.StudyInstanceUID)
+    assert f"--request-id {original['request_id']}" in warnings
 
 
 def test_flipped_resend_gets_the_overlay_of_its_own_pixels(gateway):
@@ -372,15 +457,48 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     gateway.store_scans([unlisted := change_scan(scan, SOPInstanceUID=uid.generate_uid())])
     assert len(list_patients(gateway, scan)) == unlisted_instance_count
     gateway.store_scans([scan, unlisted])
+    if unlisted_instance_count:  # The list was stored, so a duplicate of `scan` releases nothing.
+        assert len(list_patients(gateway, scan)) == 2
+        (held_report,) = list_reports(gateway, "/held")
+        assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/release", b"").status == 200
     assert len(list_patients(gateway, scan)) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early note is indexed with its Patient ID")
+def test_note_holds_the_reports_of_concurrent_images(gateway):
+    def upload_instance(instance):
+        contents, headers = encode_dataset(instance), {"Content-Type": "application/dicom"}
+        wait_until(lambda: gateway.send_request("/dicomweb/studies", contents, headers).status in (200, 202), 60)
+
+    with reject_associations(gateway.pacs), ThreadPoolExecutor(8) as executor:
+        for _ in range(10):
+            scan = create_scan(PatientID="CONCURRENT")
+            scans = [change_scan(scan, SOPInstanceUID=uid.generate_uid()) for _ in range(7)]
+            note = create_note(scan, "113037", [item.SOPInstanceUID for item in scans])
+            list(executor.map(upload_instance, [*scans, note]))
+        requests = run_command(gateway, "erase", patient_id="CONCURRENT")
+    assert [request["report"]["status"] for request in requests] == ["held"] * 70
+
+
 def test_early_note_with_the_corrected_patient_holds_the_report(gateway):
     scan = create_scan(PatientID="MISFILED")
     send_note(gateway, change_scan(scan, PatientID="REFILED"), "113037", [scan.SOPInstanceUID])
     gateway.store_scans([scan])
     assert list_patients(gateway, scan) == []
+    assert len(drop_held_reports(gateway)) == 1
+
+
+@pytest.mark.parametrize(("further_uid_count", "is_note_early"), [(0, False), (0, True), (40, False), (40, True)])
+def test_note_of_the_former_patient_does_not_hold_the_correction(gateway, further_uid_count, is_note_early):
+    scan = create_scan(PatientID="MISFILED")
+    listed_uids = [scan.SOPInstanceUID, *(uid.generate_uid() for _ in range(further_uid_count))]
+    with reject_associations(gateway.pacs):
+        if is_note_early:
+            send_note(gateway, scan, "113037", listed_uids)
+        gateway.store_scans([scan])
+        if not is_note_early:
+            send_note(gateway, scan, "113037", listed_uids)
+        gateway.store_scans([change_scan(scan, PatientID="REFILED")])
+    assert list_patients(gateway, scan) == ["REFILED"] * 2
 
 
 def test_correction_that_names_another_study_in_its_url_withdraws_the_report(gateway):
@@ -423,8 +541,9 @@ def test_correction_withdraws_the_report_of_a_model_that_is_no_longer_listed(gat
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="WRONG")])
         restart_with_models(gateway, ["chest"])
-        gateway.store_scans([change_scan(scan, PatientID="RIGHT")])
+        gateway.store_scans([change_scan(scan, PatientID="RIGHT", AccessionNumber="UNLISTED")])
     assert list_patients(gateway, scan) == ["RIGHT"] * 2
+    assert len(run_command(gateway, "find", accession_number="UNLISTED")) == 3
 
 
 def test_correction_that_is_refused_as_unavailable_withdraws_the_report(gateway):

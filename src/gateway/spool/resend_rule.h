@@ -27,6 +27,8 @@ struct ResendKey {
   uint32_t rendering = 0;
   // Without an instance: the patient that the submission names, if any. A request of another patient is not equal.
   std::optional<wire::ImageIdentifiers> patient;
+  bool is_anonymized = false;
+  std::string acquisition_time;  // A request that states another one is not equal.
 };
 
 // A submission's input under one version.
@@ -47,13 +49,18 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
 std::string compute_input_digest(const std::string& instance_digest, std::span<const uint32_t> input);
 // Empty for an empty `preview`.
 std::string compute_preview_digest(std::string_view preview);
-// Calls `create_input` for the sketch, unless `input` is the whole image after a bilinear resize.
+// Calls `create_input` for the sketch, unless `input` is the whole image after a bilinear resize. If the file's
+// window saturates most of the picture, the sketch is computed without that window.
 Result<InputSummary> summarize_input(const ResendKey& key, const model::Manifest& manifest,
                                      std::span<const uint32_t> input,
                                      const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
 // The same for the sketch alone.
 Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<const uint32_t> input,
                                      const std::function<Result<RingArray>(const model::Manifest&)>& create_input);
+// Whether two acquisition times are equal, or either is empty.
+bool are_times_compatible(const std::string& first, const std::string& second);
+// `stored`, and the nearest other versions of its image.
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored);
 // Whether both the stored request and the submission have an input under the former's version.
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests);
 PictureRelation compare_pictures(const wire::SpooledRequest& stored, const ResendKey& key,
@@ -62,6 +69,12 @@ PictureRelation compare_pictures(const wire::SpooledRequest& stored, const Resen
 // revert of both the patient and the pixels.
 PictureRelation compare_with_all_versions(Transaction& transaction, const wire::SpooledRequest& stored,
                                           const ResendKey& key, const InputDigests& input_digests);
+
+// A copy under a pseudonym corrects no request of a real patient. Whether the submission is anonymised, and `stored`
+// has another key and is not known to be anonymised.
+bool may_be_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key);
+// The same, if `stored` is known to be a real patient's. Formats 1 to 3 do not say, so their reports are held.
+bool is_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key);
 
 // Whether any request has the key or the instance. If not, as usual, the other queries can be skipped.
 bool may_be_resend(Transaction& transaction, const ResendKey& key);
@@ -101,7 +114,8 @@ Status check_submission_order(Transaction& transaction, const ResendKey& key, co
 // Raises `successor` to the priority of each request that it corrects while that is pending or undelivered.
 void inherit_priority(Transaction& transaction, const ResendMatch& match, wire::SpooledRequest& successor);
 void supersede_requests(Transaction& transaction, ResendMatch match, RequestContents& successor);
-// For the equal request of `match`: the sender has confirmed its attributes, which also releases its report.
+// For the equal request of `match`: the sender has confirmed its attributes, which also releases its report,
+// unless a rejection note lists the instance.
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
                            const std::optional<Receipt>& receipt);
 // Withdraws or holds the report of a request that gets no successor.

@@ -99,7 +99,13 @@ Result<std::string> join_fragments(DcmPixelData& element, E_TransferSyntax synta
   std::string stream;
   for (DcmObject* item = sequence->nextInContainer(nullptr); (item = sequence->nextInContainer(item)) != nullptr;) {
     if (Uint8* bytes = nullptr; static_cast<DcmPixelItem*>(item)->getUint8Array(bytes).good() && bytes != nullptr) {
-      stream.append(reinterpret_cast<const char*>(bytes), item->getLength());
+      const std::string_view fragment(reinterpret_cast<const char*>(bytes), item->getLength());
+      // Each frame starts with its codec's header.
+      constexpr size_t kHeaderByteCount = 8;
+      if (stream.size() >= kHeaderByteCount && fragment.starts_with(stream.substr(0, kHeaderByteCount))) {
+        return make_attribute_error(DCM_PixelData, "has several compressed frames; expected 1");
+      }
+      stream.append(fragment);
     }
   }
   return stream;
@@ -202,7 +208,13 @@ Result<Image> decode_dicom(std::string_view file_contents, Windowing windowing) 
   } else if (syntax.isLossy() && pixels.format.low_bit == 0) {
     pixels.format.bit_count = image.bit_depth;
   }
+  if (!syntax.isEncapsulated() || get_codec(syntax) == Codec::kRle) {
+    TWINFER_RETURN_IF_ERROR(check_row_length(image, pixels));
+  }
   TWINFER_RETURN_IF_ERROR(reconcile_sample_format(image, pixels.format));
+  if (pixels.colour_model != ColourModel::kPalette) {
+    TWINFER_RETURN_IF_ERROR(check_pixel_representation(image, pixels.format));
+  }
   TWINFER_ASSIGN_OR_RETURN(Image rendered, render_frame(dataset, image, pixels, windowing));
   return apply_patient_orientation(std::move(rendered), read_attribute_fields(dataset));
 }
