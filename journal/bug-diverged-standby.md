@@ -21,6 +21,10 @@ A first version also asked the standby after a transaction without a write, such
 standby reports no current position while its primary is idle, so the gateway did not start. A rerun of `wal_archiver_counts_as_standby` showed that.
 Such a transaction is no longer verified: every operation on a shared spool writes. `test_gateway_starts_on_an_idle_database_whose_standby_has_restarted` covers it.
 
+It also waited for the replay whenever a second replication client appeared. An independent tester (a model) showed with `standby_query_stops_gateway`
+that a base backup during a long query on the standby then stopped the gateway. A standby process is now verified once per connection to the primary:
+`test_second_replication_client_needs_no_replay_by_a_verified_standby`.
+
 **Cost.** One more pipelined statement per transaction, which shows whether it has a commit record. After a reconnection the gateway is
 unready until the standby's replay has caught up, so `recovery_min_apply_delay` cannot be used. With one host in the URL, nothing can be checked.
 

@@ -17,6 +17,10 @@ only after a declared or proven restore. The command then says so, and so does e
 | Hold only the moved gateway's new reports | A replay into another gateway would deliver a wrong patient's report |
 | The same, if no server has a later witness | A gateway that took a correction while it reached no server leaves the same evidence |
 
+An independent tester (a model) showed with `refused_move_advice_marks_live_database` that the first advice also marked the intact database, since
+`spool mark-restored` treats both spools of a file with `database_url`. It must, as both may be restored. The error now says to remove that key first,
+which is the script's control.
+
 **Cost.** The move of an old copy needs one more command, or a start and a release.
 
 **Test.** `test_move_of_an_old_copy_holds_no_report_of_another_gateway`. As an expected failure it required that the first move succeeds, which

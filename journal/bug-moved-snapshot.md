@@ -15,6 +15,9 @@ step has recorded the restore, the gateway's start does not declare it again. Th
 | The moved reports wait for that gateway's start | It may never start again, as when a move retires it |
 | The running gateways check | A server returns the witnesses once per connection, for privacy |
 
+An independent tester (a model) showed with `moved_snapshot_with_hold_ignores_witness` that this start ignored the witnesses if the snapshot was from within
+an earlier restore. The moved spool's last timeline is now checked whether or not new reports are held. That is the case `True` of the second test below.
+
 **Cost.** A move waits up to 5 s for the servers, and warns if they do not answer. A server can tell its connection from a gateway's start.
 
 **Test.** `test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot`. `test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move`

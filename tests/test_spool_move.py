@@ -302,6 +302,7 @@ def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_pa
     for _ in range(2):  # The copy is no longer old at the repetition.
         result = run_spool_command(moving, "move", check=False)
         assert result.returncode == 1 and "nothing has moved" in result.stderr
+        assert "Remove database_url" in result.stderr
     assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
     assert list_hold_causes(shared) == []
 

@@ -94,14 +94,30 @@ def test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt(hospital
     assert gateway.wait_for_result(request_id)["status"] == "succeeded"
 
 
+def pause_replay(standby):
+    query_database(standby.url, "SELECT pg_wal_replay_pause()")
+    wait_until(lambda: query_database(standby.url, "SELECT pg_get_wal_replay_pause_state()") == "paused")
+
+
 def test_standby_counts_only_after_it_has_replayed_a_commit(hospital):
     primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
-    query_database(primary.standby.url, "SELECT pg_wal_replay_pause()")
-    wait_until(lambda: query_database(primary.standby.url, "SELECT pg_get_wal_replay_pause_state()") == "paused")
+    pause_replay(primary.standby)
     query_database(primary.url, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'twinfer'")
     wait_until(lambda: "has not replayed the commit" in gateway.submit_scan(scan).json.get("error", ""), 30)
     query_database(primary.standby.url, "SELECT pg_wal_replay_resume()")
     wait_until(lambda: gateway.submit_scan(scan).status == 202, 60)
+
+
+def test_second_replication_client_needs_no_replay_by_a_verified_standby(hospital, tmp_path):
+    primary, gateway, scan = hospital.primary, hospital.gateways[0], hospital.scans[0]
+    pause_replay(primary.standby)
+    (archive_directory := tmp_path / "archive").mkdir()
+    with subprocess.Popen(["pg_receivewal", "--dbname", primary.url, "--directory", archive_directory]) as archiver:
+        try:
+            wait_until(lambda: query_database(primary.url, "SELECT count(*) FROM pg_stat_replication") == "2")
+            assert [gateway.submit_scan(scan).status for _ in range(3)] == [202] * 3
+        finally:
+            archiver.kill()
 
 
 def test_wal_archiver_raises_the_alert_if_the_url_names_no_standby(hospital, tmp_path):

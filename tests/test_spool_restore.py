@@ -386,7 +386,12 @@ def test_witness_recognises_a_snapshot_that_directly_precedes_a_command(gateway,
     assert "WRONG" not in deliver_reports(gateway)
 
 
-def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(gateway, replicated_postgres):
+@pytest.mark.parametrize("is_within_restore", [False, True])
+def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(
+    gateway, replicated_postgres, is_within_restore
+):
+    if is_within_restore:
+        restore_spool(gateway, back_up_spool(gateway))
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
@@ -402,6 +407,8 @@ def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(gatew
     set_database_url(gateway, replicated_postgres.create_database())
     move_without_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
+    wait_until(lambda: list_hold_causes(gateway) == ["restored_spool"])
+    end_restore(gateway)
     assert "WRONG" not in deliver_reports(gateway)
 
 

@@ -101,9 +101,10 @@ std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_vi
   const bool is_loss_recorded = initial.holds_new_reports() || timeline_id != initial.timeline_id() ||
                                 (moved != nullptr && moved->is_loss_recorded());
   const auto witness = open_witness(database.get_key().create_witness_key(), initial.spool_id(), ciphertext);
-  const bool shows_other_run =
-      !is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) || shows_loss_before_move(spool, ciphertext) ||
-                            (witness && shows_loss_at_branch_point(initial, *witness)));
+  // A loss that the moved spool had recorded has given it another timeline.
+  const bool shows_other_run = (timeline_id == initial.timeline_id() && shows_loss_before_move(spool, ciphertext)) ||
+                               (!is_loss_recorded && (sealed == add_origin_tag(spool, ciphertext) ||
+                                                      (witness && shows_loss_at_branch_point(initial, *witness))));
   if (!witness) {
     return shows_other_run ? std::optional(wire::SpoolWitness()) : std::nullopt;
   }

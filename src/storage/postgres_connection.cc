@@ -63,6 +63,8 @@ constexpr const char* kStandbyPositionQuery =
 // Of the last commit that the standby has replayed, by the primary's clock.
 constexpr const char* kReplayTimeQuery =
     "SELECT CAST(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000 AS BIGINT)";
+constexpr const char* kStartTimeQuery =
+    "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)";
 constexpr const char* kWriteQuery = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
 
 std::string normalize_message(std::string message) {
@@ -285,12 +287,19 @@ class PostgresConnection final : public SqlConnection {
   // After a restore of the primary, its former standby acknowledges positions at which it has other records, and
   // replays nothing. The replay time alone would miss that if the restore has also set the primary's clock back.
   Status verify_history(uint64_t standby_position) {
+    // A query on the standby can delay its replay, so a standby process is verified only once.
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t start_time_us,
+                             standby_->wait_for_value(kStartTimeQuery, 1, "it has no start time"));
+    if (start_time_us == verified_start_time_us_) {
+      return {};
+    }
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
       if (standby_position > replication[kLogPosition].integer) {
         return Error{ErrorCode::kUnavailable, "its write-ahead log is ahead of the primary's"};
       }
       TWINFER_RETURN_IF_ERROR(
           standby_->wait_for_value(kReplayTimeQuery, read_server_state()[0].integer, "it has not replayed the commit"));
+      verified_start_time_us_ = start_time_us;
     }
     return status_;
   }
@@ -316,6 +325,7 @@ class PostgresConnection final : public SqlConnection {
     connection_.reset();
     standby_process_id_ = 0;
     is_history_verified_ = false;
+    verified_start_time_us_ = 0;
     host_index_ = (host_index_ + 1) % hosts_.size();
   }
 
@@ -427,8 +437,9 @@ class PostgresConnection final : public SqlConnection {
   SqlRows server_state_;                                // The time.
   Status status_;
   bool is_replicated_ = false;
-  bool is_history_verified_ = false;             // Since the present connections to the primary and the standby began.
-  uint64_t standby_process_id_ = 0;              // Of the standby's WAL sender, or 0 if that is unknown.
+  uint64_t verified_start_time_us_ = 0;  // Of the standby that was verified during this connection to the primary.
+  bool is_history_verified_ = false;     // Since the present connections to the primary and the standby began.
+  uint64_t standby_process_id_ = 0;      // Of the standby's WAL sender, or 0 if that is unknown.
   std::unique_ptr<PostgresConnection> standby_;  // Only while the primary's acknowledgement is ambiguous.
 };
 

@@ -260,9 +260,10 @@ Status check_no_assumed_loss(const wire::SpoolState& source, const wire::SpoolSt
       !target.holds_new_reports()) {
     return Error{ErrorCode::kFailedPrecondition,
                  "nothing has moved: the spool is a copy that was older than max_spool_downtime_s, so it may be a "
-                 "restored backup. If it is, run `twinfer spool mark-restored --config FILE` and repeat the move; all "
-                 "gateways of the database then hold their new reports until POST /v1/reports/release. Otherwise start "
-                 "the gateway on its SQLite spool, send it that request, stop it, and repeat the move"};
+                 "restored backup. Remove database_url and spool_key_file. For a backup, run `twinfer spool "
+                 "mark-restored --config FILE`; after the move, all gateways of the database then hold their new "
+                 "reports until POST /v1/reports/release. Otherwise start the gateway, send it that request, and stop "
+                 "it. Then add the two keys, and repeat the move"};
   }
   return {};
 }
@@ -408,9 +409,10 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
     moved.set_origin(state.origin());
     moved.set_witness_secret(std::string(source.get_database().get_key().get_witness_secret()));
     moved.set_spool_id(state.spool_id());
-    moved.set_timeline_id(state.has_branch_point() ? state.branch_point().timeline_id() : state.timeline_id());
-    moved.set_commit_count(state.has_branch_point() ? state.branch_point().commit_count()
-                                                    : source.get_database().get_initial_state().commit_count());
+    const bool uses_branch_point = state.has_branch_point() && !state.holds_new_reports();
+    moved.set_timeline_id(uses_branch_point ? state.branch_point().timeline_id() : state.timeline_id());
+    moved.set_commit_count(uses_branch_point ? state.branch_point().commit_count()
+                                             : source.get_database().get_initial_state().commit_count());
     moved.set_is_loss_recorded(state.holds_new_reports());
     target_state.set_holds_new_reports(target_state.holds_new_reports() || state.holds_new_reports());
     transaction.renew_leases();  // Stores the state.
