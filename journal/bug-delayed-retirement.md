@@ -7,7 +7,7 @@ without the one server whose connection remains. That server then gets the retir
 
 **Cause.** An announcement is only in memory, while a retirement is final as soon as one server has it.
 
-**Still open.** The record must now arrive [within 30 s of its announcement](bug-idle-retirement-blocks-rollback.md), instead of 5 minutes. No check in the command can help, since the delay may be
+**Still open.** A running server now takes the record only [within 30 s of its announcement](bug-idle-retirement-blocks-rollback.md). No check in the command can help, since the delay may be
 in the network. A durable announcement would let a failed `retire` block every rollback to that version. A retirement that yields to a later activation would no longer be final, on which gateways
 and the servers of 0.2.0 rely. [Ordering the two records](bug-minority-activates-retired-version.md) was tried, and undone.
 

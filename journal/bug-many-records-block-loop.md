@@ -11,6 +11,6 @@ cluster file has a new store. A reload verifies one record per chain, since the 
 
 **Rejected.** Spreading the work over many tasks would keep the session, but would serve a revoked record meanwhile.
 
-**Cost.** None.
+**Cost.** None. With 4,094 retirements, the start took 1.3 s of CPU time instead of 3.6 s, and a reload 0.16 s instead of 1.7 s (one run each, side by side).
 
 **Test.** `AReloadVerifiesNoThousandRecordsInOneTask` in `tests/model_lifecycle_test.cc`, and `ACachedChainAppliesToNoOtherCertificateOrStore` in `src/identity/trust_store_test.cc`.

@@ -934,6 +934,7 @@ TEST_F(ModelLifecycleTest, AStaleMinorityNeitherRetiresTheActiveVersionNorRenews
   set_isolated({4, 5}, false);
   set_isolated({0, 1, 2, 3}, true);
   EXPECT_THAT(change_version(RecordKind::kRetirement, second_), IsError(ErrorCode::kUnavailable, "is not retired"));
+  EXPECT_THAT(force_retirement(second_), IsError(ErrorCode::kUnavailable, "is not retired"));
   EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kUnavailable, "nothing is renewed"));
   set_isolated({0, 1, 2, 3}, false);
   EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);

@@ -330,7 +330,7 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
   if (record->kind != model::RecordKind::kActivation || std::ranges::none_of(listing.versions, is_replaced)) {
     const model::VerifiedRecord* activation = listing.records.find_activation(record->model_name);
     const bool was_activated = activation != nullptr && activation->version_id == record->version_id;
-    if (record->kind == model::RecordKind::kRetirement && !record->is_forced && !was_activated) {
+    if (record->kind == model::RecordKind::kRetirement && !was_activated) {
       announce_change(*record, std::move(on_done));
     } else {
       send_change(*record, /*keeps_active_version=*/record->kind == model::RecordKind::kActivation, std::move(on_done));
