@@ -672,14 +672,67 @@ TEST_F(ModelLifecycleTest, AFormerOwnersRetirementOutlastsTheRevocationOfItsCert
   EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
 }
 
-TEST_F(ModelLifecycleTest, ARevokedActivationStopsAllVersionsUntilItsVersionIsDeleted) {
+TEST_F(ModelLifecycleTest, ARevokedActivationStopsAllVersionsUntilAValidOne) {
   publish_versions();
   verifier_.revoked_names = {vendor_.name};
   reload_servers();
   EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true) || is_serving(0, second_, /*names_version=*/true));
   use_vendor(renewed_vendor_);
   ASSERT_TRUE(force_retirement(first_).is_ok());
+  EXPECT_FALSE(is_serving(0, second_, /*names_version=*/true));
+  EXPECT_THAT(processes_[0]->catalog.list_unserved_names(), ::testing::ElementsAre("tiny"));
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
   EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, ANewServerServesNoVersionWhileTheActivationHasNoCa) {
+  publish_versions();
+  verifier_.untrusted_names = {vendor_.name};
+  reload_servers();
+  replace_disk(0);
+  loop_.run_for(10s);
+  ASSERT_TRUE(has_share_file(0, first_));
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true));
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  cut_power();
+  EXPECT_TRUE(is_serving(0, first_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, TheRemovalOfACaRestoresNoRevokedRetirement) {
+  publish_versions();
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.revoked_names = {renewed_vendor_.name};
+  reload_servers();
+  verifier_.untrusted_names = {renewed_vendor_.name};
+  reload_servers();
+  restart_server(1);
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true) && is_serving(1, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, AnActivationEndsAnUnverifiableRetirementPermanently) {
+  publish_versions();
+  ASSERT_TRUE(force_retirement(first_).is_ok());
+  verifier_.untrusted_names = {vendor_.name};
+  reload_servers();
+  use_vendor(renewed_vendor_);
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  cut_power();
+  replace_disk(0);
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_serving(0, first_, /*names_version=*/true) && is_serving(1, first_, /*names_version=*/true));
+}
+
+TEST_F(ModelLifecycleTest, AnEndedRestrictionSuspendsNothingAfterTheRemovalOfItsFormerOwnersCa) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({}).is_ok());
+  verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  reload_servers();
+  verifier_.untrusted_names = {vendor_.name};
+  cut_power();
+  EXPECT_TRUE(check_access(0, "south").is_ok());
 }
 
 TEST_F(ModelLifecycleTest, ANewServerLearnsTheOwnerAndTheSuspensionOfANameWithRevokedRecords) {

@@ -52,6 +52,11 @@ TEST_F(PublicationTest, ASharingFollowsAnOverlappingReplacementOfACa) {
   EXPECT_NE(publish_to({"new"}, {"b", "a"}), version_id);
 }
 
+TEST_F(PublicationTest, DISABLED_APublicationRestoresALostShareAfterTheReplacementOfACa) {
+  const ModelVersionId version_id = publish_to({"a"}, {"b"});
+  EXPECT_EQ(publish_to({"a"}, {"new"}), version_id);
+}
+
 TEST_F(PublicationTest, AClusterThatOnlyListsTheOperatorsCasGetsAnotherSharing) {
   const ModelVersionId version_id = publish_to({"a"}, {"b"});
   EXPECT_NE(publish_to({"a", "c"}, {"b"}), version_id);
