@@ -77,6 +77,11 @@ ATTRIBUTE_CASES = [
     ("no_body_part", {**NO_BODY_PART, "StudyDescription": "Chest"}),
     *[("view", {"ViewPosition": value}) for value in ["LL", "RL", "LATERAL", "LLD", "AP OBLIQUE", "XYZ"]],
     ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("399173006", "links")}),
+    (None, {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown")}),
+    ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown"), "ProtocolName": "Chest lateral"}),
+    *[("view", {**NO_VIEW, "SeriesDescription": value}) for value in ["CHESTLL", "CHESTRAO", "CHEST DECUBS"]],
+    *[("not_anatomy", {"SeriesDescription": value}) for value in ["Screen Shot", "Screen Capture"]],
+    ("quality_control", {"SeriesDescription": "ChestPhantom"}),
     ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("X1", "right lateral")}),
     ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("399061009", "axial")}),
     ("view", {"ViewCodeSequence": create_codes("399312000", "antero-posterior oblique")}),
@@ -367,5 +372,5 @@ def wait_for_version(gateway, version):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lists of view words do not cover every language")
 def test_lateral_view_in_an_unlisted_language_is_ineligible(chest_model, tmp_path):
-    path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Rindkere külgvaade")
+    path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Kifua kwa ubavu")
     assert find_cause(chest_model, path) == "view"

@@ -12,7 +12,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
-from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
@@ -121,6 +121,27 @@ def test_move_holds_a_report_whose_image_the_database_has_delivered_under_new_ui
         correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
     assert store_scan(shared, correction) == 200
     moving.pacs.wait_for_report(correction)
+    set_database_url(moving, shared.database_url)
+    run_spool_command(moving, "move")
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == ["OTHER", "RIGHT"]
+    assert list_hold_causes(moving) == ["possible_correction"]
+
+
+@pytest.mark.parametrize("is_correction_moved", [False, True])
+def test_move_finds_a_corrected_copy_behind_many_images_with_its_acquisition_time(gateways, is_correction_moved):
+    moving, shared = gateways
+    acquisition = {"AcquisitionDate": "20270101", "AcquisitionTime": "101112"}
+    correction = create_scan(0, PatientID="RIGHT", **acquisition)
+    correction.PixelData = correction.pixel_array[:, ::-1].tobytes()
+    moving.pacs.select_status = lambda report: OUT_OF_RESOURCES if report.PatientID == "WRONG" else SUCCESS
+    first, second = reversed(gateways) if is_correction_moved else gateways
+    assert store_scan(first, create_scan(0, PatientID="WRONG", **acquisition)) == store_scan(second, correction) == 200
+    moving.pacs.wait_for_report(correction)
+    wait_until(lambda: not second.send_request("/v1/reports").json["reports"])
+    for seed in range(1, 18):
+        assert store_scan(shared, create_scan(seed, PatientID="OTHER", **acquisition)) == 200
+    moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
     moving.cluster.restart_node("gateway0")
@@ -248,17 +269,57 @@ def test_backup_from_before_a_move_is_recognised_beside_the_watermark_of_the_dat
     assert "WRONG" not in deliver_reports(moving)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an old copy equals a restored backup")
-def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path):
+def test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot(gateways):
     moving, shared = gateways
+    moving.store_scans([wrong := create_scan(PatientID="WRONG")])
+    moving.cluster.kill_node("gateway0")
+    moving.cluster.database_url = None
+    restore_snapshot = take_snapshot(moving)
+    moving.cluster.restart_node("gateway0")
+    moving.store_scans([change_scan(wrong, PatientID="RIGHT")])
+    moving.wait_for_result(moving.submit_scan(moving.scans[0]).json["request_id"])  # Follows a witness.
+    moving.cluster.kill_node("gateway0")
+    restore_snapshot(includes_watermark=True)
+    set_database_url(moving, shared.database_url)
+    output = run_spool_command(moving, "move").stdout
+    assert list_hold_causes(shared) == ["restored_spool"]
+    assert "all gateways of the database hold their new reports" in output
+    assert end_restore(shared) == 0
+    moving.cluster.restart_node("gateway0")  # Must not declare that restore again.
+    moving.store_scans([create_scan(1, PatientID="LIVE")])
+    assert deliver_reports(moving) == ["LIVE"]
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_move_of_an_old_copy_holds_no_report_of_another_gateway(gateways, tmp_path, is_backup):
+    moving, shared = gateways
+    moving.store_scans([create_scan(1, PatientID="COPIED")])
     moving.cluster.kill_node("gateway0")
     shutil.copytree(moving.data_directory.rename(tmp_path / "old_disk"), moving.data_directory)
     moving.config_file.write_text("max_spool_downtime_s = 3\n" + moving.config_file.read_text())
     time.sleep(3.5)
+    sqlite_text = set_database_url(moving, shared.database_url).removeprefix("max_spool_downtime_s = 3\n")
+    for _ in range(2):  # The copy is no longer old at the repetition.
+        result = run_spool_command(moving, "move", check=False)
+        assert result.returncode == 1 and "nothing has moved" in result.stderr
+    assert store_scan(shared, create_scan(2, PatientID="BEFORE")) == 200
+    assert list_hold_causes(shared) == []
+
+    moving.config_file.write_text(sqlite_text)
+    if is_backup:
+        run_spool_command(moving, "mark-restored")
+    else:
+        moving.cluster.restart_node("gateway0")
+        moving.send_request("/v1/reports/release", method="POST")
+        moving.cluster.kill_node("gateway0")
     set_database_url(moving, shared.database_url)
     run_spool_command(moving, "move")
-    store_scan(shared, create_scan())
-    assert list_hold_causes(shared) == []
+    assert store_scan(shared, create_scan(3, PatientID="AFTER")) == 200
+    assert list_hold_causes(shared) == (["possible_replay", "restored_spool"] if is_backup else [])
+    if is_backup:
+        wait_until(lambda: "new reports are held" in shared.config_file.with_name("log").read_text())
+    moving.cluster.restart_node("gateway0")
+    assert deliver_reports(moving) == (["BEFORE"] if is_backup else ["AFTER", "BEFORE", "COPIED"])
 
 
 def interrupt_move(moving, shared):

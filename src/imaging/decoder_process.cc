@@ -161,13 +161,13 @@ Status DecoderProcess::start_process() {
   return {};
 }
 
-int DecoderProcess::stop_process() {
+int stop_child_process(pid_t& process_id, int socket) {
   int wait_status = 0;
-  if (process_id_ != 0) {
-    kill(process_id_, SIGKILL);
-    TEMP_FAILURE_RETRY(waitpid(process_id_, &wait_status, 0));
-    close(socket_);
-    process_id_ = 0;
+  if (process_id != 0) {
+    kill(process_id, SIGKILL);
+    TEMP_FAILURE_RETRY(waitpid(process_id, &wait_status, 0));
+    close(socket);
+    process_id = 0;
   }
   return wait_status;
 }
@@ -183,9 +183,10 @@ Error DecoderProcess::describe_failure(bool has_timed_out) {
     return make_error(ErrorCode::kInvalidArgument, "decoding the file took longer than the limit of {} s",
                       to_seconds(options_.timeout));
   }
-  // SIGKILL and SIGTERM come from outside, so the same file may succeed later.
+  // SIGKILL and SIGTERM come from outside, so the same file may succeed later. A worker's alarm precedes the timeout
+  // only if this process was suspended.
   const int signal_number = WIFSIGNALED(wait_status) ? WTERMSIG(wait_status) : 0;
-  if (signal_number == SIGKILL || signal_number == SIGTERM) {
+  if (signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGALRM) {
     return make_error(ErrorCode::kUnavailable, "the decoder process was killed with SIG{}",
                       sigabbrev_np(signal_number));
   }

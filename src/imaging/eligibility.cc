@@ -124,8 +124,9 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
     statements.push_back({name, std::move(views)});
     return true;
   };
-  if (!attributes.view_code.empty()) {
-    statements.push_back({"ViewCodeSequence", {{attributes.view_code.substr(attributes.view_code.rfind('\\') + 1)}}});
+  const std::string code_meaning = attributes.view_code.substr(attributes.view_code.rfind('\\') + 1);
+  if (!attributes.view_code.empty() && !is_unspecified_view(code_meaning)) {
+    statements.push_back({"ViewCodeSequence", {{code_meaning}}});
   } else if (!add_single_view("AcquisitionDeviceProcessingDescription", attributes.processing_description)) {
     add_single_view("ProtocolName", attributes.protocol_name);
   }
@@ -133,6 +134,14 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
   // As a body part, FACE is not the French word for "frontal".
   add_single_view("BodyPartExamined", attributes.body_part == "FACE" ? "" : attributes.body_part);
   return statements;
+}
+
+// Whether `view_position` is AP or PA, and so is none of `views` but a decubitus one, as for AP in "PA and decubitus".
+bool matches_only_decubitus(const std::string& view_position, const std::vector<TermSet>& views) {
+  const auto has_view = [&](const std::string& term) {
+    return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
+  };
+  return (view_position == "AP" || view_position == "PA") && has_view("DECUBITUS") && !has_view(view_position);
 }
 
 // The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
@@ -174,7 +183,10 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
                                : list.make_mismatch_error(IneligibilityCause::kView, "ViewPosition", "is absent");
   }
   bool is_certain = false;
-  for (const auto& [attribute, views] : statements) {
+  for (auto& [attribute, views] : statements) {
+    if (matches_only_decubitus(attributes.view_position, views)) {
+      std::erase_if(views, [](const TermSet& view) { return !view.contains("DECUBITUS"); });
+    }
     const size_t listed_count =
         std::ranges::count_if(views, [&](const TermSet& terms) { return contains_any_term(list.terms, terms); });
     if (listed_count == 0) {
@@ -187,6 +199,27 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
              : list.make_mismatch_error(IneligibilityCause::kView, statements[0].attribute, "names several views");
 }
 
+// Whether Series Description names a view or a body part, and the other attributes fit an exposure.
+bool describes_radiograph(const DicomAttributes& attributes) {
+  const bool may_be_screen =
+      attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
+  return !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
+         (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
+          (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
+}
+
+// "Chest AP for report" is a radiograph. The picture of a report may have copied its radiograph's attributes, so
+// "Chest AP report" is one only if Image Type says so.
+bool is_report(const DicomAttributes& attributes) {
+  const std::string image_type = normalize_words(attributes.image_type);
+  const std::string description = normalize_words(attributes.series_description);
+  const bool is_exposure =
+      !contains_phrase(description, {"DOSE REPORT"}) && describes_radiograph(attributes) &&
+      (contains_phrase(image_type, {"ORIGINAL PRIMARY"}) ||
+       contains_phrase(description, {"FOR REPORT", "TO REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"}));
+  return contains_phrase(image_type, {"REPORT"}) || (contains_phrase(description, {"REPORT"}) && !is_exposure);
+}
+
 // A radiograph's description may mention its dose too, as in "Chest PA half dose".
 bool is_dose_screen(const DicomAttributes& attributes) {
   const auto names_dose = [](const std::string& words) { return contains_phrase(words, {"DOSE", "DOSIS"}); };
@@ -195,14 +228,8 @@ bool is_dose_screen(const DicomAttributes& attributes) {
                                     "DOSE SHEET", "DOSE SUMMARY", "DOSE RECORD", "DOSE PAGE"})) {
     return true;
   }
-  const bool may_be_screen =
-      attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
-  const bool describes_radiograph =
-      !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
-      !names_dose(normalize_words(attributes.image_type)) &&
-      (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
-       (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
-  return names_dose(description) && !describes_radiograph &&
+  return names_dose(description) &&
+         (names_dose(normalize_words(attributes.image_type)) || !describes_radiograph(attributes)) &&
          !contains_phrase(description, {"LOW DOSE", "REDUCED DOSE", "STANDARD DOSE", "HIGH DOSE"});
 }
 
@@ -219,12 +246,13 @@ Status check_purpose(const DicomAttributes& attributes) {
   const std::string description = normalize_words(attributes.image_type + ' ' + attributes.series_description);
   if (contains_phrase(normalize_words(attributes.quality_control_image + ' ' + attributes.quality_control_subject),
                       {"YES", "BOTH"}) ||
-      contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "FLAT FIELD", "TEST PATTERN"})) {
+      contains_phrase(description, {"QC", "QA", "QUALITY CONTROL", "PHANTOM", "CHESTPHANTOM", "THORAXPHANTOM",
+                                    "FLAT FIELD", "TEST PATTERN"})) {
     return make_ineligibility_error(IneligibilityCause::kQualityControl, "the image is for quality control");
   }
-  if (is_dose_screen(attributes) ||
-      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "REPORT", "EXAM PROTOCOL",
-                                    "PATIENT PROTOCOL", "SCANNED DOCUMENT"}) ||
+  if (is_dose_screen(attributes) || is_report(attributes) ||
+      contains_phrase(description, {"SCREEN SAVE", "SCREENSAVE", "SCREENSHOT", "SCREEN SHOT", "SCREEN CAPTURE",
+                                    "EXAM PROTOCOL", "PATIENT PROTOCOL", "SCANNED DOCUMENT"}) ||
       contains_phrase(normalize_words(attributes.conversion_type), {"SD", "DRW", "SYN"})) {
     return make_ineligibility_error(IneligibilityCause::kNotAnatomy, "the image is a dose screen or another document");
   }
