@@ -9,8 +9,10 @@
 **Fix.** A former owner's restriction to all hospitals suspends nothing while its certificate is valid. Servers report a restriction to each other only if it excludes a hospital, so one that
 has missed a later restriction is still suspended by the others.
 
+**Regression.** A tester of the fix (a model) found that a restart after the former owner's CA replacement suspended the model. A server now deletes that record as soon as it has verified it.
+
 **Left.** A restriction that had not ended, or whose certificate is no longer accepted, suspends the model by design. The changelog has the upgrade step.
 
 **Cost.** None.
 
-**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` in `tests/model_lifecycle_test.cc`.
+**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` and `AnEndedRestrictionSuspendsNothing…` in `tests/model_lifecycle_test.cc`.

@@ -8,10 +8,13 @@ After a vendor's deletion, one returning pair gave the deleted shares to every s
 **Cause.** A stored record that no longer verified had no effect at all.
 
 **Fix.** Such a retirement still refuses new requests, and a forced one still prevents copies of the share. So does a former owner's revoked one. Since a thief may have signed it, it deletes nothing,
-and it yields while the version has a valid activation. [New servers copy it](bug-former-owners-retirement-is-not-copied.md) with the share.
+and a valid activation of the version removes it. [New servers copy it](bug-former-owners-retirement-is-not-copied.md) with the share.
+
+**Regressions.** A tester of the fix (a model) found that a thief's retirement took effect again after the next update, and a revoked one after a routine CA replacement. A server now deletes the
+record at its version's activation, and at the reload that makes a revoked one unverifiable. A server that misses that step refuses new requests that name the version, until it is activated once.
 
 **Rejected.** Keeping its full effect would let a stolen CA key retire the active version for good.
 
 **Cost.** `model list` shows such a version as inactive, not as retired. A returning pair keeps its share, and `status` reports that.
 
-**Test.** `ARetirementWithoutItsCa…`, `AServerCopiesNoShareThatItDeleted…` and `AFormerOwnersRetirementOutlasts…` in `tests/model_lifecycle_test.cc`, and `ACachedVersionStaysRetired…` in `src/client/model_resolver_test.cc`.
+**Test.** `ARetirementWithoutItsCa…`, `TheRemovalOfACaRestores…`, `AnActivationEndsAnUnverifiable…`, `AServerCopiesNoShareThatItDeleted…` and `AFormerOwnersRetirementOutlasts…` in `tests/model_lifecycle_test.cc`, and `ACachedVersionStaysRetired…` in `src/client/model_resolver_test.cc`.

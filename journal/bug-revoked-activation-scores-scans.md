@@ -6,8 +6,11 @@
 
 **Cause.** A revocation removed only the name's active version. A request with a version id needs no activation.
 
-**Fix.** While a name's activation is revoked or has no CA, servers refuse all of its versions as unavailable, so accepted requests wait. A valid activation ends that, as does
-the forced retirement of the activated version.
+**Fix.** While a name's activation is revoked or has no CA, servers refuse all of its versions as unavailable, so accepted requests wait. Only a valid activation ends that.
+A new server copies the invalid one before the shares.
+
+**Failed attempt.** At first the forced retirement of the activated version ended the hold too. A tester of the fix (a model) showed that the thief's other version then scored scans, and that a pair
+which was added after the CA's removal held nothing.
 
 **Left.** A share has no signature, so only the vendor knows which versions are its own. The runbook now has it delete the others before it activates one.
 

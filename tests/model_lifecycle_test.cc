@@ -719,7 +719,7 @@ TEST_F(ModelLifecycleTest, AnActivationEndsAnUnverifiableRetirementPermanently) 
   use_vendor(renewed_vendor_);
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
-  cut_power();
+  restart_server(1);
   replace_disk(0);
   loop_.run_for(10s);
   EXPECT_TRUE(is_serving(0, first_, /*names_version=*/true) && is_serving(1, first_, /*names_version=*/true));
@@ -731,7 +731,7 @@ TEST_F(ModelLifecycleTest, AnEndedRestrictionSuspendsNothingAfterTheRemovalOfIts
   verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
   reload_servers();
   verifier_.untrusted_names = {vendor_.name};
-  cut_power();
+  restart_server(0);
   EXPECT_TRUE(check_access(0, "south").is_ok());
 }
 

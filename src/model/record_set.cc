@@ -150,6 +150,18 @@ void RecordSet::remove_name(const std::string& model_name) {
   std::erase_if(records_, [&](const auto& entry) { return entry.second.model_name == model_name; });
 }
 
+bool RecordSet::remove_rejected_record(const std::string& key) {
+  const auto has_key = [&](const auto& rejected) {
+    const Result<LifecycleRecord> record = parse_lifecycle_record(rejected.first);
+    return record.is_ok() && get_record_key(*record) == key;
+  };
+  if (records_.contains(key) || previous_owner_retirements_.contains(key)) {
+    return false;
+  }
+  unverifiable_records_.erase(key);
+  return std::erase_if(rejected_records_, has_key) > 0;
+}
+
 void RecordSet::remove_revoked_records() {
   std::erase_if(records_, [](const auto& entry) { return entry.second.signer.is_revoked; });
 }
@@ -196,17 +208,8 @@ const LifecycleRecord* RecordSet::find_stored_retirement(const std::string& mode
 
 Status RecordSet::check_activation_signer(const std::string& model_name) const {
   const std::string key = get_record_key({.kind = RecordKind::kActivation, .model_name = model_name});
-  const LifecycleRecord* invalid_activation = nullptr;
-  if (const auto entry = records_.find(key); entry != records_.end()) {
-    invalid_activation = entry->second.signer.is_revoked ? &entry->second : nullptr;
-  } else if (unverifiable_records_.contains(key)) {
-    invalid_activation = &unverifiable_records_.at(key);
-  }
-  if (invalid_activation == nullptr) {
-    return {};
-  }
-  if (const VerifiedRecord* retirement = find_retirement(model_name, invalid_activation->version_id);
-      retirement != nullptr && retirement->is_forced) {
+  const auto entry = records_.find(key);
+  if (entry == records_.end() ? !unverifiable_records_.contains(key) : !entry->second.signer.is_revoked) {
     return {};
   }
   return make_error(ErrorCode::kUnavailable,

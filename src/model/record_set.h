@@ -57,6 +57,8 @@ class RecordSet {
   void put_record(VerifiedRecord record);
   void remove_name(const std::string& model_name);
   void remove_revoked_records();
+  // Returns whether it removed any. It removes none if the key has an accepted record or a former owner's retirement.
+  bool remove_rejected_record(const std::string& key);
 
   // The signer of the name's records.
   std::optional<std::string> find_owner(const std::string& model_name) const;
@@ -69,7 +71,7 @@ class RecordSet {
   // one admits no new request, and deletes nothing.
   const LifecycleRecord* find_stored_retirement(const std::string& model_name, ModelVersionId version_id) const;
   // kUnavailable while the name's activation is revoked or unverifiable, since a stolen key may have published its
-  // versions. A valid activation ends that, as does the forced retirement of the activated version.
+  // versions.
   Status check_activation_signer(const std::string& model_name) const;
   // kPermissionDenied if the name has a restriction that omits the organisation `hospital_name`, and
   // kUnavailable if is_suspended().

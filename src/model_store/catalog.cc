@@ -59,6 +59,9 @@ std::set<std::string> ModelCatalog::list_unserved_names() const {
     if (activation != nullptr && activation->version_id == version_id && find_retirement(*model->version) != nullptr) {
       names.insert(activation->model_name);
     }
+    if (!records_.check_activation_signer(model->version->manifest.name).is_ok()) {
+      names.insert(model->version->manifest.name);
+    }
   }
   for (const std::string& name : records_.get_names().restricted_names) {
     if (records_.is_suspended(name) && find_active_version(name) != nullptr) {

@@ -19,8 +19,8 @@ constexpr Duration kCatchUpTimeout = 1s;
 // The timeout is counted in these steps, so that a slow start or a blocked event loop uses only one of them.
 constexpr Duration kCatchUpTimerInterval = 50ms;
 
-// The records in force, the revoked ones that supersede earlier records, and the rejected retirements of stored
-// versions. Adds them to `known_records`.
+// The records in force, the revoked ones that supersede earlier records, and the rejected activations and retirements
+// of stored versions. Adds them to `known_records`.
 std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const wire::ModelInventory& inventory,
                                                                          std::set<std::string>& known_records) {
   std::deque<std::pair<wire::SignedRecord, RecordSource>> records;
@@ -38,8 +38,10 @@ std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const w
       return version.is_retired() && version.version_id() == parsed->version_id.to_bytes();
     };
     // Its entry includes the signature, so that a corrupt one does not hide the valid record.
-    if (parsed.is_ok() && parsed->kind == model::RecordKind::kRetirement &&
-        std::ranges::any_of(inventory.versions(), is_retired_version) &&
+    if (parsed.is_ok() &&
+        (parsed->kind == model::RecordKind::kActivation ||
+         (parsed->kind == model::RecordKind::kRetirement &&
+          std::ranges::any_of(inventory.versions(), is_retired_version))) &&
         known_records.insert(record.SerializeAsString()).second) {
       records.emplace_back(record, RecordSource::kRejectedAtOwnOperator);
     }

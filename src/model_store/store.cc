@@ -131,13 +131,25 @@ void ModelStore::adopt_records(model::RecordSet records) {
       spdlog::warn("ignoring {}: {} is revoked", model::describe_record(record), record.signer.to_string());
     }
   }
+  std::vector<std::string> ended_keys;
   for (const auto& [signed_record, cause] : records.get_rejected_records()) {
     const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
     if (!record.is_ok()) {
       spdlog::error("ignoring a corrupt lifecycle record: {}", record.get_error().message);
     } else if (!records.get_records().contains(model::get_record_key(*record))) {
       spdlog::error("ignoring {}: {}", model::describe_record(*record), cause.message);
+      // Neither a revoked retirement nor an ended restriction may regain an effect by becoming unverifiable.
+      const auto previous = catalog_.get_records().get_records().find(model::get_record_key(*record));
+      const bool was_revoked =
+          previous != catalog_.get_records().get_records().end() && previous->second.signer.is_revoked;
+      if ((record->kind == model::RecordKind::kRetirement && was_revoked) ||
+          (record->kind == model::RecordKind::kRestriction && !records.is_suspended(record->model_name))) {
+        ended_keys.push_back(model::get_record_key(*record));
+      }
     }
+  }
+  for (const std::string& key : ended_keys) {
+    discard_rejected_record(records, key);
   }
   for (const std::string& name : records.get_names().restricted_names) {
     if (records.is_suspended(name)) {
@@ -152,16 +164,34 @@ void ModelStore::adopt_record(model::VerifiedRecord record) {
   const char* action = record.signer.is_revoked ? "stored without effect" : "applied";
   spdlog::info("{} {}, sequence {}, signed by {}", action, model::describe_record(record), record.sequence,
                record.signer.to_string());
+  if (record.kind == model::RecordKind::kActivation && !record.signer.is_revoked &&
+      catalog_.get_records().find_stored_retirement(record.model_name, record.version_id) != nullptr) {
+    model::RecordSet records = catalog_.get_records();
+    discard_rejected_record(records, model::get_record_key({.kind = model::RecordKind::kRetirement,
+                                                            .model_name = record.model_name,
+                                                            .version_id = record.version_id}));
+    catalog_.set_records(std::move(records));
+  }
   catalog_.put_record(std::move(record));
   save_owners();
 }
 
-Status ModelStore::copy_rejected_retirement(const wire::SignedRecord& signed_record) {
+void ModelStore::discard_rejected_record(model::RecordSet& records, const std::string& key) {
+  if (records.remove_rejected_record(key)) {
+    unsaved_files_.erase(key);
+    discarded_record_keys_.insert(key);
+  }
+}
+
+Status ModelStore::copy_rejected_record(const wire::SignedRecord& signed_record) {
   TWINFER_ASSIGN_OR_RETURN(const model::LifecycleRecord record, model::parse_lifecycle_record(signed_record));
   const std::string key = model::get_record_key(record);
-  if (catalog_.find_version(record.version_id) != nullptr || is_activated(record.model_name, record.version_id) ||
-      catalog_.get_records().get_records().contains(key) ||
-      catalog_.get_records().find_stored_retirement(record.model_name, record.version_id) != nullptr) {
+  const bool is_stored =
+      record.kind == model::RecordKind::kActivation
+          ? !catalog_.get_records().check_activation_signer(record.model_name).is_ok()
+          : catalog_.get_records().find_stored_retirement(record.model_name, record.version_id) != nullptr;
+  if (is_stored || catalog_.find_version(record.version_id) != nullptr ||
+      is_activated(record.model_name, record.version_id) || catalog_.get_records().get_records().contains(key)) {
     return {};
   }
   if (model::RecordSet records = catalog_.get_records(); records.add_rejected_record(signed_record, verifier_)) {
@@ -248,9 +278,13 @@ void ModelStore::delete_version(ModelVersionId version_id) {
 
 void ModelStore::flush_changes(Callback<void(Status)> on_done) {
   run_on_disk(
-      [version_ids = std::exchange(deleted_version_ids_, {}), files = unsaved_files_](ModelDisk& disk) -> Status {
+      [version_ids = std::exchange(deleted_version_ids_, {}), keys = std::exchange(discarded_record_keys_, {}),
+       files = unsaved_files_](ModelDisk& disk) -> Status {
         for (const ModelVersionId version_id : version_ids) {
           remove_version_files(disk, version_id);
+        }
+        for (const std::string& key : keys) {
+          TWINFER_RETURN_IF_ERROR(disk.remove_file(key));
         }
         for (const auto& [name, contents] : files) {
           TWINFER_RETURN_IF_ERROR(replace_file(disk, name, contents));
@@ -560,7 +594,7 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
       return {};
     }
     if (source == RecordSource::kRejectedAtOwnOperator) {
-      TWINFER_RETURN_IF_ERROR(copy_rejected_retirement(signed_record));
+      TWINFER_RETURN_IF_ERROR(copy_rejected_record(signed_record));
       flush_changes(std::move(on_done));
       return {};
     }
@@ -601,7 +635,8 @@ void ModelStore::apply_record(wire::SignedRecord signed_record, Callback<void(St
                   }
                   const bool has_new_owner =
                       status.is_ok() && unsaved_files_.contains(get_owner_file_name(record.model_name));
-                  has_new_owner ? flush_changes(std::move(on_done)) : on_done(std::move(status));
+                  has_new_owner || !discarded_record_keys_.empty() ? flush_changes(std::move(on_done))
+                                                                   : on_done(std::move(status));
                 });
     return {};
   });
@@ -649,8 +684,14 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
   if (!vendor_organisation) {
     for (const auto& [signed_record, cause] : catalog_.get_records().get_rejected_records()) {
       const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
-      if (record.is_ok() && record->kind == model::RecordKind::kRetirement && !record->is_forced &&
-          catalog_.find_version(record->version_id) != nullptr) {
+      if (!record.is_ok()) {
+        continue;
+      }
+      const bool retires_share = record->kind == model::RecordKind::kRetirement && !record->is_forced &&
+                                 catalog_.find_version(record->version_id) != nullptr;
+      const bool stops_model = record->kind == model::RecordKind::kActivation &&
+                               !catalog_.get_records().check_activation_signer(record->model_name).is_ok();
+      if (retires_share || stops_model) {
         *inventory.add_revoked_records() = signed_record;
       }
     }

@@ -109,9 +109,11 @@ class ModelStore {
   void adopt_contents(StoreContents contents);
   void adopt_records(model::RecordSet records);
   void adopt_record(model::VerifiedRecord record);
-  // Stores a former owner's or an unverifiable retirement, so that its share may be copied. It affects no version that
+  // Stores a rejected retirement or activation, which must precede the copy of its share. It affects no version that
   // this server has or that is activated, since another vendor may have won the name on the source.
-  Status copy_rejected_retirement(const wire::SignedRecord& signed_record);
+  Status copy_rejected_record(const wire::SignedRecord& signed_record);
+  // Removes the rejected record with `key` from `records`, and its file at the next flush_changes().
+  void discard_rejected_record(model::RecordSet& records, const std::string& key);
   // Adds each changed owner to `unsaved_files_`.
   void save_owners();
   Status check_record_limit(const model::VerifiedRecord& record) const;
@@ -121,7 +123,8 @@ class ModelStore {
   void delete_version(ModelVersionId version_id);
   // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
   void verify_stored_share(ModelVersionId version_id);
-  // Removes the files of deleted versions, and then writes `unsaved_files_`. Runs inside an operation.
+  // Removes the files of deleted versions and discarded records, and then writes `unsaved_files_`. Runs inside an
+  // operation.
   void flush_changes(Callback<void(Status)> on_done);
   void schedule_maintenance();
   void commit_share(LoadedShare share, ProgressCallback on_done);
@@ -150,6 +153,7 @@ class ModelStore {
   std::map<std::string, std::string> saved_owners_;   // By model name.
   std::set<ModelVersionId> deleted_version_ids_;      // Their files are still on the disk.
   std::map<std::string, std::string> unsaved_files_;  // By file name.
+  std::set<std::string> discarded_record_keys_;       // Their files are still on the disk.
   bool is_maintenance_scheduled_ = false;
   TimePoint transfer_end_time_;
   Lifetime lifetime_;
