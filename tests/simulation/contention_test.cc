@@ -415,6 +415,11 @@ TEST_F(SimulationTest, ModelIsServedBesideAFloodWithOneRunningScan) {
   EXPECT_EQ(run_scenario(generate_scenario(10393)).violation.value_or(""), "");
 }
 
+// The small model has a bundle whenever a claim can start, and loses it before its client's next attempt.
+TEST_F(SimulationTest, ModelThatEachClaimEvictsGetsTheNextClaim) {
+  EXPECT_EQ(run_scenario(generate_scenario(79979)).violation.value_or(""), "");
+}
+
 // The follower returns with an old disk while the vendor waits for the second version's bundles.
 TEST_F(SimulationTest, ActivationEndsEarlyIfTheFollowerHasLostTheShare) {
   EXPECT_EQ(run_scenario(generate_scenario(29865)).violation.value_or(""), "");

@@ -367,12 +367,21 @@ std::pair<const ModelVersionId, BundleInventory::Version>* BundleInventory::find
 }
 
 // The versions that lack memory claim it in rotation. Backfill takes none from live scans. A claim is for one scan, so
-// a version that has a running one competes for further memory like any other.
+// a version that has a running one competes for further memory like any other. A version that lacks memory during
+// another's claim stays queued until it starts a scan, since the next claim may take the memory that it has meanwhile.
 void BundleInventory::update_claim() {
   const TimePoint now = session_.server.loop.get_time();
   const auto is_servable = [this](const auto& entry) {
     return entry.second.pool != nullptr && check_version(entry.first).is_ok() && !entry.second.pool->find_refusal();
   };
+  for (auto& [version_id, version] : versions_) {
+    const bool is_blocked =
+        claim_ && !has_claim(version_id) &&
+        (version.pool == nullptr || get_available_bytes(version_id) < version.pool->get_required_bytes());
+    const bool has_running_scan = version.pool != nullptr && version.pool->has_running_scan();
+    version.is_queued_for_claim =
+        version.has_unmet_demand && !has_running_scan && (version.is_queued_for_claim || is_blocked);
+  }
   if (claim_) {
     const auto& entry = *versions_.find(claim_->version_id);
     const bool is_abandoned = claim_->end_time == TimePoint::max() && !entry.second.has_unmet_demand;
@@ -390,7 +399,7 @@ void BundleInventory::update_claim() {
   for (auto& entry : versions_) {
     const Version& version = entry.second;
     if (version.has_unmet_demand && is_servable(entry) && !version.pool->has_running_scan() &&
-        memory_.get_free_bytes() < version.pool->get_required_bytes() &&
+        (version.is_queued_for_claim || memory_.get_free_bytes() < version.pool->get_required_bytes()) &&
         !(version.has_only_backfill && std::ranges::any_of(versions_, has_live_scans)) &&
         (claimant == nullptr || version.claim_time < claimant->second.claim_time)) {
       claimant = &entry;
@@ -398,6 +407,7 @@ void BundleInventory::update_claim() {
   }
   if (claimant != nullptr) {
     claimant->second.claim_time = now;
+    claimant->second.is_queued_for_claim = false;
     claim_ = MemoryClaim{.version_id = claimant->first};
   }
 }

@@ -75,6 +75,7 @@ class BundleInventory {
     bool has_only_backfill = false;
     double supply_time_s = 0;  // For which it recently had the pair's oldest incomplete order.
     TimePoint claim_time;      // The start of its last claim.
+    bool is_queued_for_claim = false;
     admission::OrderPlan plan;
   };
   // The right of one version with waiting clients to the memory for one scan. See docs/sessions.md#memory.
