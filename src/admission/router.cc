@@ -162,7 +162,15 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
                       candidate.load.running_count);
   };
   Selection selection;
+  // A version without an open attempt counts as live, so that another version's backlog cannot keep it off the uplink.
+  const Queue& queue = queues_.at(request.version_id);
+  const bool has_open_attempt = queue.request_count > queue.live.size() + queue.bulk.size();
+  const std::set<PairId> congested_ids =
+      fleet_.list_congested_pairs(attempt.is_bulk && request.priority != Priority::kUrgent && has_open_attempt);
   for (Candidate& candidate : get_candidates(request.version_id)) {
+    if (congested_ids.contains(candidate.id)) {
+      continue;
+    }
     selection.has_capacity |= is_admitted(decide_admission(candidate.load, {.is_bulk = attempt.is_bulk}));
     if ((requirement == Requirement::kNone || is_admitted(decide_admission(candidate.load, attempt))) &&
         (requirement != Requirement::kAdmissionDespitePenalty ||

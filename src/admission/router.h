@@ -43,6 +43,8 @@ class Router {
 
     // The pairs of the client's subset that are ready and not silent.
     virtual std::vector<PairState> list_pairs(ModelVersionId version_id) const = 0;
+    // Those to which the client's uplink cannot carry a further attempt yet.
+    virtual std::set<PairId> list_congested_pairs(bool /*is_bulk*/) const { return {}; }
     virtual bool is_eligible(RequestKey key, PairId pair_id) const = 0;
     virtual AttemptHealth get_health(RequestKey key, PairId pair_id) const = 0;
     virtual void start_attempt(RequestKey key, PairId pair_id, const AttemptClass& attempt) = 0;

@@ -42,14 +42,25 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_is_bulk(attempt_class.is_bulk);
   header.set_is_probe(attempt_class.is_probe);
   const std::optional<Party> seed_party = channel.select_seed_party();
-  channel.open_attempt(header, split_input(input, seed_party, random), seed_party);
+  std::array<SharePayload, 2> shares = split_input(input, seed_party, random);
+  unanswered_bytes_ = shares[0].payload.size() + shares[1].payload.size();
+  channel.get_upload_window().start_upload(unanswered_bytes_);
+  channel.open_attempt(header, std::move(shares), seed_party);
 }
 
 Attempt::~Attempt() {
   if (!has_output()) {
     cancel_attempt();
   }
+  channel_.get_upload_window().abort_upload(unanswered_bytes_);
   channel_.close_attempt();
+}
+
+void Attempt::mark_accepted(TimePoint now) {
+  is_accepted_ = true;
+  if (unanswered_bytes_ > 0) {
+    channel_.get_upload_window().record_acceptance(std::exchange(unanswered_bytes_, 0), now);
+  }
 }
 
 void Attempt::cancel_attempt() {

@@ -183,7 +183,7 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     if (!attempt.is_accepted()) {
       get_last_summary(pending.summaries, pair.id).acceptance_time = loop_.get_time();
     }
-    attempt.mark_accepted();
+    attempt.mark_accepted(loop_.get_time());
     router_.record_acceptance(pending.index, pair.id, loop_.get_time());
   }
   Status status;
@@ -323,6 +323,24 @@ std::vector<admission::PairState> Client::list_pairs(ModelVersionId version_id) 
     }
   }
   return pairs;
+}
+
+// All pairs share the uplink, so bulk attempts fill the windows of further pairs only as attempts are accepted.
+std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
+  std::set<PairId> congested_ids;
+  size_t acceptance_count = 0;
+  for (PairChannel* channel : pool_.get_channels()) {
+    acceptance_count += channel->get_upload_window().get_acceptance_count();
+    if (channel->get_upload_window().is_full(is_bulk) && channel->is_usable()) {
+      congested_ids.insert(channel->get_pair().id);
+    }
+  }
+  if (is_bulk && congested_ids.size() >= admission::kMinSubsetSize + acceptance_count) {
+    for (const PairChannel* channel : pool_.get_channels()) {
+      congested_ids.insert(channel->get_pair().id);
+    }
+  }
+  return congested_ids;
 }
 
 bool Client::is_eligible(RequestIndex index, PairId pair_id) const {

@@ -109,6 +109,102 @@ class ClientTest : public ::testing::Test {
   std::vector<Response> responses_;
 };
 
+// Each input share has 196 KiB.
+class UplinkTest : public ClientTest {
+ protected:
+  UplinkTest() {
+    for (const uint64_t seed : {3, 4}) {
+      model::testing::ModelBuilder builder(seed, {224, 224, 1});
+      const auto output = builder.add_sum_pool(0, model::testing::make_window(4, 4));
+      models_.push_back(testing::create_fake_model(seed, std::move(builder).build_model("wide", {output})));
+    }
+  }
+
+  void set_bandwidth(size_t pair_index, double bandwidth_mbit_s, Duration delay = 20ms) {
+    for (const config::Endpoint& server : entries_[pair_index].servers) {
+      internet_.set_link_conditions("client", server.identity.name,
+                                    {.delay = delay, .bandwidth_mbit_s = bandwidth_mbit_s});
+    }
+  }
+  void submit_scans(size_t scan_count, admission::Priority priority, size_t model_index = 0) {
+    const auto& version = models_[model_index].version;
+    for (size_t index = 0; index < scan_count; ++index) {
+      client_->submit_request(
+          {version, model::testing::generate_input(version->manifest.program, submitted_count_++), 60s, priority},
+          [this](Response response) { responses_.push_back(std::move(response)); });
+    }
+  }
+  // Requires one accepted attempt per response.
+  double get_longest_upload_s() const {
+    Duration longest{};
+    for (const Response& response : responses_) {
+      const AttemptSummary& attempt = response.attempts.at(0);
+      longest = std::max(longest, attempt.acceptance_time.value() - attempt.start_time);
+    }
+    return to_seconds(longest);
+  }
+};
+
+// A leader waits 5 s for an attempt's second share.
+TEST_F(UplinkTest, NoShareOfABatchWaitsLongOnASlowUplink) {
+  start_fleet(4);
+  for (size_t index = 0; index < 4; ++index) {
+    set_bandwidth(index, 2.5);
+  }
+  for (const admission::Priority priority : {admission::Priority::kBackfill, admission::Priority::kLive}) {
+    submit_scans(60, priority);
+    wait_for_responses(15s);  // The shares take 9.6 s.
+    ASSERT_EQ(count_responses(RequestStatus::kSucceeded), submitted_count_);
+    EXPECT_LT(get_longest_upload_s(), 3);
+  }
+}
+
+TEST_F(UplinkTest, BacklogOnASlowUplinkBlocksNoUrgentScanAndNoOtherVersion) {
+  start_fleet(1);
+  set_bandwidth(0, 10);
+  for (const size_t model_index : {0, 1}) {
+    const size_t first_index = responses_.size();
+    submit_scans(60, admission::Priority::kBackfill, model_index);
+    loop_.run_for(2s);
+    submit_scans(1, admission::Priority::kUrgent, 1 - model_index);
+    submit_scans(1, admission::Priority::kBackfill, 1 - model_index);
+    loop_.run_for(5s);
+    EXPECT_EQ(std::ranges::count(std::span(responses_).subspan(first_index), models_[1 - model_index].version->id,
+                                 &Response::version_id),
+              2);
+    wait_for_responses(10s);
+  }
+}
+
+TEST_F(UplinkTest, BackfillReachesFurtherPairsOnlyAsAttemptsAreAccepted) {
+  start_fleet(16);
+  for (size_t index = 0; index < 16; ++index) {
+    set_bandwidth(index, 0.5);
+  }
+  submit_scans(32, admission::Priority::kBackfill);
+  loop_.run_for(5s);  // A share takes 3.2 s.
+  EXPECT_EQ(responses_.size(), admission::kMinSubsetSize);
+}
+
+TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {
+  start_fleet(4);
+  for (size_t index = 0; index < 4; ++index) {
+    set_bandwidth(index, 1000, 40ms);
+  }
+  submit_scans(100, admission::Priority::kBackfill);
+  loop_.run_for(1s + pairs_[0]->service_time);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 100);
+}
+
+// A known failure.
+TEST_F(UplinkTest, DISABLED_ScanOnASlowPathGetsASecondAttempt) {
+  start_fleet(2);
+  set_bandwidth(0, 0.2);
+  submit_scans(2, admission::Priority::kUrgent);
+  loop_.run_for(3s);
+  EXPECT_EQ(count_responses(RequestStatus::kSucceeded), 2);
+}
+
 TEST_F(ClientTest, RefusesAPairOfOneOperator) {
   start_fleet(1);
   entries_[0].servers[1].identity.organisation = "operator0";

@@ -42,6 +42,7 @@ void PairChannel::maintain_connections() {
       connect_link(party);
     }
   }
+  upload_window_.expire_acceptances(now);
   if (is_ready()) {
     last_ready_time_ = now;
   }

@@ -9,6 +9,7 @@
 #include "base/event_loop.h"
 #include "base/ids.h"
 #include "client.pb.h"
+#include "client/upload_window.h"
 #include "config/cluster_config.h"
 #include "transport/network.h"
 #include "wire/error_codec.h"
@@ -96,6 +97,7 @@ class PairChannel {
   // Called once per open attempt.
   void close_attempt() { --attempt_count_; }
   size_t get_attempt_count() const { return attempt_count_; }
+  UploadWindow& get_upload_window() { return upload_window_; }
 
   // Discards the request if the server is not connected.
   void send_request(Party party, const wire::ClientRequest& request, transport::Payload payload = {});
@@ -132,6 +134,7 @@ class PairChannel {
   Observer& observer_;
   std::array<Link, 2> links_;
   size_t attempt_count_ = 0;
+  UploadWindow upload_window_;
   TimePoint last_ready_time_;
   std::optional<TimePoint> demand_time_;  // Empty if the leader knows of no demand.
   Lifetime lifetime_;

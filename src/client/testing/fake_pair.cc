@@ -8,8 +8,9 @@
 
 namespace twinfer::client::testing {
 
-FakeModel create_fake_model(uint64_t seed) {
-  const model::CompiledModel compiled = model::testing::build_tiny_model(seed);
+FakeModel create_fake_model(uint64_t seed) { return create_fake_model(seed, model::testing::build_tiny_model(seed)); }
+
+FakeModel create_fake_model(uint64_t seed, const model::CompiledModel& compiled) {
   return {*model::create_version(compiled.manifest, {model::Digest{static_cast<uint8_t>(seed)}}),
           *model::Evaluator::create(compiled.manifest.program, compiled.parameters)};
 }

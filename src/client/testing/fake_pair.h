@@ -12,6 +12,7 @@
 #include "identity/testing/fake_signature.h"
 #include "model/evaluator.h"
 #include "model/lifecycle.h"
+#include "model/testing/test_models.h"
 #include "model/version.h"
 #include "transport/testing/simulated_network.h"
 
@@ -24,6 +25,7 @@ struct FakeModel {
 
 // A version of the model "tiny".
 FakeModel create_fake_model(uint64_t seed);
+FakeModel create_fake_model(uint64_t seed, const model::CompiledModel& compiled);
 
 // The signer's name is `organisation`.
 wire::SignedRecord sign_record(const model::ModelVersion& version, model::RecordKind kind, uint64_t sequence,
