@@ -3,6 +3,7 @@
 import pytest
 from harness.dicom_files import create_image_dataset, write_dataset
 from image_fixtures import IdentityModel, create_samples
+from pydicom import Dataset
 
 DOSE_SCREENS = [
     {"ViewPosition": "", "ImageType": ["DERIVED", "SECONDARY"], "SeriesDescription": text}
@@ -107,6 +108,64 @@ JOINED_WORDS_OF_FRONTAL_IMAGES = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST_PA_LAT_AND_OBL"},
     {"ViewPosition": "PA", "SeriesDescription": "ChestErect and lateral"},
 ]
+SIDED_AND_CAMEL_CASE_OTHER_VIEWS = [
+    *[
+        {"ViewPosition": "", attribute: text}
+        for attribute in ("SeriesDescription", "ProtocolName")
+        for text in ("CHEST XTABLE", "Chest X-table", "Chest cross-table", "ChestLatR", "CHESTLATR", "RoutineLatGrid")
+    ],
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("THORAXSEITLICH", "RoutinePAwLat", "AdultLATLeft", "Chest LAteral", "TóraxPerfil")
+    ],
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": text}
+        for text in ("ChestDecubL", "CHESTRDECUBITUS", "Chest AP LeftSideDecub", "Tórax AP decúbito lateral")
+    ],
+]
+SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES = [
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in ("ChestBiLateral", "Chest 14x17 table", "THORAX TABLE", "ChestLate", "ChestRLung", "AdultProfile")
+    ],
+    *[
+        {"ViewPosition": "PA", "SeriesDescription": text}
+        for text in ("RoutinePAwLat", "ChestPAandOblique", "AdultPALatR", "CHEST PA AND XTABLE", "ChestProfile2")
+    ],
+    {"ViewPosition": "AP", "SeriesDescription": "Tórax AP decúbito supino"},
+]
+# The lateral view, and both views.
+TRANSLATED_DESCRIPTIONS = {
+    "Rindkere külgvaade": "Rindkere otse- ja külgvaade",
+    "Krūtinės ląstos šoninė": "Krūtinės ląstos tiesinė ir šoninė",
+    "Prsni koš stransko": "Prsni koš PA in stransko",
+    "صدر جانبي": "صدر أمامي و جانبي",
+    "חזה צדדי": "חזה קדמי + צדדי",
+    "胸部ラテラル": "胸部正面・ラテラル",
+}
+FRONTAL_IMAGES_BEFORE_A_SLASH = [
+    {"ViewPosition": "PA", "SeriesDescription": text}
+    for text in ("CHEST PA/DECUB", "CHEST PA/OBL", "Chest PA / lateral decubitus")
+]
+DECUBITUS_IMAGES_OF_TWO_VIEWS = [
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST/PA/DECUB"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST DECUB PA/GRID"},
+    {"ViewPosition": "", "SeriesDescription": "CHEST PA/DECUB"},
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": f"CHEST {text}"}
+        for text in ("PA/DECUB", "AP/DECUB", "PA AND DECUB")
+    ],
+]
+REPORT_PICTURES = [
+    {"SeriesDescription": "Chest PA report"},
+    {"SeriesDescription": "Chest PA report", "ImageType": ["DERIVED", "SECONDARY"]},
+    {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY", "REPORT"]},
+    *[{"SeriesDescription": text, "ImageType": ["ORIGINAL", "PRIMARY"]} for text in ("Report", "Chest PA dose report")],
+]
+RADIOGRAPHS_TO_REPORT = [
+    {"SeriesDescription": "Chest PA urgent report", "ImageType": ["ORIGINAL", "PRIMARY"]},
+    {"SeriesDescription": "CXR - do not report"},
+]
 
 
 @pytest.mark.parametrize(
@@ -119,6 +178,14 @@ JOINED_WORDS_OF_FRONTAL_IMAGES = [
         (AMBIGUOUS_WORDS_OF_LATERAL_IMAGES, False),
         (JOINED_WORDS_OF_LATERAL_IMAGES, False),
         (JOINED_WORDS_OF_FRONTAL_IMAGES, True),
+        (SIDED_AND_CAMEL_CASE_OTHER_VIEWS, False),
+        (SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES, True),
+        ([{"ViewPosition": "", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS], False),
+        ([{"ViewPosition": "PA", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS.values()], True),
+        (FRONTAL_IMAGES_BEFORE_A_SLASH, True),
+        (DECUBITUS_IMAGES_OF_TWO_VIEWS, False),
+        (REPORT_PICTURES, False),
+        (RADIOGRAPHS_TO_REPORT, True),
     ],
 )
 def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eligible):
@@ -137,8 +204,26 @@ def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_p
     assert result["status"] == "succeeded"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the word REPORT marks a document")
 def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
     dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription="Chest AP for report")
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] == "succeeded"
+
+
+def test_anatomic_region_in_latin1_is_eligible_and_turned_upright(run_twinfer, tmp_path):
+    model, region = IdentityModel(run_twinfer, tmp_path), Dataset()
+    region.CodeValue, region.CodingSchemeDesignator, region.CodeMeaning = "1", "99LOCAL", "Tórax"
+    attributes = {"BodyPartExamined": "", "AnatomicRegionSequence": [region], "SpecificCharacterSet": "ISO_IR 100"}
+    datasets = [
+        create_image_dataset(create_samples(12), 12),
+        create_image_dataset(create_samples(12)[::-1], 12, PatientOrientation=["L", "H"], **attributes),
+    ]
+    expected, actual = (model.read_gray_levels(write_dataset(dataset, tmp_path / "scan.dcm")) for dataset in datasets)
+    assert (actual == expected).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report's picture may have the same attributes")
+def test_radiograph_described_like_a_report_is_eligible(run_twinfer, tmp_path):
+    dataset = create_image_dataset(create_samples(12), 12, SeriesDescription="Urgent report")
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
     assert result["status"] == "succeeded"

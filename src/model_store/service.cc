@@ -45,10 +45,11 @@ Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog
                       name);
   }
   TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(query.version_id()));
-  if (catalog.get_records().find_retirement(name, version_id) != nullptr) {
+  if (catalog.get_records().find_stored_retirement(name, version_id) != nullptr) {
     return make_error(ErrorCode::kNotFound, "version {} of model '{}' is retired", version_id.to_hex(), name);
   }
   if (auto model = catalog.find_version(version_id); model && model->version->manifest.name == name) {
+    TWINFER_RETURN_IF_ERROR(catalog.get_records().check_activation_signer(name));
     return model;
   }
   return make_error(catalog.classify_missing_version(version_id), "model '{}' has no version {} on this server", name,
@@ -185,9 +186,12 @@ void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& r
 }
 
 void ModelService::restart_idle_timer(uint64_t peer_id) {
-  Lifetime& timer = peers_.at(peer_id).idle_timer;
-  timer.cancel_callbacks();
-  loop_.post_after(kIdleTimeout, timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
+  Peer& peer = peers_.at(peer_id);
+  const bool is_retiring =
+      static_cast<model::RecordKind>(peer.announced_change.kind()) == model::RecordKind::kRetirement;
+  peer.idle_timer.cancel_callbacks();
+  loop_.post_after(is_retiring ? kRetirementIdleTimeout : kIdleTimeout,
+                   peer.idle_timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
 }
 
 ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::ModelQuery& query) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/identifier_index.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/restored_reports.h"
@@ -43,6 +44,7 @@ bool is_equal_submission(Transaction& transaction, const std::string& id, const 
   const wire::ImageIdentifiers& patient = stored.origin().identifiers();
   return stored.key_digest() == key.key_digest && stored.contents_digest() == key.contents_digest &&
          stored.rendering() == key.rendering &&
+         are_times_compatible(patient.acquisition_time(), key.acquisition_time) &&
          (!key.patient || !stored.has_origin() ||
           (list_stored_forms(key.patient->patient_id()).contains(patient.patient_id()) &&
            list_stored_forms(key.patient->issuer_of_patient_id()).contains(patient.issuer_of_patient_id()))) &&
@@ -98,23 +100,32 @@ void add_similar_requests(Transaction& transaction, const ResendKey& key, const 
   }
 }
 
-// `stored`, and the nearest other versions of its image.
-std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
-  std::vector<wire::SpooledRequest> lineage = {stored};
-  std::set<std::string> known_ids;
-  for (size_t index = 0; index < lineage.size(); ++index) {
-    auto ids = lineage[index].superseded_ids();
-    ids.MergeFrom(lineage[index].similar_ids());
-    for (const std::string& id : ids) {
-      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
-        continue;
-      }
-      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
-        lineage.push_back(*std::move(version));
-      }
+// An image and its anonymised copy do not supersede each other, except that an image without a request of its own
+// replaces a pseudonym.
+void separate_anonymized_requests(Transaction& transaction, const ResendKey& key, ResendMatch& match) {
+  const bool has_own_request = std::ranges::any_of(match.predecessors, [&](const auto& entry) {
+    return entry.second.is_ok() && entry.second->key_digest() == key.key_digest;
+  });
+  std::erase_if(match.predecessors, [&](const auto& entry) {
+    const auto& [id, stored] = entry;
+    if (!stored.is_ok() || stored->key_digest() == key.key_digest) {
+      return false;
+    }
+    if (may_be_anonymized_copy(*stored, key)) {
+      match.similar_requests.push_back({id, *stored});
+      return true;
+    }
+    return has_own_request && !key.is_anonymized && stored->origin().identifiers().is_anonymized();
+  });
+  std::erase_if(match.similar_requests, [&](const ResendMatch::SimilarRequest& request) {
+    return is_anonymized_copy(request.stored, key) ||
+           (may_be_anonymized_copy(request.stored, key) && !is_unfinished(transaction, request.id, request.stored));
+  });
+  for (ResendMatch::SimilarRequest& request : match.similar_requests) {
+    if (may_be_anonymized_copy(request.stored, key)) {
+      request = {request.id, request.stored};
     }
   }
-  return lineage;
 }
 
 void add_similar_ids(const ResendMatch& match, wire::SpooledRequest& stored) {
@@ -154,6 +165,8 @@ ResendKey compute_resend_key(Interface interface, std::string_view model_name, c
         compute_short_digest({view_as_bytes("instance:"), view_as_bytes(scope), view_as_bytes(identity.instance)});
     key.contents_digest = compute_short_digest({view_as_bytes(identity.attributes)});
     key.rendering = identity.rendering;
+    key.is_anonymized = identity.is_anonymized;
+    key.acquisition_time = identity.acquisition_time;
   }
   return key;
 }
@@ -189,13 +202,43 @@ Result<PictureSketch> compute_sketch(const model::Manifest& manifest, std::span<
   symmetric.resize_filter = imaging::ResizeFilter::kPillowBilinear;
   symmetric.crop_fraction = 0;
   symmetric.pad_level = 0;
-  if (symmetric == manifest.preprocessing) {
-    return PictureSketch(shape, input);
-  }
   model::Manifest symmetric_manifest = manifest;
   symmetric_manifest.preprocessing = symmetric;
-  TWINFER_ASSIGN_OR_RETURN(const RingArray whole_image, create_input(symmetric_manifest));
-  return PictureSketch(shape, whole_image);
+  RingArray whole_image;
+  if (symmetric != manifest.preprocessing) {
+    TWINFER_ASSIGN_OR_RETURN(whole_image, create_input(symmetric_manifest));
+    input = whole_image;
+  }
+  PictureSketch sketch(shape, input);
+  if (sketch.has_few_signs() && symmetric.windowing != imaging::Windowing::kMinMax) {
+    symmetric_manifest.preprocessing.windowing = imaging::Windowing::kMinMax;
+    if (const Result<RingArray> unwindowed = create_input(symmetric_manifest); unwindowed.is_ok()) {
+      return std::ranges::max(sketch, PictureSketch(shape, *unwindowed), {}, &PictureSketch::count_signs);
+    }
+  }
+  return sketch;
+}
+
+bool are_times_compatible(const std::string& first, const std::string& second) {
+  return first.empty() || second.empty() || first == second;
+}
+
+std::vector<wire::SpooledRequest> load_lineage(Transaction& transaction, const wire::SpooledRequest& stored) {
+  std::vector<wire::SpooledRequest> lineage = {stored};
+  std::set<std::string> known_ids;
+  for (size_t index = 0; index < lineage.size(); ++index) {
+    auto ids = lineage[index].superseded_ids();
+    ids.MergeFrom(lineage[index].similar_ids());
+    for (const std::string& id : ids) {
+      if (known_ids.size() == kMaxLineageCount || !known_ids.insert(id).second) {
+        continue;
+      }
+      if (Result<wire::SpooledRequest> version = load_request(transaction, id); version.is_ok()) {
+        lineage.push_back(*std::move(version));
+      }
+    }
+  }
+  return lineage;
 }
 
 bool are_inputs_known(const wire::SpooledRequest& stored, const InputDigests& input_digests) {
@@ -230,6 +273,14 @@ PictureRelation compare_with_all_versions(Transaction& transaction, const wire::
     }
   }
   return compare_pictures(stored, key, input_digests);
+}
+
+bool may_be_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key) {
+  return key.is_anonymized && stored.key_digest() != key.key_digest && !stored.origin().identifiers().is_anonymized();
+}
+
+bool is_anonymized_copy(const wire::SpooledRequest& stored, const ResendKey& key) {
+  return may_be_anonymized_copy(stored, key) && stored.origin().identifiers().has_patient_digest();
 }
 
 bool may_be_resend(Transaction& transaction, const ResendKey& key) {
@@ -285,6 +336,7 @@ Result<ResendMatch> match_resend(Transaction& transaction, const ResendKey& key,
       add_matching_requests(transaction, "input_digest", input.digest, match);
     }
     add_similar_requests(transaction, key, input_digests, study_instance_uid, match);
+    separate_anonymized_requests(transaction, key, match);
     if (match.predecessors.size() > 1) {  // Only a new request can supersede the others.
       return match;
     }
@@ -427,14 +479,16 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
                            const std::optional<Receipt>& receipt) {
   const auto& [id, stored] = *match.predecessors.begin();
+  const bool is_rejected =
+      is_rejected_instance(transaction, stored->origin().identifiers(), /*includes_whole_study=*/false);
   if (!stored->instance_digest().empty()) {
     wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
     changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());
-    changed.clear_has_similar_successor();
+    changed.set_has_similar_successor(is_rejected && stored->has_similar_successor());
     add_similar_ids(match, changed);
     record_submission(transaction, id, *stored, std::move(changed), receipt);
   }
-  if (ReportQueue::release_hold(transaction, id)) {
+  if (!is_rejected && ReportQueue::release_hold(transaction, id)) {
     ReportQueue::hold_possible_replay(transaction, id);
   }
 }

@@ -17,6 +17,7 @@ struct AcquiredImage {
   // Whether or not the image is eligible. Called only for the versions of the requests that may be copies.
   std::function<Result<RingArray>(const model::Manifest&)> create_input;
   std::string modality;
+  std::vector<std::string>* held_copy_ids = nullptr;  // If not null, receives the requests whose reports are held.
 };
 
 struct StoredPicture;
@@ -56,6 +57,8 @@ Result<std::vector<std::string>> list_concurrent_copies(Transaction& transaction
 // The order of such copies and the inserted request `id` is unknown, so this holds the reports of all.
 void hold_concurrent_copies(Transaction& transaction, const std::string& id, std::span<const std::string> copy_ids,
                             uint64_t message_id);
+// For an inserted request: a copy of an earlier version of its image may state that version's acquisition time.
+void index_earlier_acquisitions(Transaction& transaction, const std::string& id, const wire::SpooledRequest& stored);
 // Whether two stored requests are copies.
 bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest& first,
                             const wire::SpooledRequest& second);
@@ -63,8 +66,18 @@ bool is_other_patients_copy(Transaction& transaction, const wire::SpooledRequest
 bool is_other_patients_copy(const wire::SpooledRequest& first, const PictureSketch& first_sketch,
                             const wire::SpooledRequest& second);
 PictureSketch load_sketch(Transaction& transaction, const wire::SpooledRequest& stored);
+const std::string& get_sketch(const wire::SpooledRequest& stored);
 // Whether one of the exclusion's images is a copy of `image`. Absent if that depends on the absent `file_sketch`.
 std::optional<bool> has_refused_copy(const wire::Exclusion& exclusion, const wire::ImageIdentifiers& image,
                                      const std::optional<PictureSketch>& file_sketch);
+// Whether `stored` is another patient's request, of any instance, for a `picture` of `exclusion`. `sketch` is that
+// picture's. If the two cannot be compared, an equal time decides, unless the report was delivered.
+bool is_original_of_refused_picture(Transaction& transaction, const wire::SpooledRequest& stored,
+                                    const wire::Exclusion& exclusion, const wire::RefusedPicture& picture,
+                                    const PictureSketch& sketch);
+PictureSketch parse_sketch(const wire::RefusedPicture& picture);
+// For the exclusion of one image. Holds the reports of its copies that were accepted after `compared_event_count`.
+void hold_concurrent_originals(Transaction& transaction, const wire::Exclusion& exclusion,
+                               uint64_t compared_event_count);
 
 }  // namespace twinfer::gateway
