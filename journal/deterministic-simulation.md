@@ -109,4 +109,5 @@ refuses it. The message targets still reach only about 15 inputs per second.
 ## Seeds with an oversized model
 
 A seed whose model exceeds the memory limit skips its rollout or its load, and the servers' own check decides that. An independent reviewer (a model)
-noticed that servers which refuse many models would therefore pass. `simulate` now fails if about 2% of its seeds have such a model. 18 of the first 2,000 do.
+noticed that servers which refuse many models would therefore pass. `simulate` now fails if about 2% of its seeds have such a model. 18 of the first 2,000 do,
+and CI allows no more. Excusing only random models failed: without dealers, the residual model also exceeds a limit of 2 MiB.

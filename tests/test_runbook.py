@@ -435,6 +435,10 @@ def test_the_fleet_check_names_a_gateway_that_needs_the_previous_ca(fleet):
     fleet.edit_cluster_file("Replace a CA", "clinic")
     fleet.apply_cluster_file()
     fleet.edit_cluster_file("Remove the previous CA", "clinic")
+    text = fleet.cluster_file.read_text()
+    fleet.add_pair(1)
+    unreachable_pair = fleet.cluster_file.read_text().removeprefix(text)
+    fleet.cluster_file.write_text(text)
     fleet.send_file("editor", "cluster.toml", "status")
 
     def check_fleet():
@@ -442,6 +446,10 @@ def test_the_fleet_check_names_a_gateway_that_needs_the_previous_ca(fleet):
 
     wait_until(lambda: "ward of clinic is connected with an invalid certificate" in check_fleet().stderr)
     assert check_fleet().returncode == 1
+    with (fleet.root / "status/cluster.toml").open("a") as file:
+        file.write(unreachable_pair)
+    assert "invalid certificate" in check_fleet().stderr
+    fleet.send_file("editor", "cluster.toml", "status")
     fleet.renew_certificate("ward")
     fleet.run_section("Restart a node", "ward")
     wait_until(lambda: (result := check_fleet()).returncode == 0 and "ward" in result.stdout)

@@ -312,6 +312,7 @@ Status run_status(const StatusOptions& options) {
   if (options.min_serving_pair_count) {
     return check_serving_pairs(options, cluster, nodes);
   }
+  TWINFER_RETURN_IF_ERROR(check_gateway_certificates(gateways));  // First, since the tables show the other faults.
   if (!differing_names.empty()) {
     return make_error(ErrorCode::kFailedPrecondition,
                       "the build of {} computes another function than the other nodes' builds",
@@ -325,7 +326,7 @@ Status run_status(const StatusOptions& options) {
     return make_error(ErrorCode::kUnavailable, "{} servers lack the share of a version that other servers have",
                       server_count);
   }
-  return check_gateway_certificates(gateways);
+  return {};
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutOfHalfOfA
 twinfer_add_expected_failure(fleet_model_test FloodOfSlowLinksLeavesTheOtherHospitalsTimely)
 twinfer_add_expected_failure(client_test ScanOnASlowPathGetsASecondAttempt)
 twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
-add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
+add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000 --max-oversized 18)
 # CTest starts these long tests first.
 set_tests_properties(simulation_batch_crashes simulated_lifecycle_test PROPERTIES COST 2)
 

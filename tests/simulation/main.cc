@@ -23,6 +23,7 @@ struct Summary {
   size_t seed_count = 0;
   size_t violation_count = 0;
   size_t oversized_count = 0;
+  std::optional<size_t> max_oversized_count;
   size_t fault_count = 0;
   size_t request_count = 0;
   size_t succeeded_count = 0;
@@ -43,7 +44,7 @@ struct Summary {
     }
   }
   // Such a seed skips its rollout or its load, so servers that refuse many models must fail the run.
-  size_t get_max_oversized_count() const { return 2 + seed_count / 50; }
+  size_t get_max_oversized_count() const { return max_oversized_count.value_or(2 + seed_count / 50); }
   void print_totals() {
     std::ranges::sort(recovery_times);
     const auto get_recovery_s = [&](size_t percent) {
@@ -64,6 +65,7 @@ int run_seeds(int argument_count, char** arguments) {
   size_t thread_count = std::thread::hardware_concurrency();
   size_t max_violation_count = 10;
   bool is_verbose = false;
+  Summary summary;
   CLI::App app("Simulates a cluster under faults, and checks its promises");
   app.add_option("--seed", first_seed, "The first seed")->capture_default_str();
   app.add_option("--seed-count", seed_count)->check(CLI::PositiveNumber)->capture_default_str();
@@ -71,6 +73,7 @@ int run_seeds(int argument_count, char** arguments) {
   app.add_option("--max-violations", max_violation_count, "Stop after this many seeds have failed")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_option("--max-oversized", summary.max_oversized_count, "Seeds whose model may exceed the memory limit");
   app.add_flag("--verbose", is_verbose, "Print each scenario and the nodes' logs");
   app.footer("Example: simulate --seed 1234 --verbose");
   CLI11_PARSE(app, argument_count, arguments);
@@ -80,7 +83,6 @@ int run_seeds(int argument_count, char** arguments) {
   std::signal(SIGSEGV, print_crash_message);
 
   std::mutex mutex;
-  Summary summary;
   uint64_t next_seed = first_seed;
   const auto run_worker = [&] {
     std::unique_lock lock(mutex);
