@@ -5,6 +5,7 @@
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/resend_rule.h"
 #include "gateway/spool/restored_reports.h"
 #include "gateway/spool/same_acquisition.h"
 
