@@ -63,6 +63,8 @@ constexpr const char* kStandbyPositionQuery =
 // Of the last commit that the standby has replayed, by the primary's clock.
 constexpr const char* kReplayTimeQuery =
     "SELECT CAST(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000 AS BIGINT)";
+constexpr const char* kStartTimeQuery =
+    "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)";
 constexpr const char* kWriteQuery = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
 
 std::string normalize_message(std::string message) {
@@ -162,8 +164,10 @@ class PostgresConnection final : public SqlConnection {
       const uint64_t process_id = client_after.empty() ? 0 : client_after[0][0].integer;
       const bool is_unchanged =
           process_id == (client_before.empty() ? standby_process_id_ : client_before[0][0].integer);
-      status_ =
-          status_.is_ok() ? verify_replication(replication, is_unchanged ? process_id : 0, !writes.empty()) : status_;
+      // A restarted standby reports no current position until the primary writes again.
+      if (status_.is_ok() && !writes.empty()) {
+        status_ = verify_replication(replication, is_unchanged ? process_id : 0);
+      }
     }
     if (!status_.is_ok()) {
       select_next_host();
@@ -246,7 +250,7 @@ class PostgresConnection final : public SqlConnection {
   // A WAL archiver or another replica that matches synchronous_standby_names also acknowledges commits, and may have
   // the standby's name. `sole_process_id` is that of the only replication client before and after the commit, or 0.
   // Once the standby has received such a commit, that client is known to be the standby.
-  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id, bool has_writes) {
+  Status verify_replication(const SqlRow& replication, uint64_t sole_process_id) {
     const bool is_synchronous = replication[kIsSynchronous].integer != 0;
     if (!is_synchronous || hosts_.size() == 1 || (sole_process_id != 0 && sole_process_id == standby_process_id_)) {
       is_replicated_ = is_synchronous && (hosts_.size() > 1 || replication[kIsStandbyOnlyCandidate].integer != 0);
@@ -267,7 +271,7 @@ class PostgresConnection final : public SqlConnection {
                          "a client other than the standby may have acknowledged the commit; check "
                          "synchronous_standby_names and the standby");
     }
-    if (has_writes && !is_history_verified_) {
+    if (!is_history_verified_) {
       if (const Status status = verify_history(*position); !status.is_ok()) {
         standby_->select_next_host();
         return add_context(status.get_error(),
@@ -276,19 +280,26 @@ class PostgresConnection final : public SqlConnection {
       is_history_verified_ = true;
     }
     is_replicated_ = true;
-    standby_process_id_ = is_history_verified_ ? sole_process_id : 0;
+    standby_process_id_ = sole_process_id;
     return {};
   }
 
   // After a restore of the primary, its former standby acknowledges positions at which it has other records, and
   // replays nothing. The replay time alone would miss that if the restore has also set the primary's clock back.
   Status verify_history(uint64_t standby_position) {
+    // A query on the standby can delay its replay, so a standby process is verified only once.
+    TWINFER_ASSIGN_OR_RETURN(const uint64_t start_time_us,
+                             standby_->wait_for_value(kStartTimeQuery, 1, "it has no start time"));
+    if (start_time_us == verified_start_time_us_) {
+      return {};
+    }
     for (const SqlRow& replication : query_rows(kReplicationQuery)) {
       if (standby_position > replication[kLogPosition].integer) {
         return Error{ErrorCode::kUnavailable, "its write-ahead log is ahead of the primary's"};
       }
       TWINFER_RETURN_IF_ERROR(
           standby_->wait_for_value(kReplayTimeQuery, read_server_state()[0].integer, "it has not replayed the commit"));
+      verified_start_time_us_ = start_time_us;
     }
     return status_;
   }
@@ -314,6 +325,7 @@ class PostgresConnection final : public SqlConnection {
     connection_.reset();
     standby_process_id_ = 0;
     is_history_verified_ = false;
+    verified_start_time_us_ = 0;
     host_index_ = (host_index_ + 1) % hosts_.size();
   }
 
@@ -425,8 +437,9 @@ class PostgresConnection final : public SqlConnection {
   SqlRows server_state_;                                // The time.
   Status status_;
   bool is_replicated_ = false;
-  bool is_history_verified_ = false;             // Since the present connections to the primary and the standby began.
-  uint64_t standby_process_id_ = 0;              // Of the standby's WAL sender, or 0 if that is unknown.
+  uint64_t verified_start_time_us_ = 0;  // Of the standby that was verified during this connection to the primary.
+  bool is_history_verified_ = false;     // Since the present connections to the primary and the standby began.
+  uint64_t standby_process_id_ = 0;      // Of the standby's WAL sender, or 0 if that is unknown.
   std::unique_ptr<PostgresConnection> standby_;  // Only while the primary's acknowledgement is ambiguous.
 };
 
