@@ -28,4 +28,7 @@ that a base backup during a long query on the standby then stopped the gateway. 
 **Cost.** One more pipelined statement per transaction, which shows whether it has a commit record. After a reconnection the gateway is
 unready until the standby's replay has caught up, so `recovery_min_apply_delay` cannot be used. With one host in the URL, nothing can be checked.
 
+**Not ruled out.** If the backup is from the standby's present WAL segment, a restart of the standby can make it replay the primary's records over its
+own pages. It then counts. In four runs of `restarted_diverged_standby_is_trusted`, its promotion lost no scan.
+
 **Tests.** `test_restored_primary_confirms_no_scan_until_its_standby_is_rebuilt` and `test_standby_counts_only_after_it_has_replayed_a_commit`.

@@ -16,6 +16,7 @@ last gateway. A SQLite copy that opens under another name is a clone, whose orig
 
 **Cost.** Two fields in the state, without a new format. A running gateway commits every second, so a copy of it needs the release even if it
 lacks no scan. A copy that is restored under another gateway's name equals a clone, and still needs `spool mark-restored`.
+A spool of 0.2.0 has no name, so its clone may count as restored once.
 
 **Tests.** `test_recent_copy_of_a_running_spool_holds_a_replayed_report`, also after a recovery and a move, and
 `RestoreWitnessTest.CopyFromTheMiddleOfARunShowsARestoreUnlessItIsAClone`. The case `rename` is an expected failure.

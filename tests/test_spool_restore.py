@@ -391,7 +391,9 @@ def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(
     gateway, replicated_postgres, is_within_restore
 ):
     if is_within_restore:
-        restore_spool(gateway, back_up_spool(gateway))
+        stop_gateway(gateway)
+        run_spool_command(gateway, "mark-restored")
+        gateway.cluster.restart_node("gateway0")
     gateway.store_scans([scan := create_scan(PatientID="WRONG")])
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)

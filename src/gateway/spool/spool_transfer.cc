@@ -262,8 +262,8 @@ Status check_no_assumed_loss(const wire::SpoolState& source, const wire::SpoolSt
                  "nothing has moved: the spool is a copy that was older than max_spool_downtime_s, so it may be a "
                  "restored backup. Remove database_url and spool_key_file. For a backup, run `twinfer spool "
                  "mark-restored --config FILE`; after the move, all gateways of the database then hold their new "
-                 "reports until POST /v1/reports/release. Otherwise start the gateway, send it that request, and stop "
-                 "it. Then add the two keys, and repeat the move"};
+                 "reports until the restore's last step. Otherwise start the gateway, send it POST "
+                 "/v1/reports/release, and stop it. Then add the two keys, and repeat the move"};
   }
   return {};
 }
