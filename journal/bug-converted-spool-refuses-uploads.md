@@ -23,3 +23,4 @@ of them has stopped.
 
 **Tests.** `test_spool_is_converted_only_after_the_previous_release_has_stopped`. The expected failure
 `test_previous_release_refuses_uploads_to_a_converted_spool_as_retryable` needs the conversion, so it now pauses the old gateway.
+An independent review (a model) agreed with that replacement.

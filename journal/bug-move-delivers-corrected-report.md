@@ -19,3 +19,4 @@ refusal is known only by the last image of its exclusion.
 **Test.** `test_move_holds_the_reports_of_an_image_that_the_database_has_in_another_version`. It replaces the script
 `spool_move_delivers_corrected_report`, whose set-up waits for the correction's report without a resend. The test has the same steps. It requires
 that the wrong patient's report never leaves, and that the right one does after the resend.
+An independent review (a model) agreed with that replacement.

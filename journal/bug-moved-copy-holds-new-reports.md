@@ -25,3 +25,4 @@ which is the script's control.
 
 **Test.** `test_move_of_an_old_copy_holds_no_report_of_another_gateway`. As an expected failure it required that the first move succeeds, which
 only the two rejected options allow. It now requires the refusal, still no held report on the other gateway, and the result of both continuations.
+An independent review (a model) agreed with that replacement.

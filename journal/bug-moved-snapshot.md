@@ -19,6 +19,7 @@ An independent tester (a model) showed with `moved_snapshot_with_hold_ignores_wi
 an earlier restore. The moved spool's last timeline is now checked whether or not new reports are held. That is the case `True` of the second test below.
 
 **Cost.** A move waits up to 5 s for the servers, and warns if they do not answer. A server can tell its connection from a gateway's start.
+An independent privacy review (a model) agreed, provided that the time of the disconnection does not depend on the witnesses. It no longer does.
 
 **Test.** `test_other_gateway_delivers_no_withdrawn_report_of_a_moved_snapshot`. `test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move`
 now pauses the servers during the move, so that it still tests the start.

@@ -18,3 +18,4 @@ refuses the next one. `spool recover` keeps the ids and the numbers on which the
 **Tests.** `test_repeated_move_keeps_*` and `test_partly_moved_spool_*` in `tests/test_spool_move.py`. The second replaces the
 script `repeated_spool_move_keeps_stale_rows`, whose set-up starts a gateway on the partly moved spool. The test requires that this start is
 refused, and that after `spool mark-restored` the report is held and the second move is refused.
+An independent review (a model) agreed with that replacement.

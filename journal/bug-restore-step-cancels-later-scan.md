@@ -17,3 +17,4 @@
 
 **Test.** `test_documented_steps_keep_a_scan_that_followed_the_repeated_command`. It replaces the script, which runs the former step's command, and
 also covers a replay and an erasure.
+An independent review (a model) agreed with that replacement.

@@ -118,8 +118,9 @@ def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway
     ]:
         if first_scan.SOPInstanceUID in json.dumps(match):
             gateway.run_requests_command(command, "--request-id", match["request_id"])
-    gateway.send_request("/v1/reports/release", method="POST")
+    end_restore(gateway)
     deliver_reports(gateway)
+    assert list_hold_causes(gateway) == []
     assert [len(gateway.pacs.find_reports(scan)) for scan in (first_scan, later_scan)] == [0, 1]
 
 
@@ -409,6 +410,7 @@ def test_witness_recognises_a_snapshot_of_a_running_gateway_after_its_move(
     set_database_url(gateway, replicated_postgres.create_database())
     move_without_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
+    assert "WRONG" not in deliver_reports(gateway)
     wait_until(lambda: list_hold_causes(gateway) == ["restored_spool"])
     end_restore(gateway)
     assert "WRONG" not in deliver_reports(gateway)

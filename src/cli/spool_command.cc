@@ -15,18 +15,24 @@ void print_summary(std::string_view verb, const gateway::TransferSummary& summar
              summary.pending_count, summary.report_count);
 }
 
-// The database's gateways deliver the moved reports at once, so the check cannot wait for this gateway's start.
-Status detect_restore(const gateway::GatewayConfig& config, gateway::Spool& spool) {
+Result<bool> query_witnesses(const gateway::GatewayConfig& config, gateway::Spool& spool) {
   HospitalRuntime runtime(config.node.cluster, /*io_thread_count=*/1);
   TWINFER_RETURN_IF_ERROR(gateway::restore_pair_update(spool, runtime));
   gateway::PairUpdateCache::apply_cached_update(runtime);
   TWINFER_ASSIGN_OR_RETURN(client::Client* const client, runtime.add_client(config.node.credentials, config.client));
   client->follow_pair_updates(runtime, config.node.identity.name);
-  TWINFER_ASSIGN_OR_RETURN(const bool is_checked, gateway::check_witnesses(runtime.get_loop(), *client, spool));
-  if (!is_checked) {
+  const std::optional<bool> is_restored = gateway::check_witnesses(runtime.get_loop(), *client, spool);
+  if (!is_restored.has_value()) {
     fmt::print(stderr, "warning: not all servers have answered, so a restored snapshot may not be recognised\n");
   }
-  return {};
+  return is_restored.value_or(false);
+}
+
+// The database's gateways deliver the moved reports at once, so the check cannot wait for this gateway's start.
+// The write follows the disconnection, so that no server can time it.
+Status detect_restore(const gateway::GatewayConfig& config, gateway::Spool& spool) {
+  TWINFER_ASSIGN_OR_RETURN(const bool is_restored, query_witnesses(config, spool));
+  return is_restored ? spool.get_database().declare_restored_before_opening(gateway::kWitnessEvidence) : Status();
 }
 
 Status move_spool(const gateway::GatewayConfig& config) {

@@ -8,7 +8,6 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr std::string_view kWitnessTable = "witness";
-constexpr std::string_view kWitnessEvidence = "a server has witnessed a commit that it lacks";
 constexpr Duration kWitnessInterval = std::chrono::seconds(1);
 constexpr Duration kCollectionCheckInterval = std::chrono::milliseconds(20);
 
@@ -126,7 +125,7 @@ Status clear_origin(Spool& spool) {
   });
 }
 
-Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool) {
+std::optional<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool) {
   const uint64_t process_id = get_system_random().generate_uint64();
   const TimePoint deadline = loop.get_time() + RestoreWitness::kCollectionTimeout;
   bool is_restored = false;
@@ -136,7 +135,8 @@ Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spoo
   }));
   client.set_needs_all_pairs(true);
   const std::function<void()> check_collection = [&] {
-    if (is_restored || has_all_witnesses(client.get_pair_pool()) || loop.get_time() >= deadline) {
+    // Independent of `is_restored`, which the time of the disconnection would show to a server.
+    if (has_all_witnesses(client.get_pair_pool()) || loop.get_time() >= deadline) {
       loop.request_stop();
     } else {
       loop.post_after(kCollectionCheckInterval, lifetime.bind_callback([&] { check_collection(); }));
@@ -144,10 +144,7 @@ Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spoo
   };
   loop.post([&] { check_collection(); });
   loop.run_until_stopped();
-  if (is_restored) {
-    TWINFER_RETURN_IF_ERROR(spool.get_database().declare_restored_before_opening(kWitnessEvidence));
-  }
-  return is_restored || has_all_witnesses(client.get_pair_pool());
+  return is_restored || has_all_witnesses(client.get_pair_pool()) ? std::optional(is_restored) : std::nullopt;
 }
 
 void RestoreWitness::start_exchange() {

@@ -15,15 +15,17 @@
 
 namespace twinfer::gateway {
 
+inline constexpr std::string_view kWitnessEvidence = "a server has witnessed a commit that it lacks";
+
 std::string seal_witness(Spool& spool, const wire::SpoolWitness& witness);
 wire::SpoolWitness create_witness(const SpoolDatabase& database, uint64_t process_id);
 // Absent unless `sealed` is this spool's witness of a lost commit, and the spool has not recorded that loss.
 std::optional<wire::SpoolWitness> open_lost_witness(Spool& spool, std::string_view sealed, uint64_t process_id);
 // Call when a gateway has started, so that the next one gets another origin.
 Status clear_origin(Spool& spool);
-// For a command. Runs `loop` until the servers have returned their witnesses to `client`, and declares the restore that
-// one of them shows. Sends no witness. Returns false after RestoreWitness::kCollectionTimeout.
-Result<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool);
+// For a command. Runs `loop` until the servers have returned their witnesses to `client`, and sends none. Returns
+// whether one shows a restore. Absent if that is still unknown after RestoreWitness::kCollectionTimeout.
+std::optional<bool> check_witnesses(SystemEventLoop& loop, client::Client& client, Spool& spool);
 
 // Used on the event loop's thread. The references outlive it.
 class RestoreWitness {
