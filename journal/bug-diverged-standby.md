@@ -28,6 +28,9 @@ that a base backup during a long query on the standby then stopped the gateway. 
 **Cost.** One more pipelined statement per transaction, which shows whether it has a commit record. After a reconnection the gateway is
 unready until the standby's replay has caught up, so `recovery_min_apply_delay` cannot be used. With one host in the URL, nothing can be checked.
 
+A reviewer (a model) noted that the first two weaknesses can coincide. So the replayed commit must also not be later than the primary's clock. No test
+sets that clock back.
+
 **Not ruled out.** If the backup is from the standby's present WAL segment, a restart of the standby can make it replay the primary's records over its
 own pages. It then counts. In four runs of `restarted_diverged_standby_is_trusted`, its promotion lost no scan.
 

@@ -180,7 +180,9 @@ void RestoreWitness::send_witnesses_periodically() {
   repeat_changes_after_restore();
   const bool holds_new_reports = spool_->get_database().get_committed_state().holds_new_reports();
   if (!std::exchange(has_logged_hold_, holds_new_reports) && holds_new_reports) {
-    spdlog::warn("the spool's restore has not ended, so new reports are held until POST /v1/reports/release");
+    spdlog::warn(
+        "the spool's restore has not ended, so new reports are held until POST "
+        "/v1/reports/release?cause=possible_replay");
   }
   loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { send_witnesses_periodically(); }));
 }

@@ -65,6 +65,7 @@ constexpr const char* kReplayTimeQuery =
     "SELECT CAST(extract(epoch FROM pg_last_xact_replay_timestamp()) * 1000000 AS BIGINT)";
 constexpr const char* kStartTimeQuery =
     "SELECT CAST(extract(epoch FROM pg_postmaster_start_time()) * 1000000 AS BIGINT)";
+constexpr const char* kTimeQuery = "SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)";
 constexpr const char* kWriteQuery = "SELECT 1 WHERE pg_current_xact_id_if_assigned() IS NOT NULL";
 
 std::string normalize_message(std::string message) {
@@ -149,7 +150,7 @@ class PostgresConnection final : public SqlConnection {
     execute_statement("BEGIN ISOLATION LEVEL READ COMMITTED");
     execute_statement("SELECT pg_advisory_xact_lock(?1)", {kLockKey});
     server_state_.clear();
-    send_statement("SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000000 AS BIGINT)", {}, &server_state_);
+    send_statement(kTimeQuery, {}, &server_state_);
     SqlRows client_before;
     SqlRows client_after;
     if (standby_process_id_ == 0) {
@@ -297,8 +298,12 @@ class PostgresConnection final : public SqlConnection {
       if (standby_position > replication[kLogPosition].integer) {
         return Error{ErrorCode::kUnavailable, "its write-ahead log is ahead of the primary's"};
       }
-      TWINFER_RETURN_IF_ERROR(
+      TWINFER_ASSIGN_OR_RETURN(
+          const uint64_t replay_time_us,
           standby_->wait_for_value(kReplayTimeQuery, read_server_state()[0].integer, "it has not replayed the commit"));
+      if (const SqlRows rows = query_rows(kTimeQuery); !rows.empty() && replay_time_us > rows[0][0].integer) {
+        return Error{ErrorCode::kUnavailable, "its last commit is later than the primary's clock"};
+      }
       verified_start_time_us_ = start_time_us;
     }
     return status_;

@@ -72,7 +72,8 @@ struct ReportStatus {
 
 ReportStatus explain_undelivered_report(const UndeliveredReport& report, bool is_pending, const std::string& outage) {
   if (report.hold_cause == HoldCause::kPossibleReplay) {
-    return {"held", fmt::format("{}; finish the restore with /v1/reports/release", get_name(*report.hold_cause))};
+    return {"held", fmt::format("{}; finish the restore with /v1/reports/release?cause=possible_replay",
+                                get_name(*report.hold_cause))};
   }
   if (report.hold_cause) {
     return {"held", fmt::format("{}; send the image again, or see /v1/reports/held", get_name(*report.hold_cause))};

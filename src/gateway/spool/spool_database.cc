@@ -595,7 +595,9 @@ void SpoolDatabase::rebuild_state() {
 void SpoolDatabase::mark_restored(std::string_view evidence, uint64_t last_number, bool has_lost_commits) {
   spdlog::warn("the spool counts as a restored copy, since {}; scans that were confirmed later may be lost", evidence);
   if (has_lost_commits) {
-    spdlog::warn("new reports are held until POST /v1/reports/release, since senders may repeat outdated images");
+    spdlog::warn(
+        "new reports are held until POST /v1/reports/release?cause=possible_replay, since senders may repeat outdated "
+        "images");
     transaction_.state_.set_holds_new_reports(true);
     transaction_.state_.clear_is_loss_assumed();
   }
