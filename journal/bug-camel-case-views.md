@@ -12,8 +12,11 @@ more languages, whose new lateral words never overrule View Position.
 
 **Failed attempts.** With `DECUBITUS` as a part of joined words, the supine `Thorax décubitus dorsal` was skipped. Splitting every change of case made
 `BiLateral` lateral. A comparison of 760 generated files before and after showed that `FaceetProfil` had lost its frontal view.
+An independent tester of the fix (a model) found that the new decubitus words skipped the PA image of `TORAX PA Y DECUBITO LATERAL` or `CHEST 2V WITH DECUBS`. After a
+conjunction they now count only if AP or PA precedes it. `ThoraxDecubitusDorsalAP`, `ChestRLLpneumonia` and `ThoraxRXTable` were skipped too, and no longer are.
 
 **Cost.** An image without View Position that is described as `ChestPAandLat` is now skipped, as one with `Chest PA and Lat` is.
+So is a PA image described as `ThoraxStandardProfil`, as with spaces.
 
 **Open.** [No list is complete](bug-view-words.md). The expected failure had the Estonian description, which now passes, so it has a Swahili one.
 

@@ -10,6 +10,10 @@
 scan gets no row. The command names both paths, and exits with 1.
 
 **Rejected option and cost.** Refusing every repeated UID would stop the resumption of an archive whose exporter repeats UIDs. So two files that one run lists both get
-rows, and a UID that different files' rows share identifies none. A run with a conflict reads every scan once more.
+rows, and a UID whose rows differ in a patient or study column identifies none. A run with a conflict reads every scan once more.
 
-**Test.** `test_corrected_scan_is_found_under_another_name` and `test_moved_archive_with_a_repeated_uid_resumes`.
+The first form ignored any UID with two digests, and so missed the correction of an instance that was scored in two encodings. An independent tester of the fix
+(a model) found that.
+
+**Test.** `test_correction_of_an_instance_with_two_files_is_found`,
+`test_corrected_scan_is_found_under_another_name` and `test_moved_archive_with_a_repeated_uid_resumes`.

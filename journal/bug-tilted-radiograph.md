@@ -6,10 +6,10 @@
 
 **Cause.** With nearly equal sides, the other row length is a shear, which can straighten a tilted picture or a diagonal grid.
 
-**Fix.** Unless the rows visibly end at the other length, two further signs confirm the declared one. Its row ends lie in a border, with under a third of
+**Fix.** Unless the rows visibly end at the other length, two further signs confirm the declared one. Its row ends lie in a border, with under a quarter of
 the other ends' variance. Or its columns are smoother once a box filter of 16 pixels has removed the grid.
 
-Refused files, of 104 radiographs each, 400 pixels wide, whose sides mostly differ by 1 to 3:
+Refused files with a third as that limit, of 104 radiographs each, 400 pixels wide, whose sides mostly differ by 1 to 3:
 
 | Radiographs | Valid, before | Valid, after | Swapped, before and after |
 |---|---|---|---|
@@ -20,6 +20,8 @@ Refused files, of 104 radiographs each, 400 pixels wide, whose sides mostly diff
 
 **Failed attempts.** In a NumPy prototype, the squared step across the row ends let up to 57 of 310 swapped files pass. Counting discontinuities in groups of 8 rows
 saved none of 25 tilted files.
+
+With a third, an independent tester of the fix (a model) got a score for a swapped file that was refused before. Its ratio is 0.28.
 
 **Cost.** Two passes over the row ends, and two filtered passes before a refusal.
 

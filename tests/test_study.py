@@ -256,6 +256,27 @@ def test_moved_archive_with_a_repeated_uid_resumes(run_twinfer, gateway, tmp_pat
     assert sorted(row["patient_id"] for row in read_rows(output)) == ["P0", "P1", "P2"]
 
 
+def test_correction_of_an_instance_with_two_files_is_found(run_twinfer, gateway, tmp_path):
+    output, scan = tmp_path / "study.csv", create_scan(PatientID="WRONG")
+    for name in ("first", "second"):
+        scan.ImageComments = name
+        run_twinfer(*list_arguments(gateway, write_dataset(scan, tmp_path / f"{name}.dcm"), output))
+    scan.PatientID = "RIGHT"
+    result = run_twinfer(*list_arguments(gateway, write_dataset(scan, tmp_path / "RIGHT.dcm"), output), check=False)
+    assert (result.returncode, len(read_rows(output))) == (1, 2)
+    assert "RIGHT.dcm: the file has changed since its SOP Instance UID got the row of" in result.stderr
+
+
+def test_reused_directory_confuses_no_two_patients(run_twinfer, gateway, tmp_path, monkeypatch):
+    directory, output = tmp_path / "incoming", tmp_path / "study.csv"
+    directory.mkdir()
+    monkeypatch.chdir(directory)
+    for seed, path in enumerate([".", directory]):
+        write_dataset(create_scan(seed, PatientID=f"P{seed}"), directory / "IM1.dcm")
+        run_twinfer(*list_arguments(gateway, path, output))
+    assert [row["patient_id"] for row in read_rows(output)] == ["P0", "P1"]
+
+
 def test_a_changed_working_directory_confuses_no_two_files(run_twinfer, gateway, tmp_path, monkeypatch):
     output = tmp_path / "study.csv"
     for name, path in (("first", "scans"), ("second", tmp_path / "second/scans")):
@@ -266,6 +287,7 @@ def test_a_changed_working_directory_confuses_no_two_files(run_twinfer, gateway,
     assert [row["status"] for row in read_rows(output)] == ["excluded"] * 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its working directory")
 @pytest.mark.parametrize("directory_name", ["scans", "link"])
 def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     directory_name, run_twinfer, gateway, tmp_path, monkeypatch
@@ -283,33 +305,9 @@ def test_changed_files_without_a_uid_are_found_under_an_absolute_path(
     assert "000.png: the file has changed since it got its row" in result.stderr
 
 
-def write_previous_header(output):
-    """Reduces a study's file to the header that release 0.2.0 writes."""
-    header = output.read_bytes().splitlines(keepends=True)[0].replace(b"resolved_path,", b"")
-    output.write_bytes(header)
-    return header
-
-
-def test_file_without_the_resolved_path_column_resumes(run_twinfer, gateway, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not store its symlinks' targets")
+def test_repaired_file_without_a_uid_is_found_without_its_symlink(run_twinfer, gateway, tmp_path):
     scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
-    run_twinfer(*list_arguments(gateway, scans, output))
-    assert {row["resolved_path"] for row in read_rows(output)} == {str(scan.resolve()) for scan in scans.iterdir()}
-    header = write_previous_header(output)
-    for path in (scans / "000.png", scans):
-        run_twinfer(*list_arguments(gateway, path, output))
-    assert output.read_bytes().startswith(header)
-    assert [row["status"] for row in read_rows(output)] == ["succeeded"] * 2
-
-
-WITHOUT_RESOLVED_PATH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no row has its symlink's target")
-
-
-@pytest.mark.parametrize("has_resolved_path", [True, pytest.param(False, marks=WITHOUT_RESOLVED_PATH)])
-def test_repaired_file_without_a_uid_is_found_without_its_symlink(has_resolved_path, run_twinfer, gateway, tmp_path):
-    scans, output = write_scans(tmp_path / "scans", 2), tmp_path / "study.csv"
-    if not has_resolved_path:
-        run_twinfer(*list_arguments(gateway, scans, output))
-        write_previous_header(output)
     (tmp_path / "link").symlink_to("scans")
     contents = (scans / "001.png").read_bytes()
     (scans / "001.png").write_bytes(b"")

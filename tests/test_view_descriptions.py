@@ -151,19 +151,37 @@ DECUBITUS_IMAGES_OF_TWO_VIEWS = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST/PA/DECUB"},
     {"ViewPosition": "PA", "SeriesDescription": "CHEST DECUB PA/GRID"},
     {"ViewPosition": "", "SeriesDescription": "CHEST PA/DECUB"},
+    {"ViewPosition": "AP LANDSCAPE", "SeriesDescription": "CHEST PA AND DECUB"},
+    {"ViewPosition": "AP", "SeriesDescription": "TORAX PA Y DECUBITO LATERAL"},
     *[
         {"ViewPosition": "AP", "SeriesDescription": f"CHEST {text}"}
         for text in ("PA/DECUB", "AP/DECUB", "PA AND DECUB")
     ],
+]
+SECOND_IMAGES_AFTER_A_SLASH = [
+    *[{"ViewPosition": view, "SeriesDescription": "CHEST PA/DECUB"} for view in ("AP LANDSCAPE", "FRONTAL")],
+    *[{"ViewPosition": "AP", "SeriesDescription": text} for text in ("CHEST PA/OBL", "CHEST PA/LPO")],
+    {"ViewPosition": "", "ProtocolName": "CHEST PA/DECUB"},
+]
+FRONTAL_IMAGES_OF_DECUBITUS_SERIES = [
+    {"ViewPosition": "PA", "SeriesDescription": "TORAX PA Y DECUBITO LATERAL"},
+    {"ViewPosition": "PA", "SeriesDescription": "TORAX PA PERFIL E DECUBITO LATERAL"},
+    {"ViewPosition": "PA", "SeriesDescription": "Thorax PA und Linksseitenlage"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST 2V WITH DECUBS"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST PA OR AP WITH DECUB"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHESTPAANDDECUBITUS"},
+    {"ViewPosition": "AP", "SeriesDescription": "CHEST AP/PA AND DECUB"},
+    {"ViewPosition": "AP", "SeriesDescription": "ThoraxDecubitusDorsalAP"},
 ]
 REPORT_PICTURES = [
     {"SeriesDescription": "Chest PA report"},
     {"SeriesDescription": "Chest PA report", "ImageType": ["DERIVED", "SECONDARY"]},
     {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY", "REPORT"]},
     *[{"SeriesDescription": text, "ImageType": ["ORIGINAL", "PRIMARY"]} for text in ("Report", "Chest PA dose report")],
+    {"SeriesDescription": "Chest Exposure Report", "ImageType": ["ORIGINAL", "PRIMARY"]},
 ]
 RADIOGRAPHS_TO_REPORT = [
-    {"SeriesDescription": "Chest PA urgent report", "ImageType": ["ORIGINAL", "PRIMARY"]},
+    {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY"]},
     {"SeriesDescription": "CXR - do not report"},
 ]
 
@@ -184,6 +202,9 @@ RADIOGRAPHS_TO_REPORT = [
         ([{"ViewPosition": "PA", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS.values()], True),
         (FRONTAL_IMAGES_BEFORE_A_SLASH, True),
         (DECUBITUS_IMAGES_OF_TWO_VIEWS, False),
+        (SECOND_IMAGES_AFTER_A_SLASH, False),
+        (FRONTAL_IMAGES_OF_DECUBITUS_SERIES, True),
+        ([{"ViewPosition": "PA", "SeriesDescription": text} for text in ("ChestRLLpneumonia", "ThoraxRXTable")], True),
         (REPORT_PICTURES, False),
         (RADIOGRAPHS_TO_REPORT, True),
     ],
@@ -202,6 +223,14 @@ def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_p
     dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription=description)
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
     assert result["status"] == "succeeded"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frontal image may have the same attributes")
+@pytest.mark.parametrize("text", ["CHEST 2V WITH DECUBS", "CHEST AP AND DECUB", "CHEST PA AND OBL"])
+def test_further_view_with_a_frontal_view_position_is_ineligible(run_twinfer, tmp_path, text):
+    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription=text)
+    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert result["status"] != "succeeded"
 
 
 def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
@@ -223,7 +252,8 @@ def test_anatomic_region_in_latin1_is_eligible_and_turned_upright(run_twinfer, t
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report's picture may have the same attributes")
-def test_radiograph_described_like_a_report_is_eligible(run_twinfer, tmp_path):
-    dataset = create_image_dataset(create_samples(12), 12, SeriesDescription="Urgent report")
+@pytest.mark.parametrize("text", ["Urgent report", "Chest PA urgent report"])
+def test_radiograph_described_like_a_report_is_eligible(run_twinfer, tmp_path, text):
+    dataset = create_image_dataset(create_samples(12), 12, SeriesDescription=text, ImageType=["ORIGINAL", "PRIMARY"])
     result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
     assert result["status"] == "succeeded"

@@ -98,11 +98,28 @@ std::vector<TermSet> list_views_of_orientation(std::string_view patient_orientat
   return has_axis("HF") ? list_views(has_axis("AP") ? "LATERAL" : "FRONTAL") : std::vector<TermSet>{{"AXIAL", "CC"}};
 }
 
+// AP or PA if View Position and View Code Sequence specify exactly one of the two. Otherwise empty.
+std::string find_frontal_projection(const DicomAttributes& attributes) {
+  TermSet projections;
+  for (const std::string* text : {&attributes.view_position, &attributes.view_code}) {
+    for (const TermSet& view : list_views(*text)) {
+      if (view.contains("AP") != view.contains("PA")) {
+        projections.insert(view.contains("AP") ? "AP" : "PA");
+      }
+    }
+  }
+  return projections.size() == 1 ? *projections.begin() : "";
+}
+
 std::vector<ViewStatement> list_view_statements(const DicomAttributes& attributes) {
   std::vector<ViewStatement> statements = {
       {"ViewPosition", list_views(attributes.view_position)},
       {"ViewCodeSequence", list_views(attributes.view_code)},
       {"SeriesDescription", list_views(attributes.series_description, /*is_overruling=*/true)}};
+  // "CHEST PA/DECUB" lists two views, but only a PA projection shows that this image is the first.
+  if (has_pa_before_slash(attributes.series_description) && find_frontal_projection(attributes) == "PA") {
+    statements.back().views.push_back({"PA", "FRONTAL"});
+  }
   // A view that list_views() does not know, such as MLO, matches its own term.
   if (std::vector<TermSet>& views = statements[0].views; !attributes.view_position.empty() && views.size() <= 1) {
     views.resize(1);
@@ -136,12 +153,12 @@ std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attr
   return statements;
 }
 
-// Whether `view_position` is AP or PA, and so is none of `views` but a decubitus one, as for AP in "PA and decubitus".
-bool matches_only_decubitus(const std::string& view_position, const std::vector<TermSet>& views) {
+// Whether `projection` is none of `views` but a decubitus one, as for AP in "PA and decubitus".
+bool matches_only_decubitus(const std::string& projection, const std::vector<TermSet>& views) {
   const auto has_view = [&](const std::string& term) {
     return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
   };
-  return (view_position == "AP" || view_position == "PA") && has_view("DECUBITUS") && !has_view(view_position);
+  return !projection.empty() && has_view("DECUBITUS") && !has_view(projection);
 }
 
 // The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
@@ -182,9 +199,10 @@ Status check_view(const DicomAttributes& encoded_attributes, const TermList& lis
     return list.allows_absence ? Status()
                                : list.make_mismatch_error(IneligibilityCause::kView, "ViewPosition", "is absent");
   }
+  const std::string projection = find_frontal_projection(attributes);
   bool is_certain = false;
   for (auto& [attribute, views] : statements) {
-    if (matches_only_decubitus(attributes.view_position, views)) {
+    if (matches_only_decubitus(projection, views)) {
       std::erase_if(views, [](const TermSet& view) { return !view.contains("DECUBITUS"); });
     }
     const size_t listed_count =
@@ -209,14 +227,13 @@ bool describes_radiograph(const DicomAttributes& attributes) {
 }
 
 // "Chest AP for report" is a radiograph. The picture of a report may have copied its radiograph's attributes, so
-// "Chest AP report" is one only if Image Type says so.
+// "Chest AP report" is none, whatever its Image Type.
 bool is_report(const DicomAttributes& attributes) {
   const std::string image_type = normalize_words(attributes.image_type);
   const std::string description = normalize_words(attributes.series_description);
   const bool is_exposure =
       !contains_phrase(description, {"DOSE REPORT"}) && describes_radiograph(attributes) &&
-      (contains_phrase(image_type, {"ORIGINAL PRIMARY"}) ||
-       contains_phrase(description, {"FOR REPORT", "TO REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"}));
+      contains_phrase(description, {"FOR REPORT", "TO REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"});
   return contains_phrase(image_type, {"REPORT"}) || (contains_phrase(description, {"REPORT"}) && !is_exposure);
 }
 

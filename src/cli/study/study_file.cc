@@ -158,10 +158,6 @@ Error StudyFile::make_change_error(std::string_view problem) const {
                     path_.string(), problem);
 }
 
-bool StudyFile::lacks_column(const std::string& name) const {
-  return !columns_.empty() && std::ranges::find(columns_, name) == columns_.end();
-}
-
 Status StudyFile::start_appending(std::vector<std::string> columns) {
   columns.emplace_back(kChecksumColumn);
   const std::string header = std::string(kByteOrderMark) + format_line(columns);

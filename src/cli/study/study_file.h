@@ -26,8 +26,6 @@ class StudyFile {
 
   // Those that the file had when it was opened, or those of replace_rows().
   const std::vector<StudyRow>& get_rows() const { return rows_; }
-  // Whether the file has a header, and `name` is not in it.
-  bool lacks_column(const std::string& name) const;
   // Writes the header or checks it, and removes a last line that an interruption has cut.
   Status start_appending(std::vector<std::string> columns);
   // The row is durable after a success. Its values have no line break.

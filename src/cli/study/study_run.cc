@@ -25,8 +25,6 @@ constexpr Duration kMinStudyResponseTimeout = 30s;
 constexpr Duration kStudyRetryDelay = 500ms;
 constexpr int kPollSeconds = 10;
 constexpr size_t kDecoderProcessCount = 2;
-// A file that release 0.2.0 started lacks this column.
-constexpr const char* kResolvedPathColumn = "resolved_path";
 
 constexpr std::pair<const char*, std::string DicomAttributes::*> kAttributeColumns[] = {
     {"patient_id", &DicomAttributes::patient_id},
@@ -44,7 +42,7 @@ std::string format_column(std::string_view prefix, const std::string& label) {
   return format_text_cell(fmt::format("{}_{}", prefix, label));
 }
 
-std::vector<std::string> list_columns(const Json& metadata, const StudyFile& file) {
+std::vector<std::string> list_columns(const Json& metadata) {
   std::vector<std::string> columns = {"scan", "status"};
   for (const auto& [name, member] : kAttributeColumns) {
     columns.emplace_back(name);
@@ -56,9 +54,6 @@ std::vector<std::string> list_columns(const Json& metadata, const StudyFile& fil
     columns.push_back(format_column("finding", entry.key()));
   }
   columns.insert(columns.end(), {"error", "model", "model_version", "request_id", "file_sha256"});
-  if (!file.lacks_column(kResolvedPathColumn)) {
-    columns.emplace_back(kResolvedPathColumn);
-  }
   return columns;
 }
 
@@ -102,15 +97,9 @@ std::filesystem::path resolve_scan_name(const std::string& name) {
   return error ? std::filesystem::path(name) : path;
 }
 
-// A value of kResolvedPathColumn, which depends on neither a later working directory nor a symlink's later target.
-std::string format_resolved_path(const std::filesystem::path& scan) {
-  return format_text_cell(resolve_scan_name(scan).string());
-}
-
-// Empty if the file lacks the column.
-std::string get_resolved_path(const StudyRow& row) {
-  const auto entry = row.find(kResolvedPathColumn);
-  return entry == row.end() ? "" : entry->second;
+bool has_equal_attributes(const StudyRow& left, const StudyRow& right) {
+  return std::ranges::all_of(kAttributeColumns,
+                             [&](const auto& column) { return left.at(column.first) == right.at(column.first); });
 }
 
 // Identifies a DICOM file after a move of its directory.
@@ -198,17 +187,12 @@ class MovedScanIndex {
 // with another SOP Instance UID may be another patient's, under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
   std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
-  std::map<std::string, std::filesystem::path> scans_by_resolved_path;
   for (const std::filesystem::path& scan : scans) {
-    scans_by_resolved_path.emplace(format_resolved_path(scan), scan);
     scans_by_name.emplace(resolve_scan_name(format_text_cell(scan.string())), scan);
   }
   imaging::DecoderPool decoders({.process_count = 1});
   MovedScanIndex moved_scans(scans, file.get_rows());
-  const auto find_scan = [&](const StudyRow& row) -> std::optional<std::filesystem::path> {
-    if (const auto entry = scans_by_resolved_path.find(get_resolved_path(row)); entry != scans_by_resolved_path.end()) {
-      return entry->second;
-    }
+  const auto find_scan = [&](const StudyRow& row) {
     const auto scan = scans_by_name.find(resolve_scan_name(row.at("scan")));
     const bool has_same_path =
         scan != scans_by_name.end() &&
@@ -274,15 +258,11 @@ class StudyRun {
       unmatched_rows_.emplace(row.at("file_sha256"), names.contains(row.at("scan")) ? row.at("scan") : "");
       const std::filesystem::path path = resolve_scan_name(row.at("scan"));
       digests_by_name_.emplace(normalize_scan_name(row.at("scan")), row.at("file_sha256"));
-      digests_by_name_.emplace(get_resolved_path(row), row.at("file_sha256"));
       if (!row.at("sop_instance_uid").empty()) {
         digests_by_name_.emplace(format_instance_path(row), row.at("file_sha256"));
       }
       if (row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty()) {
-        const auto entry = scored_rows_by_uid_.emplace(row.at("sop_instance_uid"), &row).first;
-        if (entry->second != nullptr && entry->second->at("file_sha256") != row.at("file_sha256")) {
-          entry->second = nullptr;
-        }
+        scored_rows_by_uid_[row.at("sop_instance_uid")].push_back(&row);
       }
       if (std::error_code ignored; row.at("status") == "succeeded" && !row.at("sop_instance_uid").empty() &&
                                    !names.contains(row.at("scan")) && !std::filesystem::exists(path, ignored)) {
@@ -333,13 +313,12 @@ class StudyRun {
   // Empty if the file already has the row.
   Result<StudyRow> create_row(const std::filesystem::path& scan) {
     StudyRow row = {{"scan", format_text_cell(scan.string())},
-                    {kResolvedPathColumn, format_resolved_path(scan)},
                     {"model", format_text_cell(options_.model_name)},
                     {"model_version", version_}};
     Result<std::string> contents = read_file(scan, imaging::kMaxFileByteCount);
     TWINFER_ASSIGN_OR_RETURN(row["file_sha256"], format_file_digest(contents));
     TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], normalize_scan_name(row["scan"])));
-    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], row[kResolvedPathColumn]));
+    TWINFER_RETURN_IF_ERROR(check_earlier_rows(row["file_sha256"], resolve_scan_name(row["scan"])));
     if (match_existing_row(row["file_sha256"], row["scan"])) {
       return StudyRow();
     }
@@ -376,20 +355,20 @@ class StudyRun {
   }
 
   // Refuses a new version of a scored instance under any other path. Two files that share a SOP Instance UID are no
-  // versions if this run lists both, or if both exist and have equal attributes.
+  // versions if this run lists both, or if both exist and have equal attributes. A UID whose rows have different
+  // attributes identifies no instance.
   Status check_earlier_instance(StudyRow row) {
     const auto entry = scored_rows_by_uid_.find(row["sop_instance_uid"]);
-    if (entry == scored_rows_by_uid_.end() || entry->second == nullptr) {
+    if (entry == scored_rows_by_uid_.end()) {
       return {};
     }
-    const StudyRow& earlier_row = *entry->second;
-    const bool has_equal_attributes = std::ranges::all_of(
-        kAttributeColumns, [&](const auto& column) { return row[column.first] == earlier_row.at(column.first); });
-    const std::string resolved_path = get_resolved_path(earlier_row);
-    if (std::error_code ignored;
-        (has_equal_attributes &&
-         std::filesystem::exists(resolved_path.empty() ? earlier_row.at("scan") : resolved_path, ignored)) ||
-        is_digest_listed(earlier_row.at("file_sha256"))) {
+    const StudyRow& earlier_row = *entry->second.front();
+    if (std::ranges::any_of(entry->second, [&](const StudyRow* scored_row) {
+          std::error_code ignored;
+          return !has_equal_attributes(*scored_row, earlier_row) ||
+                 (has_equal_attributes(*scored_row, row) && std::filesystem::exists(scored_row->at("scan"), ignored)) ||
+                 is_digest_listed(scored_row->at("file_sha256"));
+        })) {
       return {};
     }
     return make_error(ErrorCode::kFailedPrecondition,
@@ -479,8 +458,7 @@ class StudyRun {
   const std::set<std::filesystem::path>& scans_;
   // Of the rows that the file had at the start: by resolve_scan_name(), and by format_instance_name() if that is gone.
   std::multimap<std::string, std::string> digests_by_name_;
-  // Null for a SOP Instance UID that different files share, and that therefore identifies none.
-  std::map<std::string, const StudyRow*> scored_rows_by_uid_;
+  std::map<std::string, std::vector<const StudyRow*>> scored_rows_by_uid_;
   std::once_flag listed_digests_flag_;
   std::set<std::string> listed_digests_;
   imaging::DecoderPool decoders_{{.process_count = kDecoderProcessCount}};
@@ -509,7 +487,7 @@ Status run_study(const StudyOptions& options) {
   });
   TWINFER_ASSIGN_OR_RETURN(const std::string target, select_version(options, file.get_rows()));
   TWINFER_ASSIGN_OR_RETURN(const Json metadata, gateway.send_request(target, "labels", kStudyResponseTimeout));
-  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata, file)));
+  TWINFER_RETURN_IF_ERROR(file.start_appending(list_columns(metadata)));
   TWINFER_RETURN_IF_ERROR(remove_outdated_exclusions(scans, file));
   return StudyRun(options, gateway, file, metadata.at("versions").at(0), scans).evaluate_scans();
 }

@@ -27,7 +27,7 @@ constexpr double kMinDiscontinuityExcess = 0.25;
 // The columns of a radiograph can be rougher than those of its sheared reading by up to this fraction.
 constexpr double kShearMargin = 0.05;
 // Row ends with less than this fraction of another reading's variance lie in a border, and the other's cut the picture.
-constexpr double kMaxBorderVarianceRatio = 1.0 / 3;
+constexpr double kMaxBorderVarianceRatio = 1.0 / 4;
 // The sum of this many adjacent samples suppresses a fine periodic pattern, such as that of an anti-scatter grid.
 constexpr size_t kBoxFilterWidth = 16;
 

@@ -125,6 +125,8 @@ constexpr const char* kAmbiguousLateralPhrases =
     "PROFILE,PROFILO,PROFIEL,ПРОФИЛ,SIDA,SIVU,YAN,"
     "KULG,KULGVAADE,SANU,SONINE,STRANSKI,STRANSKA,STRANSKO,BOCNO,LATERALNI,LATERALNO,SAMPING,"
     "СТРАНИЧНА,ЛАТЕРАЛНА,ЛАТЕРАЛЬНАЯ,جانبي,جانبية,צדדי,ラ テ ラ ル";
+constexpr const char* kDecubitusSynonyms =
+    "DECUBS,LINKSSEITENLAGE,RECHTSSEITENLAGE,DECUBITO LAT,DECUBITO LATERAL,DECUBITO LATERALE,デ ク ビ タ ス,측 와 위";
 // After one of these, PROFILE means a device's settings.
 constexpr const char* kProfileQualifiers =
     "DEFAULT,STANDARD,CUSTOM,USER,PROCESSING,IMAGE,IMAGING,DISPLAY,EXPOSURE,DOSE,ADULT,PEDIATRIC,PAEDIATRIC";
@@ -146,7 +148,8 @@ std::string parse_compound_part(const std::string& part) {
   }
   for (const auto& [side, stem] :
        {std::pair(part.front(), part.substr(1)), {part.back(), part.substr(0, part.size() - 1)}}) {
-    if ((side == 'L' || side == 'R') && kSidedQualifiers.contains(stem)) {
+    // The R of RXTABLE belongs to RX.
+    if ((side == 'L' || side == 'R') && kSidedQualifiers.contains(stem) && !part.starts_with("RX")) {
       return stem;
     }
   }
@@ -184,9 +187,11 @@ std::string split_camel_case(std::string_view text) {
     if (absl::ascii_isupper(character) && index > 0 && absl::ascii_islower(text[index - 1])) {
       words += ' ';
     } else if (absl::ascii_islower(character) && capitals.size() > 1) {
-      // The last capital starts the next word in "PALat" and "LATLeft", but not in "PAand".
-      const bool is_whole_word = !split_compound_word(capitals).empty() &&
-                                 split_compound_word(capitals.substr(0, capitals.size() - 1)).empty();
+      // The last capital starts the next word in "PALat" and "LATLeft", but not in "PAand" or after a lobe's RLL or
+      // LLL.
+      const bool is_whole_word = capitals == "RLL" || capitals == "LLL" ||
+                                 (!split_compound_word(capitals).empty() &&
+                                  split_compound_word(capitals.substr(0, capitals.size() - 1)).empty());
       words.insert(words.size() - (is_whole_word ? 0 : 1), 1, ' ');
     }
     words += character;
@@ -319,14 +324,34 @@ std::vector<TermSet> append_frontal_views(std::string_view text, std::string_vie
     const size_t offset = words.find(' ' + view + " AND ");
     if (offset != std::string_view::npos && !contains_qualified_view(words.substr(0, offset))) {
       views.push_back({view, "FRONTAL"});
+      // "AP or PA and decubitus" has either frontal view.
+      if (const std::string other_view = view == "AP" ? "PA" : "AP";
+          contains_phrase(words.substr(0, offset + 1), {other_view})) {
+        views.push_back({other_view, "FRONTAL"});
+      }
     }
   }
-  // "CHEST PA/DECUB" lists two views. "CHEST/PA/DECUB" may not, and a decubitus image is usually AP itself.
-  if (const std::string_view first_item = text.substr(0, text.find('/'));
-      normalize_words(first_item).ends_with(" PA ") && first_item != text && !contains_qualified_view(first_item)) {
-    views.push_back({"PA", "FRONTAL"});
-  }
   return views;
+}
+
+// `words` with DECUB for each of kDecubitusSynonyms. After a conjunction, the synonym ends a list of views. It is then
+// replaced only if AP or PA precedes the conjunction, since append_frontal_views() would lose any other view.
+std::string replace_decubitus_synonyms(std::string words) {
+  for (const std::string& synonym : split_text(kDecubitusSynonyms, ',')) {
+    const size_t offset = words.find(' ' + synonym + ' ');
+    if (offset == std::string::npos) {
+      continue;
+    }
+    const size_t previous_offset = offset == 0 ? 0 : words.rfind(' ', offset - 1);
+    if (!contains_phrase(words.substr(previous_offset, offset + 1 - previous_offset),
+                         {"AND", "UND", "MIT", "Y", "E", "CON", "COM"})) {
+      words.replace(offset + 1, synonym.size(), "DECUB");
+    } else if (const std::string prefix = words.substr(0, previous_offset);
+               prefix.ends_with(" AP") || prefix.ends_with(" PA")) {
+      words.replace(previous_offset + 1, offset - previous_offset + synonym.size(), "AND DECUB");
+    }
+  }
+  return words;
 }
 
 std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruling) {
@@ -335,7 +360,9 @@ std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruli
       expand_synonyms(absl::StrReplaceAll(remove_numbered_profile(text), {{"&", " AND "}, {"+", " AND "}}),
                       kViewSynonyms),
       {{"DECUBITUS DORSAL ", " "},
-       {"DECUBITUSDORSAL ", " "},
+       {"DECUBITUSDORSAL", " "},
+       {"APANDDECUBITUS", " AP AND DECUBITUS"},
+       {"PAANDDECUBITUS", " PA AND DECUBITUS"},
        {" IN FRONT ", " "},
        {" P A ", " PA "},
        {" A P ", " AP "},
@@ -349,11 +376,10 @@ std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruli
   if (remove_punctuation(text).find("XTABLE") != std::string::npos) {
     absl::StrReplaceAll({{" X TABLE ", " XTABLE "}}, &words);
   }
+  words = replace_decubitus_synonyms(std::move(words));
   // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
   if (words.find("DECUBITUS") != std::string::npos ||
-      contains_phrase(
-          words, {"DECUB", "LLD", "RLD", "DECUBS", "SEITENLAGE", "LINKSSEITENLAGE", "RECHTSSEITENLAGE", "DECUBITO LAT",
-                  "DECUBITO LATERAL", "DECUBITO LATERALE", "デ ク ビ タ ス", "측 와 위", "側 臥", "侧 卧"})) {
+      contains_phrase(words, {"DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
     return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
   }
   if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
@@ -456,6 +482,11 @@ std::vector<TermSet> list_views(std::string_view text, bool is_overruling) {
     return std::pair(std::ranges::any_of(list, is_qualified_view), list.size());
   };
   return get_rank(separated_views) > get_rank(views) ? separated_views : views;
+}
+
+bool has_pa_before_slash(std::string_view text) {
+  const std::string_view first_item = text.substr(0, text.find('/'));
+  return first_item != text && normalize_words(first_item).ends_with(" PA ") && !contains_qualified_view(first_item);
 }
 
 bool is_unspecified_view(std::string_view view_position) {

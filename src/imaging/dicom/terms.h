@@ -42,4 +42,7 @@ struct PatientDirections {
 // Absent unless the value names two different axes.
 std::optional<PatientDirections> parse_patient_orientation(std::string_view value);
 
+// Whether `text` lists a plain PA view first, as "CHEST PA/DECUB" does. "CHEST/PA/DECUB" may be one view.
+bool has_pa_before_slash(std::string_view text);
+
 }  // namespace twinfer::imaging
