@@ -117,7 +117,7 @@ def test_accepted_scans_wait_while_their_restriction_is_revoked(start_cluster, m
 
 def test_a_version_scores_no_scan_while_its_activation_is_revoked(start_cluster, models, scan):
     with start_cluster(gateways=1, **CLUSTER_FLAGS) as cluster:
-        version = cluster.publish_model(models[0])
+        cluster.publish_model(models[0])
         gateway, expected_logits = Gateway(cluster), classify_scan(cluster, scan)["logits_fixed_point"]
         cluster.stop_nodes(SERVER_NAMES, signal.SIGKILL)
         request_id = gateway.submit_scan(scan).json["request_id"]
