@@ -9,6 +9,6 @@
 **Fix.** A connection that has announced a retirement has an idle timeout of 30 s. The record takes no other connection, so the command then changes nothing.
 On real processes, the rollback succeeded after 28 s. Without the fix, it still failed after 77 s.
 
-**Cost.** A retirement may have to be repeated if a majority of the servers answer over 30 s later than the others.
+**Cost.** A retirement fails, and must be repeated, while half of the servers or more accept its connection and then stall for over 30 s.
 
 **Test.** `ADisconnectedRetirementBlocksARollbackForAtMostThirtySeconds` in `tests/model_lifecycle_test.cc`.
