@@ -33,4 +33,6 @@ in bytes, which exceeded a quarter of the dealer's supply, so the flood's tokens
 return with each admission instead. None of those scans is late (`FloodOfALimitedSupplyMakesNoOtherScanLate`, which also replaces the
 limit of 10% on the same run). A first form used the admissions' mean rate over 5 s. That starts at zero after an outage, and left 2 scans late.
 
-**Still open.** A flood that saturates a server's network interface was seen once, on virtual machines. Reproducing it needs such machines.
+**Still open.** A flood that saturates a server's network interface was seen once, on virtual machines. The fleet model shows the same
+effect on links that fall to 250 Mbit/s: the other hospitals' p99 is 4.1 s with a flood, and 2.3 s without. Whether the cause is the same is not known.
+`FloodOfSlowLinksLeavesTheOtherHospitalsTimely` is an expected failure.

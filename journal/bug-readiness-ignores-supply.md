@@ -26,4 +26,5 @@ its supply limit would keep orders there for a minute, which now move to another
 
 **Test.** `ReadinessTest`, which replaces the script of case 2. Case 1 stays open for a dealer with a supply limit of one bundle per 30 s,
 which sends nothing and lets orders time out like a stalled one (`ModelStaysServableWhileEachBundleTakesThirtySeconds`). That test
-checked one instant, which the fix moved out of the gap. It now checks a whole minute.
+checked one instant, which the fix moved out of the gap. It now checks a whole minute. A leader sees the same for the first 30 s as with a dealer that never
+delivers, which must make the model unservable by then. Only a new message from the dealer could separate the two.

@@ -1,0 +1,31 @@
+# A backlog behind a slow uplink stopped a hospital's results
+
+**Found by** an independent tester of the core (a model).
+
+**Symptom.** With 4 pairs and an uplink of 10 Mbit/s, a batch of 200 scans had 47 results after 75 s, for 458 uploaded shares. An urgent
+scan beside such a backfill took 47.5 s. After an outage of 50 s, a gateway at half of that uplink's capacity had not recovered 100 s later.
+
+**Cause.** A client started as many attempts as the pairs had capacity. The seed reached one server at once, and the other share queued for over
+the 5 s that a leader waits. The leader refused the attempt, and the retry queued another share behind the useless one.
+
+**Fix.** Each pair has an upload window at the client: the unanswered attempts' bytes stay below a minimum plus the bytes that the pair accepted in the last 0.5 s. The
+minimum is 128 KiB for bulk attempts, and 512 KiB for live and urgent ones and for a version without an open attempt. Bulk attempts fill at most 4 windows, plus one
+per recent acceptance. Only acceptances and refusals feed the rule, so it reveals no result.
+
+The batch now takes 33 s and 201 shares, and the urgent scan 2.3 s. From 60 to 90 s after the outage, all 90 scans are timely. One run each.
+
+**Rejected.** One window for all pairs would let a slow path to one pair block the others. A window that shrinks with the delay of an acceptance would
+mistake a slow ledger for a slow uplink. A longer wait at the leader only moves the threshold, and leaves urgent scans behind the queue.
+
+**Cost.** With shares of 224x224 pixels, an idle client starts three live scans or one bulk scan per pair, and about twice as many after each round trip. Small
+shares never fill a window.
+
+**Limit.** Live attempts have no limit across pairs, so live scans that keep arriving faster than the uplink carries them can still waste it in a large fleet.
+
+**Tests.** `UplinkTest`.
+
+## Still open: a slow path to one pair
+
+The same tester limited the path to one of two pairs to 200 kbit/s. 3 or 4 of 30 urgent scans then waited for the leader's refusal after 5 s, before and after
+the fix. No second attempt was built. A client cannot tell that path from its own busy uplink, on which a duplicate after a fixed delay would add
+load and cancel the share that is about to arrive. `ScanOnASlowPathGetsASecondAttempt` is an expected failure.
