@@ -20,9 +20,20 @@ mistake a slow ledger for a slow uplink. A longer wait at the leader only moves 
 **Cost.** With shares of 224x224 pixels, an idle client starts three live scans or one bulk scan per pair, and about twice as many after each round trip. Small
 shares never fill a window.
 
-**Limit.** Live attempts have no limit across pairs, so live scans that keep arriving faster than the uplink carries them can still waste it in a large fleet.
-
 **Tests.** `UplinkTest`.
+
+## Still open: many pairs
+
+With 16 pairs, the batch finished but needed 360 shares and 58 s as live scans, and 337 shares and 55 s as backfill. With 4 pairs at 3 Mbit/s, 80 live scans needed 103 shares.
+An independent reviewer (a model) found the first three causes by reading:
+
+- Live and urgent attempts have no limit across pairs. Urgent ones keep that exemption when they are late, so about 35 of them at 10 Mbit/s can
+  keep the queue above 5 s. `NoUrgentShareWaitsLongOnASlowUplinkToManyPairs` is an expected failure.
+- A refusal frees the window while its share may still be queued.
+- Slow paths to four pairs can hold bulk attempts to all others until an answer arrives.
+- Parallel uploads end together, so their acceptances probably overstate the uplink's rate.
+
+No fix for these was tried.
 
 ## Still open: a slow path to one pair
 

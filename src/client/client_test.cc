@@ -134,6 +134,20 @@ class UplinkTest : public ClientTest {
           [this](Response response) { responses_.push_back(std::move(response)); });
     }
   }
+  // The pairs become ready once the client has connected to all of them.
+  void start_batch_on_sixteen_pairs(admission::Priority priority) {
+    start_fleet(16);
+    for (size_t index = 0; index < 16; ++index) {
+      set_bandwidth(index, 0.5);
+      pairs_[index]->is_ready = false;
+    }
+    loop_.run_for(1s);
+    submit_scans(48, priority);
+    loop_.run_for(1s);
+    for (const auto& pair : pairs_) {
+      pair->is_ready = true;
+    }
+  }
   // Requires one accepted attempt per response.
   double get_longest_upload_s() const {
     Duration longest{};
@@ -177,13 +191,16 @@ TEST_F(UplinkTest, BacklogOnASlowUplinkBlocksNoUrgentScanAndNoOtherVersion) {
 }
 
 TEST_F(UplinkTest, BackfillReachesFurtherPairsOnlyAsAttemptsAreAccepted) {
-  start_fleet(16);
-  for (size_t index = 0; index < 16; ++index) {
-    set_bandwidth(index, 0.5);
-  }
-  submit_scans(32, admission::Priority::kBackfill);
+  start_batch_on_sixteen_pairs(admission::Priority::kBackfill);
   loop_.run_for(5s);  // A share takes 3.2 s.
   EXPECT_EQ(responses_.size(), admission::kMinSubsetSize);
+}
+
+// A known failure.
+TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
+  start_batch_on_sixteen_pairs(admission::Priority::kUrgent);
+  wait_for_responses(60s);
+  EXPECT_LT(get_longest_upload_s(), 5);
 }
 
 TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {

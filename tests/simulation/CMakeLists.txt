@@ -62,7 +62,6 @@ twinfer_add_sharded_test(fleet_model_test 4 fleet_model_test)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAvoidablyAfterACutNearTheCapacity)
 twinfer_add_expected_failure(fleet_model_test NoRequestExpiresAfterACutOfHalfOfAShortDeadline)
 twinfer_add_expected_failure(fleet_model_test FloodOfSlowLinksLeavesTheOtherHospitalsTimely)
-twinfer_add_expected_failure(client_test ScanOnASlowPathGetsASecondAttempt)
 twinfer_add_sharded_test(simulated_routing_test 4 simulated_routing_test)
 add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000)
 # CTest starts these long tests first.
