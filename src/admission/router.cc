@@ -167,8 +167,13 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
   const bool has_open_attempt = queue.request_count > queue.live.size() + queue.bulk.size();
   const std::set<PairId> congested_ids =
       fleet_.list_congested_pairs(attempt.is_bulk && request.priority != Priority::kUrgent && has_open_attempt);
+  Duration min_congested_cost = Duration::max();
   for (Candidate& candidate : get_candidates(request.version_id)) {
     if (congested_ids.contains(candidate.id)) {
+      if (candidate.lists_version && is_admitted(decide_admission(candidate.load, attempt)) &&
+          is_eligible(key, candidate.id)) {
+        min_congested_cost = std::min(min_congested_cost, std::get<Duration>(get_rank(candidate)));
+      }
       continue;
     }
     selection.has_capacity |= is_admitted(decide_admission(candidate.load, {.is_bulk = attempt.is_bulk}));
@@ -179,6 +184,11 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
         is_eligible(key, candidate.id)) {
       selection.candidate = &candidate;
     }
+  }
+  // A window usually opens within a round trip, so a live scan waits for it instead of using a much slower pair.
+  if (!attempt.is_bulk && selection.candidate != nullptr &&
+      std::get<Duration>(get_rank(*selection.candidate)) - kLagLimit > min_congested_cost) {
+    selection.candidate = nullptr;
   }
   return selection;
 }

@@ -43,8 +43,7 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_is_probe(attempt_class.is_probe);
   const std::optional<Party> seed_party = channel.select_seed_party();
   std::array<SharePayload, 2> shares = split_input(input, seed_party, random);
-  unanswered_bytes_ = shares[0].payload.size() + shares[1].payload.size();
-  channel.get_upload_window().start_upload(unanswered_bytes_);
+  upload_ = channel.get_upload_window().start_upload(shares[0].payload.size() + shares[1].payload.size());
   channel.open_attempt(header, std::move(shares), seed_party);
 }
 
@@ -52,14 +51,17 @@ Attempt::~Attempt() {
   if (!has_output()) {
     cancel_attempt();
   }
-  channel_.get_upload_window().abort_upload(unanswered_bytes_);
+  if (upload_) {
+    channel_.get_upload_window().finish_upload(*upload_, /*is_accepted=*/false);
+  }
   channel_.close_attempt();
 }
 
-void Attempt::mark_accepted(TimePoint now) {
+void Attempt::mark_accepted() {
   is_accepted_ = true;
-  if (unanswered_bytes_ > 0) {
-    channel_.get_upload_window().record_acceptance(std::exchange(unanswered_bytes_, 0), now);
+  if (upload_) {
+    channel_.get_upload_window().finish_upload(*upload_, /*is_accepted=*/true);
+    upload_.reset();
   }
 }
 

@@ -37,7 +37,7 @@ class Attempt {
   AttemptId get_id() const { return id_; }
   PairChannel& get_channel() const { return channel_; }
   bool is_accepted() const { return is_accepted_; }
-  void mark_accepted(TimePoint now);
+  void mark_accepted();
   // Frees the shares if they are still unmatched. An accepted attempt runs on, and may return its result.
   void cancel_attempt();
 
@@ -52,7 +52,7 @@ class Attempt {
   PairChannel& channel_;
   const model::ModelVersion& version_;
   const AttemptId id_;
-  size_t unanswered_bytes_ = 0;  // Its part of the channel's UploadWindow.
+  std::optional<UploadWindow::Upload> upload_;  // Until the acceptance.
   bool is_accepted_ = false;
   bool is_cancelled_ = false;
   std::array<bool, 2> has_output_share_{};

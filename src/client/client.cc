@@ -183,7 +183,7 @@ void Client::handle_update(PendingRequest& pending, Attempt& attempt, Party part
     if (!attempt.is_accepted()) {
       get_last_summary(pending.summaries, pair.id).acceptance_time = loop_.get_time();
     }
-    attempt.mark_accepted(loop_.get_time());
+    attempt.mark_accepted();
     router_.record_acceptance(pending.index, pair.id, loop_.get_time());
   }
   Status status;
@@ -325,18 +325,18 @@ std::vector<admission::PairState> Client::list_pairs(ModelVersionId version_id) 
   return pairs;
 }
 
-// All pairs share the uplink, so bulk attempts fill the windows of further pairs only as attempts are accepted.
+// Slow uploads may share the hospital's uplink, so bulk attempts use only a few of those pairs at a time.
 std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
+  const std::vector<PairChannel*> channels = pool_.get_channels();
+  const size_t slow_pair_count = std::ranges::count_if(channels, [](PairChannel* channel) {
+    const UploadWindow& window = channel->get_upload_window();
+    return window.was_last_upload_slow() && window.exceeds_bulk_minimum() && channel->is_usable();
+  });
+  const bool must_skip_slow_pairs = is_bulk && slow_pair_count >= admission::kMinSubsetSize;
   std::set<PairId> congested_ids;
-  size_t acceptance_count = 0;
-  for (PairChannel* channel : pool_.get_channels()) {
-    acceptance_count += channel->get_upload_window().get_acceptance_count();
-    if (channel->get_upload_window().is_full(is_bulk) && channel->is_usable()) {
-      congested_ids.insert(channel->get_pair().id);
-    }
-  }
-  if (is_bulk && congested_ids.size() >= admission::kMinSubsetSize + acceptance_count) {
-    for (const PairChannel* channel : pool_.get_channels()) {
+  for (PairChannel* channel : channels) {
+    const UploadWindow& window = channel->get_upload_window();
+    if (window.is_full(is_bulk) || (must_skip_slow_pairs && window.was_last_upload_slow())) {
       congested_ids.insert(channel->get_pair().id);
     }
   }

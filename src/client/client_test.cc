@@ -190,10 +190,36 @@ TEST_F(UplinkTest, BacklogOnASlowUplinkBlocksNoUrgentScanAndNoOtherVersion) {
   }
 }
 
-TEST_F(UplinkTest, BackfillReachesFurtherPairsOnlyAsAttemptsAreAccepted) {
+TEST_F(UplinkTest, BackfillUsesOnlyFourPairsWhoseUploadsWereSlow) {
   start_batch_on_sixteen_pairs(admission::Priority::kBackfill);
   loop_.run_for(5s);  // A share takes 3.2 s.
-  EXPECT_EQ(responses_.size(), admission::kMinSubsetSize);
+  const size_t first_count = responses_.size();
+  loop_.run_for(3200ms);
+  EXPECT_EQ(responses_.size() - first_count, admission::kMinSubsetSize);
+}
+
+TEST_F(UplinkTest, SlowPathsToFourPairsHoldNoBackfillOfAnother) {
+  start_fleet(5);
+  for (size_t index = 0; index < 4; ++index) {
+    set_bandwidth(index, 0.2);  // A share takes 8 s.
+  }
+  pairs_[4]->is_ready = false;
+  loop_.run_for(1s);
+  submit_scans(30, admission::Priority::kBackfill);
+  loop_.run_for(10s);
+  pairs_[4]->is_ready = true;
+  loop_.run_for(2s);
+  EXPECT_GE(responses_.size(), 22);
+}
+
+TEST_F(UplinkTest, BurstWaitsForTheWindowOfAFastPairInsteadOfUsingASlowOne) {
+  start_fleet(2);
+  pairs_[0]->penalty = 2s;
+  set_bandwidth(1, 50);
+  loop_.run_for(1s);
+  submit_scans(6, admission::Priority::kUrgent);
+  wait_for_responses(1500ms);
+  EXPECT_EQ(std::ranges::count(responses_, 1U, &Response::pair_id), 6);
 }
 
 // A known failure.

@@ -134,7 +134,7 @@ class PairChannel {
   Observer& observer_;
   std::array<Link, 2> links_;
   size_t attempt_count_ = 0;
-  UploadWindow upload_window_;
+  UploadWindow upload_window_{loop_};
   TimePoint last_ready_time_;
   std::optional<TimePoint> demand_time_;  // Empty if the leader knows of no demand.
   Lifetime lifetime_;

@@ -16,14 +16,27 @@ class UploadWindow {
   // With shares of 224x224 pixels, these allow one bulk attempt or three live ones.
   static constexpr size_t kMinBulkBytes = size_t{128} << 10;
   static constexpr size_t kMinLiveBytes = size_t{512} << 10;
+  static constexpr Duration kSlowUploadDuration = 2 * kMeasurementDuration;
 
-  void start_upload(size_t byte_count) { unanswered_bytes_ += byte_count; }
-  // A refusal does not prove that the shares have arrived.
-  void abort_upload(size_t byte_count) { unanswered_bytes_ -= byte_count; }
-  void record_acceptance(size_t byte_count, TimePoint now) {
-    unanswered_bytes_ -= byte_count;
-    accepted_bytes_ += byte_count;
-    acceptances_.push_back({now, byte_count});
+  struct Upload {
+    size_t byte_count = 0;
+    TimePoint start_time;
+  };
+
+  explicit UploadWindow(EventLoop& loop) : loop_(loop) {}
+
+  Upload start_upload(size_t byte_count) {
+    unanswered_bytes_ += byte_count;
+    return {byte_count, loop_.get_time()};
+  }
+  // Only an acceptance proves that the shares have arrived.
+  void finish_upload(const Upload& upload, bool is_accepted) {
+    unanswered_bytes_ -= upload.byte_count;
+    was_last_upload_slow_ = loop_.get_time() - upload.start_time > kSlowUploadDuration;
+    if (is_accepted) {
+      accepted_bytes_ += upload.byte_count;
+      acceptances_.push_back({loop_.get_time(), upload.byte_count});
+    }
   }
   // Called periodically.
   void expire_acceptances(TimePoint now) {
@@ -35,7 +48,8 @@ class UploadWindow {
   bool is_full(bool is_bulk) const {
     return unanswered_bytes_ >= (is_bulk ? kMinBulkBytes : kMinLiveBytes) + accepted_bytes_;
   }
-  size_t get_acceptance_count() const { return acceptances_.size(); }
+  bool was_last_upload_slow() const { return was_last_upload_slow_; }
+  bool exceeds_bulk_minimum() const { return unanswered_bytes_ >= kMinBulkBytes; }
 
  private:
   struct Acceptance {
@@ -43,6 +57,8 @@ class UploadWindow {
     size_t byte_count = 0;
   };
 
+  EventLoop& loop_;
+  bool was_last_upload_slow_ = false;
   size_t unanswered_bytes_ = 0;
   size_t accepted_bytes_ = 0;  // The sum of `acceptances_`.
   std::deque<Acceptance> acceptances_;
