@@ -134,6 +134,20 @@ class UplinkTest : public ClientTest {
           [this](Response response) { responses_.push_back(std::move(response)); });
     }
   }
+  // The pairs become ready once the client has connected to all of them.
+  void start_batch_on_sixteen_pairs(admission::Priority priority) {
+    start_fleet(16);
+    for (size_t index = 0; index < 16; ++index) {
+      set_bandwidth(index, 0.5);
+      pairs_[index]->is_ready = false;
+    }
+    loop_.run_for(1s);
+    submit_scans(48, priority);
+    loop_.run_for(1s);
+    for (const auto& pair : pairs_) {
+      pair->is_ready = true;
+    }
+  }
   // Requires one accepted attempt per response.
   double get_longest_upload_s() const {
     Duration longest{};
@@ -176,14 +190,43 @@ TEST_F(UplinkTest, BacklogOnASlowUplinkBlocksNoUrgentScanAndNoOtherVersion) {
   }
 }
 
-TEST_F(UplinkTest, BackfillReachesFurtherPairsOnlyAsAttemptsAreAccepted) {
-  start_fleet(16);
-  for (size_t index = 0; index < 16; ++index) {
-    set_bandwidth(index, 0.5);
-  }
-  submit_scans(32, admission::Priority::kBackfill);
+TEST_F(UplinkTest, BackfillUsesOnlyFourPairsWhoseUploadsWereSlow) {
+  start_batch_on_sixteen_pairs(admission::Priority::kBackfill);
   loop_.run_for(5s);  // A share takes 3.2 s.
-  EXPECT_EQ(responses_.size(), admission::kMinSubsetSize);
+  const size_t first_count = responses_.size();
+  loop_.run_for(3200ms);
+  EXPECT_EQ(responses_.size() - first_count, admission::kMinSubsetSize);
+}
+
+TEST_F(UplinkTest, SlowPathsToFourPairsHoldNoBackfillOfAnother) {
+  start_fleet(5);
+  for (size_t index = 0; index < 4; ++index) {
+    set_bandwidth(index, 0.2);  // A share takes 8 s.
+  }
+  pairs_[4]->is_ready = false;
+  loop_.run_for(1s);
+  submit_scans(30, admission::Priority::kBackfill);
+  loop_.run_for(10s);
+  pairs_[4]->is_ready = true;
+  loop_.run_for(2s);
+  EXPECT_GE(responses_.size(), 22);
+}
+
+TEST_F(UplinkTest, BurstWaitsForTheWindowOfAFastPairInsteadOfUsingASlowOne) {
+  start_fleet(2);
+  pairs_[0]->penalty = 2s;
+  set_bandwidth(1, 50);
+  loop_.run_for(1s);
+  submit_scans(6, admission::Priority::kUrgent);
+  wait_for_responses(1500ms);
+  EXPECT_EQ(std::ranges::count(responses_, 1U, &Response::pair_id), 6);
+}
+
+// A known failure.
+TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
+  start_batch_on_sixteen_pairs(admission::Priority::kUrgent);
+  wait_for_responses(60s);
+  EXPECT_LT(get_longest_upload_s(), 5);
 }
 
 TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {
