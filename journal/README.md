@@ -157,6 +157,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An activation waits 30 s for a share that the follower has lost](bug-activation-waits-for-lost-share.md)
 - [An activation ignored the outcome and the deadline of its preparation](bug-activation-without-bundles.md)
 - [Dealers that only the leader listed stopped a ready pair](bug-added-dealers-stop-pair.md)
+- [An added issuer hid a correction of the patient](bug-added-issuer-hides-correction.md)
 - [A reset connection let a retirement cross a rollback](bug-announcement-ends-with-connection.md)
 - [An anonymised copy withdrew the real patient's report](bug-anonymized-copy-withdraws-report.md)
 - [Any client could drop or release reports](bug-any-client-drops-reports.md)
@@ -167,10 +168,16 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A version's live backlog blocks the rollback to it](bug-backlog-blocks-rollback.md)
 - [A backup was mixed with the write-ahead log of a later crash](bug-backup-beside-later-log.md)
 - [Values above Bits Stored and signed values were misread](bug-bits-stored.md)
+- [Cross-table views and camel-case descriptions were scored](bug-camel-case-views.md)
+- [A cancellation that changed no row made the spool count as restored](bug-cancellation-counts-as-restore.md)
+- [A failed catch-up did not say whose ledger is damaged](bug-catch-up-hides-damaged-server.md)
 - [An overloaded model's claim delays the other models](bug-claim-delays-small-models.md)
+- [A flooded model renewed its memory claim forever](bug-claim-skips-evicted-model.md)
 - [A gateway served cleartext DICOM that `config check` refused](bug-cleartext-dicom.md)
 - [A client never found the pairs that held a version](bug-client-misses-pairs-with-share.md)
 - [A correction with new UIDs missed an original that was being decoded](bug-concurrent-correction.md)
+- [A concurrent duplicate undid the hold of a correction with new UIDs](bug-concurrent-duplicate-undoes-hold.md)
+- [A rejection note missed an image that arrived with it](bug-concurrent-note-misses-image.md)
 - [Concurrent publications lost a sharing or evicted each other](bug-concurrent-publications.md)
 - [A low connection limit left an upgraded pair without a session](bug-connection-limit-excludes-partner.md)
 - [Further files whose attributes contradict their pixels were scored](bug-contradicted-pixel-attributes.md)
@@ -179,12 +186,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A gateway of 0.2.0 answers 409 once its shared spool is converted](bug-converted-spool-refuses-uploads.md)
 - [A second copy of a leader kept the pair's session](bug-copy-keeps-leaders-session.md)
 - [A corrected margin kept the old overlay](bug-corrected-margin.md)
+- [A corrected acquisition time hid a correction of the patient](bug-corrected-time-hides-correction.md)
 - [A correction that the former version refused counted as another scan](bug-correction-after-new-version.md)
 - [A correction with new UIDs recreated the wrong patient](bug-correction-with-new-uids.md)
 - [A correction that also changed the pixels counted as another scan](bug-correction-with-other-pixels.md)
 - [A corrupt owner file rejected the vendor for good](bug-corrupt-owner-file.md)
 - [Revoking a certificate also revoked its CA, if both had the same serial number](bug-counter-serial-revokes-listed-ca.md)
 - [A padded convolution read cropped pixels](bug-cropped-convolution.md)
+- [A cropped correction with new UIDs and another orientation holds nothing](bug-cropped-correction-with-other-orientation.md)
 - [A simultaneous activation and retirement took a model out of service](bug-crossing-commands.md)
 - [The daily audit read the first day's exports](bug-daily-audit-reads-first-export.md)
 - [A server with a damaged ledger page stayed ready](bug-damaged-ledger-stays-ready.md)
@@ -193,20 +202,26 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A damaged write-ahead log undid confirmed commits](bug-damaged-write-ahead-log.md)
 - [A model that the dealers refuse stops all supply](bug-dealer-refusal-starves-other-models.md)
 - [Declared 15-bit data was read half as bright](bug-declared-15-bits.md)
+- [A long suspension could exclude a valid file](bug-decoder-alarm.md)
 - [A decoder outlived its file](bug-decoder-outlives-file.md)
 - [A suspended process blamed a valid file](bug-decoder-timeout.md)
+- [A delayed retirement crosses a rollback that missed a server](bug-delayed-retirement.md)
 - [A deleted vendor's model blocked every upgrade](bug-deleted-vendor-blocks-upgrade.md)
+- [A denied canary left another pair without its comparison](bug-denied-canary-delays-comparison.md)
 - [A denied first canary was repeated for ten minutes](bug-denied-canary-repeats.md)
 - [Disabled overlays were still sent](bug-disabled-overlays.md)
+- [A restored primary's former standby counted as its standby](bug-diverged-standby.md)
 - [A drain failed an attempt whose other share was in transit](bug-drain-fails-accepted-attempt.md)
 - [One drained pair confirmed a version that no pair could serve](bug-drained-pair-counts-as-prepared.md)
 - [An overlay's drawing time depended on the findings](bug-drawing-time.md)
+- [A duplicate released the report of a rejected image](bug-duplicate-releases-rejected-image.md)
 - [Requests that failed before a gateway's first scrape raised no alert](bug-early-failures-raise-no-alert.md)
 - [An ECDSA certificate served no DICOM peer with TLS 1.2](bug-ecdsa-certificate.md)
 - [A study deleted an edited last line](bug-edited-study-line.md)
 - [Empty and nearly empty heat maps missed their tolerance](bug-empty-heat-maps.md)
 - [A success with empty UIDs counted as a refusal](bug-empty-response-uids.md)
 - [An empty spool replaced a lost one silently](bug-empty-spool.md)
+- [The upgrade suspended a transferred model whose restriction had ended](bug-ended-restriction-suspends-model.md)
 - [An erasure misses the original of a refused correction](bug-erasure-misses-original-of-refused-correction.md)
 - [An erasure missed the original of a correction with new UIDs](bug-erasure-misses-original-with-other-uids.md)
 - [An erasure missed the image under its former patient](bug-erasure-misses-similar-request.md)
@@ -221,6 +236,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A gateway kept requests that only another could finish](bug-failing-gateway-keeps-requests.md)
 - [A failure in a restored spool became a 404](bug-failure-after-restore.md)
 - [Scores per zone were refused as an image](bug-flattened-scores.md)
+- [The fleet check passed while a gateway needed the previous CA](bug-fleet-check-misses-gateway.md)
 - [A flipped bit in a weight mask or a pooled bundle gave wrong results](bug-flipped-bundle-bit.md)
 - [A flipped bit in a share, a dealer's chunk or the generator's arrays gave a wrong result](bug-flipped-share-bit.md)
 - [A flipped bit in a tensor, a message or an unfinished bundle gave a wrong result](bug-flipped-tensor-bit.md)
@@ -230,6 +246,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A flood of one model starves another](bug-flood-starves-other-model.md)
 - [Reachable dealers stay unused](bug-follower-lacks-dealers.md)
 - [A failed OT check is forgotten](bug-forgotten-failed-check.md)
+- [A repeated cancellation of 0.2.0 failed a request that had succeeded](bug-former-cancellation-fails-result.md)
+- [After a transfer, a new pair never got a retained share](bug-former-owners-retirement-is-not-copied.md)
 - [A former primary kept gateways from starting](bug-former-primary-blocks-start.md)
 - [A forwarded report got a failure status](bug-forwarded-report.md)
 - [A backlog filled its volume for good](bug-full-volume.md)
@@ -244,8 +262,10 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A backlog's heat maps overran the spool's limit and its volume](bug-heat-maps-overrun-limit.md)
 - [The corrected image did not replace a held report](bug-held-report-stays-held.md)
 - [8-bit values in the high byte were cut at Bits Stored](bug-high-byte-above-bits-stored.md)
+- [A suspended or disconnected `model retire` blocked a rollback for 5 minutes](bug-idle-retirement-blocks-rollback.md)
 - [Views and body parts in further attributes were ignored](bug-ignored-view-attributes.md)
 - [An image that followed its rejection note got a report](bug-image-after-rejection-note.md)
+- [A restore does not repeat the part of an erasure that preceded its error](bug-incomplete-erasure-after-restore.md)
 - [Crafted shares could overflow a model of 0.1.0](bug-input-bound-of-old-models.md)
 - [An interrupted recovery left a copy that no erasure reached](bug-interrupted-recovery-keeps-rows.md)
 - [The heat map of a falling score was inverted](bug-inverted-heat-map.md)
@@ -260,6 +280,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The default LPN table is slow on AMD family 25](bug-large-table-on-family-25.md)
 - [A gateway's late request waits behind its hospital's newer ones](bug-late-gateway-request-starves.md)
 - [Late requests expire while newer ones succeed](bug-late-requests-expire.md)
+- [An anatomic region in Latin-1 was no chest](bug-latin1-anatomic-region.md)
 - [A right-justified Patient ID misfiled the report](bug-leading-space-in-patient-id.md)
 - [A load test fails on busy cores](bug-load-test-needs-cores.md)
 - [Packets that the host drops disable the data connections](bug-local-drops-disable-connections.md)
@@ -267,12 +288,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A long host name blocked every report](bug-long-host-name.md)
 - [An outage of 30 s confirms a version that no pair can serve](bug-long-outage-confirms-activation.md)
 - [Dark palettes and some VOI LUTs had the wrong white](bug-lookup-table-white.md)
+- [A lost CA could not be replaced](bug-lost-ca.md)
 - [A restriction ended with its record's validity](bug-lost-restriction.md)
 - [Thousands of retirements block a server at its start and at each reload](bug-many-records-block-loop.md)
 - [`spool mark-restored` skipped a spool that awaited its move](bug-mark-skips-unmoved-spool.md)
 - [A follower's resident memory is twice its limit](bug-memory-outside-limit.md)
 - [Merged spools refused equal resends](bug-merged-idempotency-keys.md)
 - [An unconfirmed activation of a retired version ends the model's service](bug-minority-activates-retired-version.md)
+- [A forced retirement on a stale minority deleted the active version](bug-minority-deletes-active-version.md)
 - [A flipped resend kept the old overlay](bug-mirrored-resend.md)
 - [With one or two pairs, a failed canary only raised an alert](bug-mismatched-pair-stays-in-use.md)
 - [A retired version had no canaries, and a restart erased their results](bug-missing-canaries.md)
@@ -280,6 +303,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A frame with a missing column was scored sheared](bug-missing-column.md)
 - [A misspelt or misplaced revocation was ignored](bug-misspelt-revocation.md)
 - [A stored version that the pair cannot generate blocks every publication](bug-mode-change-blocks-publications.md)
+- [A move missed a corrected copy behind 16 newer images](bug-move-compares-newest-copies.md)
 - [`spool move` delivered a report that had been corrected](bug-move-delivers-corrected-report.md)
 - [`spool move` discarded the newer pair update](bug-move-discards-pair-update.md)
 - [`spool move` dropped the mark of a restore](bug-move-drops-restore-mark.md)
@@ -290,12 +314,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [`spool move` named no remedy for a spool with its own key file](bug-move-with-own-key.md)
 - [The move of an old copy holds the new reports of every gateway](bug-moved-copy-holds-new-reports.md)
 - [Moved exclusions held too much and too little, and revived an erased patient](bug-moved-exclusions.md)
+- [Other gateways delivered the reports of a moved snapshot](bug-moved-snapshot.md)
 - [A study kept the old row of a file that had changed and moved](bug-moved-study-file.md)
 - [`nan` passed the range checks of flags](bug-nan-passes-range.md)
 - [The nearest filter differed from Pillow](bug-nearest-filter.md)
 - [A changed pair id doubled `attempts`](bug-new-pair-id-doubles-attempts.md)
 - [A new scan excluded held reports from their release](bug-new-scan-blocks-release.md)
 - [Hospitals without a backlog keep the others' requests at their deadline](bug-new-scans-outrun-backlog.md)
+- [A correction with new UIDs was not compared with earlier versions](bug-new-uids-ignore-earlier-version.md)
 - [A model loses every race for a pair's last slot](bug-offer-lost-to-other-model.md)
 - [An old copy undid a correction](bug-old-copy-undoes-correction.md)
 - [An old disk revived a replaced restriction](bug-old-disk-revives-restriction.md)
@@ -330,17 +356,20 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A recovered pair gets no scan for over 30 s](bug-recovered-pair-stays-unused.md)
 - [A recovery hid the loss of the pair update](bug-recovery-hides-lost-documents.md)
 - [`spool recover` lost requests and exited with 0](bug-recovery-loses-requests.md)
+- [A refused correction missed a slow original that ended during its intake](bug-refused-correction-misses-concurrent-original.md)
 - [Padded frames and windows that are not finite were refused](bug-refused-frames.md)
 - [Long names and wide Concat nodes were refused, and JSON labels garbled](bug-refused-graphs.md)
 - [A publication that one server refuses stops the pair](bug-refused-publication-stops-pair.md)
 - [A refused start deleted the write-ahead log](bug-refused-start-deletes-log.md)
 - [A refused upgrade left a spool that no release opened](bug-refused-upgrade.md)
+- [Dealers that refused a version were never replaced](bug-refusing-dealers-stay-selected.md)
 - [A rejection note left the wrong patient's report](bug-rejection-note.md)
 - [A release of all reports sent a failure over the scores](bug-release-sends-contradicting-failure.md)
 - [A reload soon after a dealer's restart ended the session](bug-reload-ends-session.md)
 - [A reload kept the session with a former partner](bug-reload-keeps-former-partner.md)
 - [The removal of a vendor's CA freed its names](bug-removed-ca-frees-name.md)
 - [A correction missed the report of a model that had left the list](bug-removed-model.md)
+- [A study kept the wrong patient's row of a renamed file](bug-renamed-study-correction.md)
 - [A study stopped on a repaired file, and missed a changed one under another path](bug-repaired-study-file.md)
 - [A repeated cancellation failed a request that had succeeded](bug-repeated-cancellation-fails-result.md)
 - [A repeated `spool move` revived erased, cancelled and corrected requests](bug-repeated-move.md)
@@ -350,6 +379,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A recent copy of a running spool holds no replayed report](bug-replay-into-recent-copy.md)
 - [A replay with another Patient-ID could not be erased](bug-replay-with-other-patient.md)
 - [A large report left long after its withdrawal](bug-report-built-after-withdrawal.md)
+- [The word "report" skipped a radiograph](bug-report-in-description.md)
+- [After an operator's CA replacement, a publication restores no lost share](bug-republication-after-ca-replacement.md)
 - [A resend after a restore was judged by an outdated history](bug-resend-after-restore.md)
 - [A held report and a correction lost their priority](bug-resend-loses-priority.md)
 - [A confirmed resend got no report](bug-resend-without-report.md)
@@ -359,25 +390,31 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The steps of a restore sent corrected, erased and cancelled reports](bug-restore-procedure.md)
 - [A restore ended a canary's verdict](bug-restore-readmits-pair.md)
 - [A release after a restore sent erased and cancelled reports](bug-restore-revives-erased-reports.md)
+- [A step of the restore cancelled a patient's later scan](bug-restore-step-cancels-later-scan.md)
 - [A restored spool of 0.1.0 repeated no logged erasure](bug-restored-format1-erasures.md)
 - [A restored spool of release 0.1.0 was never recognised](bug-restored-format1-spool.md)
 - [An expired client certificate resumed its session](bug-resumed-tls-session.md)
 - [A flipped bit expired a result early](bug-retention-column.md)
 - [Accepted requests of a retired version failed after 24 hours, or after lost disks](bug-retention-ends-during-outage.md)
+- [The removal of a vendor's CA ended its retirements](bug-retirement-ends-with-its-ca.md)
 - [The documented model update failed accepted requests](bug-retirement-fails-accepted-requests.md)
 - [A retry never reached the overlay](bug-retry-never-reaches-overlay.md)
 - [A reverted correction gave both patients a report](bug-reverted-correction.md)
 - [A revoked restriction failed accepted requests](bug-revocation-fails-accepted-requests.md)
+- [A stolen certificate's version scored scans after the revocation](bug-revoked-activation-scores-scans.md)
 - [A revoked dealer's pooled bundles still mask scans](bug-revoked-dealer-bundles.md)
 - [The revocation of a listed intermediate CA had no effect](bug-revoked-listed-ca.md)
 - [A revoked retirement could not be repeated](bug-revoked-retirement.md)
 - [A runbook block continued after a failed check](bug-runbook-continues-after-failure.md)
 - [A saturating score became a constant](bug-saturating-score.md)
+- [A lung window hid a correction of the patient](bug-saturating-window-hides-correction.md)
+- [Scaled 8-bit values were cut at Bits Stored](bug-scaled-values-above-bits-stored.md)
 - [An upgrade turned scores into "not scored"](bug-scores-become-failure.md)
 - [A second replica counted as the standby](bug-second-replica.md)
 - [A sharing could reach other operators](bug-sharing-reaches-other-operators.md)
 - [A small cropping model misses a mirrored correction](bug-shifted-sketch.md)
 - [`infer` took its own load for an outage](bug-short-infer-deadline.md)
+- [A wrong Pixel Representation was scored below 16 bits](bug-sign-below-16-bits.md)
 - [A server that kept crashing raised no alert](bug-silent-crash-loop.md)
 - [A silent gateway outlasted the outage timeout of a study](bug-silent-gateway-in-study.md)
 - [A refused reload raised no alert](bug-silent-refused-reload.md)
@@ -385,12 +422,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [The simulator passed a server that takes the last activation to arrive](bug-simulator-misses-outdated-activation.md)
 - [An operator's only server blocked every vendor's change](bug-single-server-blocks-confirmation.md)
 - [CI skipped the tests on real scans, and two checks had wide exemptions](bug-skipped-checks.md)
+- [The wrong image of "PA/decubitus" was scored or skipped](bug-slash-before-decubitus.md)
 - [Slow commits discarded every result](bug-slow-commits.md)
 - [A slow copy undid a rejection note, a cancellation or an erasure](bug-slow-copy-undoes-change.md)
 - [A slow first upload undid a refused correction or a cancellation](bug-slow-first-upload.md)
 - [A slow original outlasts its erased or refused correction with new UIDs](bug-slow-original-outlasts-correction.md)
 - [Slow releases of associations blocked all reports](bug-slow-release.md)
 - [A slow start skipped the copy of missed records](bug-slow-start-skips-catch-up.md)
+- [A backlog behind a slow uplink stopped a hospital's results](bug-slow-uplink-stops-results.md)
 - [Small TCP segments disable the data connections](bug-small-segments-disable-connections.md)
 - [The witness missed a snapshot next to a move or a recognised restore](bug-snapshot-before-command.md)
 - [A fast pair leaves a sixth of its memory unused](bug-stacked-reserves.md)
@@ -407,11 +446,14 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [systemd would kill a slow start each time](bug-start-timeout.md)
 - [A STAT order after a routine one was not urgent](bug-stat-in-second-order.md)
 - [`status` showed a pair without any share as lacking nothing](bug-status-misses-lacking-shares.md)
+- [A changed file without a UID got a second row under another spelling of its path](bug-study-path-spelling.md)
 - [The check for swapped Rows and Columns missed shears, and refused stripes](bug-swapped-dimensions.md)
+- [RLE and RGB frames with swapped Rows and Columns were scored](bug-swapped-rle-and-rgb.md)
 - [A V2 resend missed its result, or got a malformed one](bug-tensor-replay.md)
 - [Three hospitals' backlogs get other hospitals' scans refused](bug-three-backlogs-refuse-short-deadlines.md)
 - [Frontal images were skipped for a third view or a numbered profile](bug-three-view-description.md)
 - [TIFF files with alpha or without a polarity were misread](bug-tiff-decoding.md)
+- [Tilted and periodic radiographs were refused as having swapped dimensions](bug-tilted-radiograph.md)
 - [A transferred name revealed its former vendor's usage](bug-transfer-reveals-usage.md)
 - [The overlay cut labels and patient IDs](bug-truncated-overlay-text.md)
 - [A description of two views overruled View Position](bug-two-view-description.md)
@@ -422,7 +464,9 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [An upgrade or new addresses made a gateway follow a stale pair](bug-unconfirmed-records.md)
 - [Identifiers that 0.2.0 stored no longer matched](bug-unconverted-identifiers.md)
 - [Refused tensors were not counted](bug-uncounted-tensor-refusals.md)
+- [A compressed file with an undeclared second frame was scored](bug-undeclared-second-frame.md)
 - [Unequal session timeouts end every session](bug-unequal-session-timeouts.md)
+- [An unknown view code was skipped, and further descriptions were scored](bug-unknown-view-code.md)
 - [A report in the PACS had no entry in the access log](bug-unlogged-report.md)
 - [Another message's response counted as a delivery](bug-unmatched-response.md)
 - [Scores without an activation were not ranked](bug-unranked-scores.md)
@@ -433,6 +477,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A reload accepted a key that TLS 1.3 cannot use](bug-unusable-key.md)
 - [A scan unlike the calibration images gets a wrong score](bug-unusual-scans.md)
 - [The upgrade's guard never passed on a fleet of 0.1.0](bug-upgrade-guard-never-passes.md)
+- [After an upgrade, the general release sent a failure report that contradicted delivered scores](bug-upgraded-lost-outcome.md)
 - [A failed upload filled the disk and stopped the ledger](bug-upload-fills-disk.md)
 - [An urgent resend stayed backfill](bug-urgent-resend.md)
 - [`attempts` lost counts when each operator lost a disk](bug-usage-loses-attempts.md)
