@@ -26,3 +26,7 @@ request made a duplicate of the original count as a correction. A request after 
 
 **No fix exists** if the original is erased, has expired or never arrived. A note for A and an image for B are then the same messages, whether the note has the former
 patient or the corrected one. The report is held (`test_note_does_not_hold_the_correction_of_an_erased_request`).
+
+A second tester (a model) sent a note with the image's ID and another issuer, which held the correction. That comparison now uses the ID
+(`test_note_with_another_issuer_does_not_hold_the_correction`). **Open:** A, its correction to B, a note for B, and A again are also the messages of a right revert,
+so A gets a report (`test_duplicate_after_a_correction_and_its_late_note_is_held`).

@@ -16,3 +16,6 @@
 last request with its key (`test_erasure_finds_a_report_that_was_held_for_an_earlier_version`). It also sent the changed version after the correction, and both patients
 got a report. A changed resend of a held image now holds that image's copies, as an equal one does
 (`test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids`). That reads each undelivered report with a compatible time, in the accepting transaction.
+
+A second tester (a model) found that the search then erased another patient's distinct picture that had replaced the copy. A last version with
+another input is now only named. It also changed both images, so the copy's earlier versions are compared too.

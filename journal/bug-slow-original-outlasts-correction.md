@@ -29,3 +29,5 @@ CT slice of 512 x 512 pixels rose from 6 to 17 ms (200 slices, one run on a load
 
 **Partly undone.** An independent tester of the fix (a model) measured 1.8 s instead of 0.04 s for a skipped JPEG 2000 mammogram, which also delayed chest images. So only an
 instance with the SOP class of a CR or DX image is sketched despite its modality. A correction that changes both stays open, as the test's expected failure.
+
+Nor does a search name such a correction's delivered original (`test_search_names_the_delivered_original_of_a_secondary_capture`).

@@ -252,24 +252,28 @@ def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gatew
 
 
 @pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
-def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, keyword):
+@pytest.mark.parametrize("copy_seed", [10, 16])
+def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, keyword, copy_seed):
     first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
     resend = change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})
     with reject_associations(gateway.pacs):
-        gateway.store_scans([first, change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid()), resend])
+        copy = change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid())
+        gateway.store_scans([first, copy, change_scan(copy, PixelData=create_noise(copy_seed)), resend])
     assert list_patients(gateway, first) == ["VERSIONED"] * 2
     assert len(drop_held_reports(gateway)) == 1
 
 
-@pytest.mark.parametrize("view", ["PA", "LL"])
-def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, view):
+@pytest.mark.parametrize(("view", "keyword"), [("PA", "AcquisitionDateTime"), ("PA", "PixelData"), ("LL", "PixelData")])
+def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, view, keyword):
     first = create_scan(PatientID="VERSIONED", PixelData=create_noise(10))
     with reject_associations(gateway.pacs):
-        gateway.store_scans([first, change_scan(first, PixelData=create_noise(11))])
+        gateway.store_scans(
+            [first, change_scan(first, **{keyword: create_scan(PixelData=create_noise(11)).get(keyword)})]
+        )
         send_scan(gateway, change_scan(first, PatientID="HOLDER", SOPInstanceUID=uid.generate_uid(), ViewPosition=view))
     (dropped_id,) = drop_held_reports(gateway)
     response = gateway.send_request("/v1/requests/erase", '{"patient_id": "HOLDER"}').json
-    expected = (3, False) if view == "PA" else (0, True)
+    expected = (3, False) if keyword == "AcquisitionDateTime" else (int(view == "PA"), True)
     assert (response["request_count"], dropped_id in response["other_patient_request_ids"]) == expected
 
 
@@ -541,6 +545,32 @@ def test_note_does_not_hold_a_correction_with_an_equal_id(gateway, patient_id, i
         gateway.store_scans([change_scan(scan, PatientName="Birch^Bob", IssuerOfPatientID=issuers[1])])
     assert len(list_patients(gateway, scan)) == 2
     assert {str(report.PatientName) for report in gateway.pacs.find_reports(scan)} == {"Birch^Bob"}
+
+
+def test_note_with_another_issuer_does_not_hold_the_correction(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="MISFILED", IssuerOfPatientID="EAST")])
+    send_note(gateway, change_scan(scan, IssuerOfPatientID="PACS"), "113037", [scan.SOPInstanceUID])
+    gateway.store_scans([change_scan(scan, PatientID="REFILED")])
+    assert drop_held_reports(gateway) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duplicate cannot be told from a revert")
+def test_duplicate_after_a_correction_and_its_late_note_is_held(gateway):
+    scan = create_scan(PatientID="MISFILED")
+    gateway.store_scans([scan, correction := change_scan(scan, PatientID="REFILED")])
+    send_note(gateway, correction, "113037", [scan.SOPInstanceUID])
+    gateway.store_scans([scan])
+    assert drop_held_reports(gateway)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")
+def test_search_names_the_delivered_original_of_a_secondary_capture(gateway):
+    gateway.store_scans([scan := create_scan(PatientID="WRONG", PixelData=create_noise(17))])
+    list_patients(gateway, scan)
+    uids = {"SOPClassUID": uid.SecondaryCaptureImageStorage, "SOPInstanceUID": uid.generate_uid()}
+    contents = encode_dataset(change_scan(scan, PatientID="CAPTURED", Modality="OT", **uids))
+    gateway.send_request("/dicomweb/studies", contents, {"Content-Type": "application/dicom"})
+    assert gateway.send_request("/v1/requests/find", '{"patient_id": "CAPTURED"}').json["other_patient_request_ids"]
 
 
 def test_duplicate_after_a_note_of_the_corrected_patient_is_held(gateway):

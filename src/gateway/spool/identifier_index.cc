@@ -45,7 +45,8 @@ bool names_former_patient(Transaction& transaction, const wire::Exclusion& note,
       continue;
     }
     const bool has_same_instance = stored->origin().identifiers().sop_instance_uid() == image.sop_instance_uid();
-    const bool has_notes_patient = !has_other_patient(stored->origin().identifiers(), note.identifiers());
+    const bool has_notes_patient = stored->origin().identifiers().patient_id() == note.identifiers().patient_id() &&
+                                   has_other_patient(stored->origin().identifiers(), image);
     if (has_notes_patient && (has_same_instance || lists_all_instances) &&
         stored->acceptance_time_us() <= note.time_us()) {
       return true;

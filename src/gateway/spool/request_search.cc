@@ -292,7 +292,8 @@ Status add_other_patients_copies(SpoolDatabase& database, SearchResult& result) 
       SearchResult versions;  // The candidate, and the request that has its report now.
       add_matches(transaction, std::array{row[0].bytes, find_last_version(transaction, row[0].bytes)}, {}, versions);
       const bool is_rejected = row[2].integer < request->event_number && !versions.requests.empty() &&
-                               has_rejected_report(versions.requests.back().stored);
+                               has_rejected_report(versions.requests.back().stored) &&
+                               versions.requests.back().stored.input_checksum() == stored->input_checksum();
       for (const FoundRequest& version : versions.requests) {
         result.kept_copy_ids.insert(version.id);
         if (is_rejected && version.stored.report_outcome() != wire::REPORT_OUTCOME_DELIVERED &&

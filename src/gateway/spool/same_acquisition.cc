@@ -463,9 +463,14 @@ void hold_copies_of_predecessors(Transaction& transaction, const ResendMatch& ma
       continue;
     }
     const PictureSketch sketch = load_sketch(transaction, *predecessor);
+    const auto is_copy = [&sketch, &held = *predecessor](const wire::SpooledRequest& version) {
+      return is_other_patients_copy(held, sketch, version);
+    };
     for (const std::string& copy_id : list_candidate_ids(transaction, {predecessor->origin().identifiers()})) {
       const Result<wire::SpooledRequest> copy = load_request(transaction, copy_id);
-      if (copy.is_ok() && has_undelivered_report(*copy) && is_other_patients_copy(*predecessor, sketch, *copy)) {
+      if (copy.is_ok() && has_undelivered_report(*copy) &&
+          has_other_instance_and_patient(copy->origin().identifiers(), successor.origin().identifiers()) &&
+          std::ranges::any_of(load_lineage(transaction, *copy), is_copy)) {
         hold_copy(transaction, copy_id, successor.message_id());
       }
     }
