@@ -18,4 +18,4 @@ got a report. A changed resend of a held image now holds that image's copies, as
 (`test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids`). That reads each undelivered report with a compatible time, in the accepting transaction.
 
 A second tester (a model) found that the search then erased another patient's distinct picture that had replaced the copy. A last version with
-another input is now only named. It also changed both images, so the copy's earlier versions are compared too.
+another input is now only named. That includes a cropped one, which cannot be told from another scan. It also changed both images, so the copy's earlier versions are compared too.
