@@ -27,7 +27,7 @@ shares never fill a window.
 
 **Tests.** `UplinkTest`.
 
-## Still open: many pairs
+## Still open: many pairs, or a slower uplink
 
 With 16 pairs, the batch finished but needed 266 shares and 43 s as live scans, and 228 shares and 38 s as backfill.
 An independent reviewer (a model) found two causes by reading:
@@ -36,7 +36,8 @@ An independent reviewer (a model) found two causes by reading:
   keep the queue above 5 s. `NoUrgentShareWaitsLongOnASlowUplinkToManyPairs` is an expected failure.
 - A refusal frees the window while its share may still be queued.
 
-No fix for these was tried.
+With the first form, the tester also got no result for 20 scans on 4 pairs at 1 Mbit/s, as before the fix, and 32 of 40 at 2 Mbit/s. The minimum windows exceed 5 s of
+such an uplink, and no refusal reduces them. No fix for these was tried.
 
 ## Still open: a slow path to one pair
 

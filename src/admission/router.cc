@@ -155,6 +155,13 @@ bool Router::is_eligible(RequestKey key, PairId pair_id) const {
          fleet_.is_eligible(key, pair_id);
 }
 
+// A version without an open attempt counts as live, so that another version's backlog cannot keep it off the uplink.
+bool Router::is_bulk_upload(const Request& request, const AttemptClass& attempt) const {
+  const Queue& queue = queues_.at(request.version_id);
+  const bool has_open_attempt = queue.request_count > queue.live.size() + queue.bulk.size();
+  return attempt.is_bulk && request.priority != Priority::kUrgent && has_open_attempt;
+}
+
 Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement) {
   const Request& request = requests_.at(key);
   const auto get_rank = [](const Candidate& candidate) {
@@ -162,11 +169,7 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
                       candidate.load.running_count);
   };
   Selection selection;
-  // A version without an open attempt counts as live, so that another version's backlog cannot keep it off the uplink.
-  const Queue& queue = queues_.at(request.version_id);
-  const bool has_open_attempt = queue.request_count > queue.live.size() + queue.bulk.size();
-  const std::set<PairId> congested_ids =
-      fleet_.list_congested_pairs(attempt.is_bulk && request.priority != Priority::kUrgent && has_open_attempt);
+  const std::set<PairId> congested_ids = fleet_.list_congested_pairs(is_bulk_upload(request, attempt));
   Duration min_congested_cost = Duration::max();
   for (Candidate& candidate : get_candidates(request.version_id)) {
     if (congested_ids.contains(candidate.id)) {
@@ -406,7 +409,7 @@ void Router::send_probe(Queue& queue, TimePoint now) {
   }
 }
 
-Demands Router::find_demands(PairId pair_id, TimePoint now) const {
+Demands Router::find_demands(PairId pair_id, TimePoint now, Congestion congestion) const {
   Demands demands;
   // Returns false for a request that the pair cannot get.
   const auto add_demand = [&](RequestKey key) {
@@ -414,6 +417,9 @@ Demands Router::find_demands(PairId pair_id, TimePoint now) const {
       return false;
     }
     const Request& request = requests_.at(key);
+    if (is_bulk_upload(request, get_attempt_class(request)) ? congestion.blocks_bulk : congestion.blocks_live) {
+      return true;
+    }
     const Queue& queue = queues_.at(request.version_id);
     const bool is_recent = request.submission_time >= queue.get_recent_time(now);
     const Demand demand{request.priority, is_recent ? Duration::zero() : now - request.submission_time,

@@ -29,6 +29,12 @@ struct PairState {
   std::optional<PairLoad> load;  // Empty if the report does not list the version.
 };
 
+// Whether Fleet::list_congested_pairs() has a pair.
+struct Congestion {
+  bool blocks_live = false;
+  bool blocks_bulk = false;
+};
+
 inline size_t get_subset_size(size_t request_count) { return kMinSubsetSize + request_count / kRequestsPerExtraPair; }
 // The index of the pair that should leave the subset first: one that would admit no scan, or else the slowest.
 std::optional<size_t> find_costliest_pair(const std::vector<PairState>& pairs,
@@ -64,7 +70,8 @@ class Router {
   void route_requests(TimePoint now);
 
   // What the client tells the pair's leader once per kReportInterval, to get its offers.
-  Demands find_demands(PairId pair_id, TimePoint now) const;
+  // A request that waits for the uplink has no demand, since it could not use an offer.
+  Demands find_demands(PairId pair_id, TimePoint now, Congestion congestion = {}) const;
   // Why the cheapest pair would refuse the request, if it would.
   std::optional<Decision> predict_refusal(RequestKey key) const;
 
@@ -127,6 +134,7 @@ class Router {
   std::vector<Candidate> list_candidates(ModelVersionId version_id, const std::vector<PairState>& pairs) const;
   std::vector<Candidate>& get_candidates(ModelVersionId version_id);
   bool is_eligible(RequestKey key, PairId pair_id) const;
+  bool is_bulk_upload(const Request& request, const AttemptClass& attempt) const;
   Selection select_pair(RequestKey key, const AttemptClass& attempt, Requirement requirement);
   void start_attempt(RequestKey key, Candidate& candidate, const AttemptClass& attempt);
   void start_second_attempts();

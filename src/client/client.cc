@@ -262,8 +262,12 @@ void Client::request_routing() {
 
 void Client::route_requests() {
   router_.route_requests(loop_.get_time());
+  const std::set<PairId> live_ids = list_congested_pairs(/*is_bulk=*/false);
+  const std::set<PairId> bulk_ids = list_congested_pairs(/*is_bulk=*/true);
   for (PairChannel* channel : pool_.get_channels()) {
-    channel->send_demands(channel->is_usable() ? router_.find_demands(channel->get_pair().id, loop_.get_time())
+    const PairId pair_id = channel->get_pair().id;
+    const admission::Congestion congestion{live_ids.contains(pair_id), bulk_ids.contains(pair_id)};
+    channel->send_demands(channel->is_usable() ? router_.find_demands(pair_id, loop_.get_time(), congestion)
                                                : admission::Demands());
   }
 }

@@ -229,6 +229,15 @@ TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
   EXPECT_LT(get_longest_upload_s(), 5);
 }
 
+TEST_F(UplinkTest, ScansThatWaitForTheUplinkAskForNoOffer) {
+  start_fleet(1);
+  set_bandwidth(0, 1);  // A share takes 1.6 s.
+  submit_scans(3, admission::Priority::kBackfill);
+  EXPECT_FALSE(loop_.run_until([this] { return pairs_[0]->has_demand; }, 2500ms));
+  pairs_[0]->bundle_count = 0;
+  EXPECT_TRUE(loop_.run_until([this] { return pairs_[0]->has_demand; }, 2s));
+}
+
 TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {
   start_fleet(4);
   for (size_t index = 0; index < 4; ++index) {

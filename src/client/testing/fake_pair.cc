@@ -47,6 +47,8 @@ void FakePair::accept_connection(size_t party_index, std::unique_ptr<transport::
       answer_query(connection, request.model_query());
     } else if (request.has_lifecycle_record()) {
       received_records.push_back(*model::parse_lifecycle_record(request.lifecycle_record()));
+    } else if (request.has_demands()) {
+      has_demand = request.demands().ByteSizeLong() > 0;
     } else if (request.has_cancelled_attempt_id()) {
       cancelled_attempt_ids.insert(request.cancelled_attempt_id());
     }

@@ -65,6 +65,7 @@ class FakePair {
   std::optional<std::string> forged_description;
 
   std::map<std::string, ReceivedAttempt> attempts;
+  bool has_demand = false;
   std::set<std::string> cancelled_attempt_ids;
   std::vector<model::LifecycleRecord> received_records;
 
