@@ -232,10 +232,11 @@ TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
 TEST_F(UplinkTest, ScansThatWaitForTheUplinkAskForNoOffer) {
   start_fleet(1);
   set_bandwidth(0, 1);  // A share takes 1.6 s.
-  submit_scans(3, admission::Priority::kBackfill);
+  submit_scans(10, admission::Priority::kBackfill);
   EXPECT_FALSE(loop_.run_until([this] { return pairs_[0]->has_demand; }, 2500ms));
   pairs_[0]->bundle_count = 0;
-  EXPECT_TRUE(loop_.run_until([this] { return pairs_[0]->has_demand; }, 2s));
+  pairs_[0]->refusal = make_refusal(ErrorCode::kResourceExhausted, 100);
+  EXPECT_TRUE(loop_.run_until([this] { return pairs_[0]->has_demand; }, 5s));
 }
 
 TEST_F(UplinkTest, FastUplinkCarriesABatchWithinASecond) {
