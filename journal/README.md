@@ -168,6 +168,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [A version's live backlog blocks the rollback to it](bug-backlog-blocks-rollback.md)
 - [A backup was mixed with the write-ahead log of a later crash](bug-backup-beside-later-log.md)
 - [Values above Bits Stored and signed values were misread](bug-bits-stored.md)
+- [A client behind a slow uplink stopped another hospital's backfill](bug-blocked-client-takes-offers.md)
 - [Cross-table views and camel-case descriptions were scored](bug-camel-case-views.md)
 - [A cancellation that changed no row made the spool count as restored](bug-cancellation-counts-as-restore.md)
 - [A failed catch-up did not say whose ledger is damaged](bug-catch-up-hides-damaged-server.md)

@@ -19,7 +19,7 @@ The lists below give the cost in availability. Each bug's entry has the details.
 
 ## Patients and reports
 
-None of these was timed.
+Only those with a figure were timed.
 
 - Each DICOM instance costs one more transaction, and each overlay and each equal resend one more commit. A DICOM request keeps
   about 420 more bytes.
@@ -40,8 +40,10 @@ None of these was timed.
 - An upload's CPU time rose 1.5 to 2.3 times, and for large images 2.8 to 4.3 times while an undelivered report lacks an acquisition time (two
   runs on a loaded machine).
 - A model that crops, pads or has a filter other than Pillow's bilinear one costs a second decoding of each DICOM image. So does a finally refused
-  image of an eligible modality. Each DICOM image with a report costs one more query.
-- A search reads the whole spool for a match without an acquisition time.
+  image with an eligible modality or the SOP class of a CR or DX image, and a mostly saturated one. Each DICOM image with a report costs one more query.
+- A search reads the whole spool for a request or an excluded image without an acquisition time, and otherwise all requests that lack one.
+- A resend with another acquisition time gets a new report. Only an administrator releases the report of an image that a rejection note lists.
+- An anonymised copy with retained UIDs holds an undelivered report of an earlier release.
 - The first start after an upgrade decodes each stored preview.
 - Any erasure refuses a slow DICOM upload once, unless the acquisition times differ.
 
@@ -64,12 +66,16 @@ None of these was timed.
 - A move first reads every record of its target. An equal resend of an image has one more update.
 - After a restore with lost commits, new reports wait for the operator's release, after a move on all gateways of the database.
   An outage alone holds no new report.
+- PostgreSQL: a third pipelined statement per transaction. After a reconnection, a gateway waits for the standby's replay. Not measured.
+- A move waits up to 5 s for the servers, and the conversion of a PostgreSQL spool for 2 s. The move of an old copy needs one more step.
 
 ## Scores and images
 
 - Models of 0.1.0 take more flights for their exact input bound. Other models' plans are unchanged.
 - Sparse heat maps take more bits. A Sigmoid map adds up to 30% to the bytes of a small graph, and can double the compile time.
 - A true 16-bit image below half of white needs `sBIT`.
+- A `study` run that meets a scored SOP Instance UID with other contents can read every scan once more.
+- An upright AP image in a series described as `PA AND DECUB` is skipped.
 
 ## Models
 
@@ -85,7 +91,7 @@ None of these was timed.
   A weight mask costs each server 57 ms (the functions alone).
 - A vendor's change exits with 1 while more than half of the servers are down. A restricted model is out of service after a
   transfer until it is restricted again.
-- `model retire` without `--force` and `renew-records` send nothing without a majority. An unconfirmed change yields to a confirmed one that its servers had
+- `model retire`, except with `--force` for the active version, and `renew-records` send nothing without a majority. An unconfirmed change yields to a confirmed one that its servers had
   missed. An activation or a restriction takes one more round trip, and an activation takes 30 s and needs `--force` while no pair serves any version.
 - The checksums of tensors, messages and unfinished bundles add 8 bytes per frame and two passes over that data. With `chest_small` and a dealer,
   a server's arithmetic takes about 20% longer. Without dealers the difference was within the noise. ResNet-18 was not measured.
@@ -93,6 +99,8 @@ None of these was timed.
   disk space.
 - While two pairs are unreachable, an unknown version gets 503 after 6 s instead of 404.
 - The checksums of shares, dealers' chunks and the generator's arrays add 9 bytes per share and chunk, and up to three passes over each array.
+- While a model's activation is revoked or has no CA, its pinned gateways and accepted requests wait too.
+- `model retire` fails while half of the servers or more accept its connection and then stall for over 30 s.
 
 ## Servers
 
@@ -107,6 +115,9 @@ None of these was timed.
   is 18 s instead of 5, and no request expires instead of 751 in 20 seeds.
 - A reload also drops good bundles whose dealer connection has closed.
 - A request that has been late for 15 s delays up to one new scan of its client per 3 s.
+- With 224x224 inputs, an idle client starts three live scans or one bulk scan per pair, and about twice as many after each round trip.
+  With the first form of that limit, batches took 27 to 38% longer at 300 ms between the servers, and no longer at 80 ms (single runs on busy cores).
+- A version that every dealer refuses leaves each server connected to all dealers.
 
 ## Operations
 
