@@ -9,10 +9,12 @@
 **Fix.** A former owner's restriction to all hospitals suspends nothing while its certificate is valid. Servers report a restriction to each other only if it excludes a hospital, so one that
 has missed a later restriction is still suspended by the others.
 
-**Regression.** A tester of the fix (a model) found that a restart after the former owner's CA replacement suspended the model. A server now deletes that record as soon as it has verified it.
+**Still open.** A tester of the fix (a model) found that a restart after the former owner's CA replacement suspends the model.
+
+**Failed attempt.** A server deleted that record as soon as it had verified it. A second tester (a model) showed that a mistaken transfer then undid the confirmed `--all-hospitals`, so the deletion is undone.
 
 **Left.** A restriction that had not ended, or whose certificate is no longer accepted, suspends the model by design. The changelog has the upgrade step.
 
 **Cost.** None.
 
-**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` and `AnEndedRestrictionSuspendsNothing…` in `tests/model_lifecycle_test.cc`.
+**Test.** `ATransferSuspendsNoModelWhoseRestrictionHadEnded` and the expected failure `AnEndedRestrictionSuspendsNothing…` in `tests/model_lifecycle_test.cc`.

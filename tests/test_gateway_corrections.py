@@ -499,6 +499,14 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     assert len(list_patients(gateway, scan)) == 4
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of over 1,024 characters is not stored")
+def test_duplicate_releases_no_image_of_a_long_list(gateway):
+    scan = create_scan()
+    send_note(gateway, scan, "113037", [*(uid.generate_uid() for _ in range(40)), scan.SOPInstanceUID])
+    gateway.store_scans([scan, scan])
+    assert list_patients(gateway, scan) == []
+
+
 def test_note_holds_the_reports_of_concurrent_images(gateway):
     def upload_instance(instance):
         contents, headers = encode_dataset(instance), {"Content-Type": "application/dicom"}

@@ -131,25 +131,13 @@ void ModelStore::adopt_records(model::RecordSet records) {
       spdlog::warn("ignoring {}: {} is revoked", model::describe_record(record), record.signer.to_string());
     }
   }
-  std::vector<std::string> ended_keys;
   for (const auto& [signed_record, cause] : records.get_rejected_records()) {
     const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
     if (!record.is_ok()) {
       spdlog::error("ignoring a corrupt lifecycle record: {}", record.get_error().message);
     } else if (!records.get_records().contains(model::get_record_key(*record))) {
       spdlog::error("ignoring {}: {}", model::describe_record(*record), cause.message);
-      // Neither a revoked retirement nor an ended restriction may regain an effect by becoming unverifiable.
-      const auto previous = catalog_.get_records().get_records().find(model::get_record_key(*record));
-      const bool was_revoked =
-          previous != catalog_.get_records().get_records().end() && previous->second.signer.is_revoked;
-      if ((record->kind == model::RecordKind::kRetirement && was_revoked) ||
-          (record->kind == model::RecordKind::kRestriction && !records.is_suspended(record->model_name))) {
-        ended_keys.push_back(model::get_record_key(*record));
-      }
     }
-  }
-  for (const std::string& key : ended_keys) {
-    discard_rejected_record(records, key);
   }
   for (const std::string& name : records.get_names().restricted_names) {
     if (records.is_suspended(name)) {
