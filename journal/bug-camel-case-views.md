@@ -21,3 +21,6 @@ So is a PA image described as `ThoraxStandardProfil`, as with spaces.
 **Open.** [No list is complete](bug-view-words.md). The expected failure had the Estonian description, which now passes, so it has a Swahili one.
 
 **Test.** `test_further_words_keep_the_eligibility`.
+
+**A further regression.** Another tester (a model) found that the PA image of `CHEST PA WITH BILATERAL DECUBS` was skipped. A synonym of decubitus that follows PA or
+a conjunction in any unlisted way is ignored again. `FRONTAL_IMAGES_OF_DECUBITUS_SERIES` has the cases.

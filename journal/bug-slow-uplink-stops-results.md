@@ -19,6 +19,9 @@ urgent scans were late instead of none. Bulk attempts could fill 4 windows of an
 all others. That form also needed 337 shares for a backfill of 200 scans on 16 pairs. Its test of the first round is replaced by
 `BackfillUsesOnlyFourPairsWhoseUploadsWereSlow`, since the first round now sends one share to each pair.
 
+**A regression of the second form,** found by another tester (a model). Live scans also waited for the window of a pair whose uploads had stalled, and 66 of 96
+were late instead of 19. They now wait only until 0.5 s after that pair's last acceptance, and 9 were late (one run each).
+
 **Rejected.** One window for all pairs would let a slow path to one pair block the others. A window that shrinks with the delay of an acceptance would
 mistake a slow ledger for a slow uplink. A longer wait at the leader only moves the threshold, and leaves urgent scans behind the queue.
 

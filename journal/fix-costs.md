@@ -117,6 +117,7 @@ Only those with a figure were timed.
 - A request that has been late for 15 s delays up to one new scan of its client per 3 s.
 - With 224x224 inputs, an idle client starts three live scans or one bulk scan per pair, and about twice as many after each round trip.
   With the first form of that limit, batches took 27 to 38% longer at 300 ms between the servers, and no longer at 80 ms (single runs on busy cores).
+  At 600 ms from the servers, 16 simultaneous scans took a median of 1.3 s instead of 0.6 s (one run).
 - A version that every dealer refuses leaves each server connected to all dealers.
 
 ## Operations

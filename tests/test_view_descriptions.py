@@ -170,11 +170,15 @@ FRONTAL_IMAGES_OF_DECUBITUS_SERIES = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST 2V WITH DECUBS"},
     {"ViewPosition": "PA", "SeriesDescription": "CHEST PA OR AP WITH DECUB"},
     {"ViewPosition": "PA", "SeriesDescription": "CHESTPAANDDECUBITUS"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST 2V WITH BILATERAL DECUBS"},
+    {"ViewPosition": "PA", "SeriesDescription": "CHEST PA W DECUBS"},
+    {"ViewPosition": "PA", "SeriesDescription": "Thorax stehend und in Linksseitenlage"},
     {"ViewPosition": "AP", "SeriesDescription": "CHEST AP/PA AND DECUB"},
     {"ViewPosition": "AP", "SeriesDescription": "ThoraxDecubitusDorsalAP"},
 ]
 REPORT_PICTURES = [
     {"SeriesDescription": "Chest PA report"},
+    {"SeriesDescription": "Chest PA addendum to report"},
     {"SeriesDescription": "Chest PA report", "ImageType": ["DERIVED", "SECONDARY"]},
     {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY", "REPORT"]},
     *[{"SeriesDescription": text, "ImageType": ["ORIGINAL", "PRIMARY"]} for text in ("Report", "Chest PA dose report")],

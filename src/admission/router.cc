@@ -174,7 +174,7 @@ Router::Selection Router::select_pair(RequestKey key, const AttemptClass& attemp
   for (Candidate& candidate : get_candidates(request.version_id)) {
     if (congested_ids.contains(candidate.id)) {
       if (candidate.lists_version && is_admitted(decide_admission(candidate.load, attempt)) &&
-          is_eligible(key, candidate.id)) {
+          is_eligible(key, candidate.id) && !fleet_.has_stalled_upload(candidate.id)) {
         min_congested_cost = std::min(min_congested_cost, std::get<Duration>(get_rank(candidate)));
       }
       continue;

@@ -51,6 +51,8 @@ class Router {
     virtual std::vector<PairState> list_pairs(ModelVersionId version_id) const = 0;
     // Those to which the client's uplink cannot carry a further attempt yet.
     virtual std::set<PairId> list_congested_pairs(bool /*is_bulk*/) const { return {}; }
+    // No request waits for such a congested pair if another pair admits it.
+    virtual bool has_stalled_upload(PairId /*pair_id*/) const { return false; }
     virtual bool is_eligible(RequestKey key, PairId pair_id) const = 0;
     virtual AttemptHealth get_health(RequestKey key, PairId pair_id) const = 0;
     virtual void start_attempt(RequestKey key, PairId pair_id, const AttemptClass& attempt) = 0;

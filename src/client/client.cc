@@ -347,6 +347,10 @@ std::set<PairId> Client::list_congested_pairs(bool is_bulk) const {
   return congested_ids;
 }
 
+bool Client::has_stalled_upload(PairId pair_id) const {
+  return pool_.get_channel(pair_id).get_upload_window().is_stalled();
+}
+
 bool Client::is_eligible(RequestIndex index, PairId pair_id) const {
   const PendingRequest& pending = requests_.at(index);
   const TimePoint now = loop_.get_time();

@@ -177,6 +177,7 @@ class Client final : private PairChannel::Observer, private admission::Router::F
 
   std::vector<admission::PairState> list_pairs(ModelVersionId version_id) const override;
   std::set<PairId> list_congested_pairs(bool is_bulk) const override;
+  bool has_stalled_upload(PairId pair_id) const override;
   bool is_eligible(RequestIndex index, PairId pair_id) const override;
   admission::AttemptHealth get_health(RequestIndex index, PairId pair_id) const override;
   void start_attempt(RequestIndex index, PairId pair_id, const admission::AttemptClass& attempt_class) override;

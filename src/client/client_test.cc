@@ -222,6 +222,16 @@ TEST_F(UplinkTest, BurstWaitsForTheWindowOfAFastPairInsteadOfUsingASlowOne) {
   EXPECT_EQ(std::ranges::count(responses_, 1U, &Response::pair_id), 6);
 }
 
+TEST_F(UplinkTest, ScansDoNotWaitForTheWindowOfAStalledUpload) {
+  start_fleet(2);
+  pairs_[0]->penalty = 2s;
+  set_bandwidth(1, 0.2);  // A share takes 8 s.
+  loop_.run_for(1s);
+  submit_scans(6, admission::Priority::kUrgent);
+  loop_.run_for(pairs_[0]->service_time + 1s);
+  EXPECT_GE(count_responses(RequestStatus::kSucceeded), 3);
+}
+
 // A known failure.
 TEST_F(UplinkTest, DISABLED_NoUrgentShareWaitsLongOnASlowUplinkToManyPairs) {
   start_batch_on_sixteen_pairs(admission::Priority::kUrgent);

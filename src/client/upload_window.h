@@ -26,6 +26,9 @@ class UploadWindow {
   explicit UploadWindow(EventLoop& loop) : loop_(loop) {}
 
   Upload start_upload(size_t byte_count) {
+    if (unanswered_bytes_ == 0) {
+      progress_time_ = loop_.get_time();
+    }
     unanswered_bytes_ += byte_count;
     return {byte_count, loop_.get_time()};
   }
@@ -34,6 +37,7 @@ class UploadWindow {
     unanswered_bytes_ -= upload.byte_count;
     was_last_upload_slow_ = loop_.get_time() - upload.start_time > kSlowUploadDuration;
     if (is_accepted) {
+      progress_time_ = loop_.get_time();
       accepted_bytes_ += upload.byte_count;
       acceptances_.push_back({loop_.get_time(), upload.byte_count});
     }
@@ -48,6 +52,7 @@ class UploadWindow {
   bool is_full(bool is_bulk) const {
     return unanswered_bytes_ >= (is_bulk ? kMinBulkBytes : kMinLiveBytes) + accepted_bytes_;
   }
+  bool is_stalled() const { return unanswered_bytes_ > 0 && loop_.get_time() - progress_time_ > kMeasurementDuration; }
   bool was_last_upload_slow() const { return was_last_upload_slow_; }
   bool exceeds_bulk_minimum() const { return unanswered_bytes_ >= kMinBulkBytes; }
 
@@ -59,6 +64,7 @@ class UploadWindow {
 
   EventLoop& loop_;
   bool was_last_upload_slow_ = false;
+  TimePoint progress_time_;  // Of the last acceptance, or of the first upload after an idle time.
   size_t unanswered_bytes_ = 0;
   size_t accepted_bytes_ = 0;  // The sum of `acceptances_`.
   std::deque<Acceptance> acceptances_;

@@ -231,9 +231,8 @@ bool describes_radiograph(const DicomAttributes& attributes) {
 bool is_report(const DicomAttributes& attributes) {
   const std::string image_type = normalize_words(attributes.image_type);
   const std::string description = normalize_words(attributes.series_description);
-  const bool is_exposure =
-      !contains_phrase(description, {"DOSE REPORT"}) && describes_radiograph(attributes) &&
-      contains_phrase(description, {"FOR REPORT", "TO REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"});
+  const bool is_exposure = !contains_phrase(description, {"DOSE REPORT"}) && describes_radiograph(attributes) &&
+                           contains_phrase(description, {"FOR REPORT", "NO REPORT", "NOT REPORT", "WITHOUT REPORT"});
   return contains_phrase(image_type, {"REPORT"}) || (contains_phrase(description, {"REPORT"}) && !is_exposure);
 }
 

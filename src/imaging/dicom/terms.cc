@@ -335,17 +335,23 @@ std::vector<TermSet> append_frontal_views(std::string_view text, std::string_vie
 }
 
 // `words` with DECUB for each of kDecubitusSynonyms. After a conjunction, the synonym ends a list of views. It is then
-// replaced only if AP or PA precedes the conjunction, since append_frontal_views() would lose any other view.
+// replaced only if AP or PA precedes the conjunction, since append_frontal_views() would lose any other view. For
+// that reason, it also stays after PA or an earlier conjunction.
 std::string replace_decubitus_synonyms(std::string words) {
+  const auto has_conjunction = [](const std::string& text) {
+    return contains_phrase(text, {"AND", "UND", "MIT", "Y", "E", "CON", "COM"});
+  };
   for (const std::string& synonym : split_text(kDecubitusSynonyms, ',')) {
     const size_t offset = words.find(' ' + synonym + ' ');
     if (offset == std::string::npos) {
       continue;
     }
     const size_t previous_offset = offset == 0 ? 0 : words.rfind(' ', offset - 1);
-    if (!contains_phrase(words.substr(previous_offset, offset + 1 - previous_offset),
-                         {"AND", "UND", "MIT", "Y", "E", "CON", "COM"})) {
-      words.replace(offset + 1, synonym.size(), "DECUB");
+    if (!has_conjunction(words.substr(previous_offset, offset + 1 - previous_offset))) {
+      if (const std::string preceding = words.substr(0, offset + 1);
+          !has_conjunction(preceding) && !contains_phrase(preceding, {"WITH", "PA"})) {
+        words.replace(offset + 1, synonym.size(), "DECUB");
+      }
     } else if (const std::string prefix = words.substr(0, previous_offset);
                prefix.ends_with(" AP") || prefix.ends_with(" PA")) {
       words.replace(previous_offset + 1, offset - previous_offset + synonym.size(), "AND DECUB");
