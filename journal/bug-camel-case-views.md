@@ -22,5 +22,5 @@ So is a PA image described as `ThoraxStandardProfil`, as with spaces.
 
 **Test.** `test_further_words_keep_the_eligibility`.
 
-**A further regression.** Another tester (a model) found that the PA image of `CHEST PA WITH BILATERAL DECUBS` was skipped. A synonym of decubitus that follows PA or
-a conjunction in any unlisted way is ignored again. `FRONTAL_IMAGES_OF_DECUBITUS_SERIES` has the cases.
+**A further regression.** Another tester (a model) found that the PA image of `CHEST PA WITH BILATERAL DECUBS` was skipped. A synonym of decubitus that follows
+a conjunction in any unlisted way is ignored again. `CHEST PA, DECUBS` stays skipped, since accepting it also scored `Thorax PA Linksseitenlage`. `FRONTAL_IMAGES_OF_DECUBITUS_SERIES` has the cases.

@@ -149,6 +149,7 @@ FRONTAL_IMAGES_BEFORE_A_SLASH = [
 ]
 DECUBITUS_IMAGES_OF_TWO_VIEWS = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST/PA/DECUB"},
+    {"ViewPosition": "PA", "SeriesDescription": "Thorax PA Linksseitenlage"},
     {"ViewPosition": "PA", "SeriesDescription": "CHEST DECUB PA/GRID"},
     {"ViewPosition": "", "SeriesDescription": "CHEST PA/DECUB"},
     {"ViewPosition": "AP LANDSCAPE", "SeriesDescription": "CHEST PA AND DECUB"},

@@ -336,7 +336,7 @@ std::vector<TermSet> append_frontal_views(std::string_view text, std::string_vie
 
 // `words` with DECUB for each of kDecubitusSynonyms. After a conjunction, the synonym ends a list of views. It is then
 // replaced only if AP or PA precedes the conjunction, since append_frontal_views() would lose any other view. For
-// that reason, it also stays after PA or an earlier conjunction.
+// that reason, it also stays after an earlier conjunction.
 std::string replace_decubitus_synonyms(std::string words) {
   const auto has_conjunction = [](const std::string& text) {
     return contains_phrase(text, {"AND", "UND", "MIT", "Y", "E", "CON", "COM"});
@@ -349,7 +349,7 @@ std::string replace_decubitus_synonyms(std::string words) {
     const size_t previous_offset = offset == 0 ? 0 : words.rfind(' ', offset - 1);
     if (!has_conjunction(words.substr(previous_offset, offset + 1 - previous_offset))) {
       if (const std::string preceding = words.substr(0, offset + 1);
-          !has_conjunction(preceding) && !contains_phrase(preceding, {"WITH", "PA"})) {
+          !has_conjunction(preceding) && !contains_phrase(preceding, {"WITH", "W"})) {
         words.replace(offset + 1, synonym.size(), "DECUB");
       }
     } else if (const std::string prefix = words.substr(0, previous_offset);
