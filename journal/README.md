@@ -447,6 +447,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [systemd would kill a slow start each time](bug-start-timeout.md)
 - [A STAT order after a routine one was not urgent](bug-stat-in-second-order.md)
 - [`status` showed a pair without any share as lacking nothing](bug-status-misses-lacking-shares.md)
+- [A stopped timer closed a valid association](bug-stopped-timer-resets-association.md)
 - [A changed file without a UID got a second row under another spelling of its path](bug-study-path-spelling.md)
 - [The check for swapped Rows and Columns missed shears, and refused stripes](bug-swapped-dimensions.md)
 - [RLE and RGB frames with swapped Rows and Columns were scored](bug-swapped-rle-and-rgb.md)

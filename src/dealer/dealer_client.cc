@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <ranges>
 
 #include "dealer/material_cache.h"
 #include "dealer/order.h"
@@ -107,12 +106,14 @@ std::vector<DealerInfo> DealerClient::list_replacement_dealers(const protocol::P
 
 bool DealerClient::exceeds_memory_limits(const protocol::Plan& plan) const {
   bool has_available_dealer = false;
-  for (const Link* link : preferences_ | std::views::join) {
-    if (link->is_usable() && !has_failed_at_partner(*link)) {
-      if (!link->lacks_memory(plan)) {
-        return false;
+  for (const auto& preferred_links : preferences_) {
+    for (const Link* link : preferred_links) {
+      if (link->is_usable() && !has_failed_at_partner(*link)) {
+        if (!link->lacks_memory(plan)) {
+          return false;
+        }
+        has_available_dealer = true;
       }
-      has_available_dealer = true;
     }
   }
   return has_available_dealer;

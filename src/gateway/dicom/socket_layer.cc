@@ -149,8 +149,9 @@ std::jthread SocketLayer::start_timer(std::chrono::seconds timeout) {
   return std::jthread([this, timeout](const std::stop_token& stop_token) {
     std::mutex mutex;
     std::unique_lock lock(mutex);
-    if (!std::condition_variable_any().wait_for(lock, stop_token, timeout,
-                                                [&] { return stop_token.stop_requested(); })) {
+    // The result may also be false after a stop request, so it does not show a timeout.
+    std::condition_variable_any().wait_for(lock, stop_token, timeout, [] { return false; });
+    if (!stop_token.stop_requested()) {
       shut_down_socket(SHUT_RDWR);
     }
   });

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include <ranges>
+#include <set>
 
 namespace twinfer::server {
 namespace {
@@ -42,7 +42,10 @@ TimePoint VersionPool::get_oldest_order_time() const {
 std::vector<supply::DealerInfo> VersionPool::list_dealers() const {
   std::vector<supply::DealerInfo> dealers = session_.source.get_dealers();
   if (!refusals_.empty()) {
-    const auto names = std::views::keys(refusals_);
+    std::set<std::string> names;
+    for (const auto& refusal : refusals_) {
+      names.insert(refusal.first);
+    }
     const std::vector<supply::DealerInfo> replacements =
         session_.server.dealer_client.list_replacement_dealers(*model_->served->plan, {names.begin(), names.end()});
     dealers.insert(dealers.end(), replacements.begin(), replacements.end());
