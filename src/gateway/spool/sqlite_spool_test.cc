@@ -157,9 +157,9 @@ TEST_F(SqliteSpoolTest, MissingKeyIsNamedAndNotReplaced) {
 TEST_F(SqliteSpoolTest, LaterFormatVersionIsRefused) {
   spool_.reset();
   ASSERT_TRUE(storage::SqliteDatabase::open_file(directory_ / kSpoolFileName, SQLITE_OPEN_READWRITE)
-                  ->run_script("PRAGMA user_version = 5")
+                  ->run_script("PRAGMA user_version = 6")
                   .is_ok());
-  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 5, expected 4"));
+  EXPECT_THAT(Spool::open_spool(options_).get_error().message, HasSubstr("version is 6, expected 5"));
 }
 
 TEST_F(SqliteSpoolTest, CancellationThatChangesNoRowIsNoRestore) {
