@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -30,12 +31,16 @@ struct Eligibility {
   bool operator==(const Eligibility&) const = default;
 };
 
-// A hospital's own lists, which narrow a model's. "" stands for an absent attribute, and kAnyTerm includes it. The only
-// thing that a filter can add is an absent body part.
+// The view that a hospital has confirmed for the images with one description. See imaging/dicom/views.h.
+using ApprovedViews = std::map<std::string, std::string>;
+
+// A hospital's own lists, which narrow a model's. "" stands for an absent attribute, and kAnyTerm includes it. A filter
+// can add only an absent body part, and the images of `approved_views`.
 struct SiteFilter {
   std::optional<TermSet> modalities;
   std::optional<TermSet> body_parts;
   std::optional<TermSet> views;
+  ApprovedViews approved_views;
 };
 
 enum class IneligibilityCause {
@@ -64,7 +69,10 @@ Error make_ineligibility_error(IneligibilityCause cause, std::string_view explan
 // The cause of an error from make_ineligibility_error(), also after it has crossed a process boundary.
 std::optional<IneligibilityCause> find_ineligibility_cause(const Error& error);
 
-// The error names attributes, but never quotes their values.
+// The key of ApprovedViews that would make an image eligible, from an error of check_attributes().
+std::optional<std::string> find_unapproved_description(const Error& error);
+
+// The error quotes no attribute's value, except in that key, which ends the message and belongs in no log.
 Status check_attributes(const DicomAttributes& attributes, const Eligibility& eligibility, const SiteFilter& filter);
 
 }  // namespace twinfer::imaging
