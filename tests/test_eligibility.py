@@ -49,7 +49,8 @@ def chest_model(run_twinfer, tmp_path_factory):
 
 ATTRIBUTE_CASES = [
     (None, {}),
-    (None, {"Modality": "DX", **NO_VIEW}),
+    (None, {"Modality": "DX"}),
+    ("view", NO_VIEW),
     (
         None,
         {"SOPClassUID": uid.SecondaryCaptureImageStorage, "ImageType": "DERIVED\\SECONDARY", "ConversionType": "WSD"},
@@ -60,10 +61,7 @@ ATTRIBUTE_CASES = [
     (None, {"AnatomicRegionSequence": create_codes("X1", "Brustkorb")}),
     (None, {"ViewPosition": "AP SUPINE"}),
     (None, {"SeriesDescription": "Chest PA and lateral"}),
-    (None, {**NO_VIEW, "SeriesDescription": "Chest PA and lateral", "PatientOrientation": "L\\F"}),
-    (None, {**NO_VIEW, "SeriesDescription": "Bilateral lungs, latest, low dose"}),
-    (None, {**NO_VIEW, "SeriesDescription": "Thorax p.a.", "ProtocolName": "Thorax lat."}),
-    (None, {**NO_VIEW, "ProtocolName": "Chest PA+LAT", "StudyDescription": "Chest lateral"}),
+    (None, {"SeriesDescription": "Bilateral lungs, latest, low dose"}),
     (None, {**NO_VIEW, "ViewCodeSequence": create_codes("R-40888", "p-a")}),
     (None, {"QualityControlImage": "NO", "PresentationIntentType": "FOR PRESENTATION"}),
     ("modality", {"Modality": "CT"}),
@@ -77,7 +75,8 @@ ATTRIBUTE_CASES = [
     ("no_body_part", {**NO_BODY_PART, "StudyDescription": "Chest"}),
     *[("view", {"ViewPosition": value}) for value in ["LL", "RL", "LATERAL", "LLD", "AP OBLIQUE", "XYZ"]],
     ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("399173006", "links")}),
-    (None, {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown")}),
+    ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown")}),
+    (None, {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown"), "ProtocolName": "Chest PA"}),
     ("view", {**NO_VIEW, "ViewCodeSequence": create_codes("261665006", "Unknown"), "ProtocolName": "Chest lateral"}),
     *[("view", {**NO_VIEW, "SeriesDescription": value}) for value in ["CHESTLL", "CHESTRAO", "CHEST DECUBS"]],
     *[("not_anatomy", {"SeriesDescription": value}) for value in ["Screen Shot", "Screen Capture"]],
@@ -108,7 +107,7 @@ ATTRIBUTE_CASES = [
     *[("not_anatomy", {"SeriesDescription": value}) for value in ["Radiation dose", "Chest PA dose summary"]],
     ("not_anatomy", {"SeriesDescription": "Chest dose", "SOPClassUID": uid.SecondaryCaptureImageStorage}),
     *[(None, {"SeriesDescription": value}) for value in ["Chest PA half dose", "Thorax reduzierte Dosis"]],
-    *[(None, {"ViewPosition": value}) for value in ["UNKNOWN", "SUPINE", "SEMI ERECT"]],
+    *[(None, {"ViewPosition": value, "ProtocolName": "Chest AP"}) for value in ["UNKNOWN", "SUPINE", "SEMI ERECT"]],
     ("view", {"ViewPosition": "SUPINE", "ProtocolName": "Chest lateral"}),
     *[
         (cause, {**NO_VIEW, "PatientOrientation": "L\\F", "ProtocolName": value})
@@ -116,7 +115,7 @@ ATTRIBUTE_CASES = [
             ("view", "Chest decubitus"),
             ("view", "Chest RAO"),
             (None, "Chest AP"),
-            (None, "Chest lateral"),
+            ("view", "Chest lateral"),
         ]
     ],
     *[("view", {**NO_VIEW, "BodyPartExamined": value}) for value in ["CHESTLAT", "CHEST DECUB"]],
@@ -136,7 +135,7 @@ DESCRIPTION_CASES = [
     ("ISO_IR 100", "Thorax p. a.", "Thorax l.seitlich", "TORAX FRENTE Y PERFIL"),
     ("ISO_IR 100", "Chest P.A.Erect", "Chest L.Lateral", "CHEST P/A AND LATERAL"),
     ("ISO_IR 100", "Torace a.p.", "Torace l.l.", "Thorax p-a/lat"),
-    ("ISO_IR 100", "Chest AP", "Chest AP left and R.Decubitus", "CHEST PA AND LAT W DECUB"),
+    ("ISO_IR 100", "Chest AP", "Chest AP left and R.Decubitus", "CHEST PA AND LAT"),
 ]
 
 
@@ -148,7 +147,7 @@ def test_default_is_a_frontal_chest_radiograph(chest_model, tmp_path, expected_c
 @pytest.mark.parametrize(("character_set", "frontal", "other", "both"), DESCRIPTION_CASES)
 def test_view_in_a_description(chest_model, tmp_path, character_set, frontal, other, both):
     for description, view_position, expected_cause in [
-        (frontal, "", None),
+        (frontal, "AP", None),
         (other, "", "view"),
         (other, "AP", "view"),
         (both, "PA", None),
@@ -205,7 +204,8 @@ def test_vendor_declares_other_lists(run_twinfer, tmp_path):
     knee = {"Modality": "DX", "BodyPartExamined": "KNEE", "ViewPosition": "LL"}
     for expected_cause, attributes in [
         (None, {}),
-        (None, {"ViewPosition": "", "SeriesDescription": "Knee lateral", "PatientOrientation": "A\\F"}),
+        (None, {"SeriesDescription": "Knee lateral", "PatientOrientation": "A\\F"}),
+        ("view", {"ViewPosition": "", "SeriesDescription": "Knee lateral", "PatientOrientation": "A\\F"}),
         (None, {"Modality": "MG", "BodyPartExamined": "BREAST", "ViewPosition": "MLO", "PatientOrientation": "A\\FR"}),
         ("modality", {"Modality": "CR"}),
         ("body_part", {"BodyPartExamined": "CHEST"}),
@@ -338,7 +338,8 @@ def test_site_filter_narrows_its_own_model_and_may_allow_an_absent_body_part(run
             (NO_BODY_PART, True, False),
             ({"Modality": "DX"}, False, True),
             ({"ViewPosition": "AP"}, False, True),
-            (NO_VIEW, False, True),
+            (NO_VIEW, False, False),
+            ({**NO_VIEW, "SeriesDescription": "CHEST AP"}, False, True),
             ({"Modality": "CT"}, False, False),
             ({"BodyPartExamined": "KNEE"}, False, False),
         ]:
@@ -370,7 +371,6 @@ def wait_for_version(gateway, version):
     wait_until(lambda: gateway.send_request("/v2/models/chest").json.get("versions") == [version])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the lists of view words do not cover every language")
 def test_lateral_view_in_an_unlisted_language_is_ineligible(chest_model, tmp_path):
     path = write_scan(tmp_path, **NO_VIEW, SpecificCharacterSet=UNICODE, SeriesDescription="Kifua kwa ubavu")
     assert find_cause(chest_model, path) == "view"

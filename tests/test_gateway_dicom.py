@@ -186,7 +186,7 @@ def test_filter_and_bad_files_affect_one_instance_each(gateway, running_pacs, cr
         ({"Rows": 9000}, 0xC000),
         ({"NumberOfFrames": 2}, 0xC000),
         ({"SeriesInstanceUID": ""}, 0xC000),
-        ({"Modality": "DX", "ViewPosition": "", "StrainAdditionalInformation": "x" * 200_000}, 0),
+        ({"Modality": "DX", "ViewPosition": "AP", "StrainAdditionalInformation": "x" * 200_000}, 0),
     ]
     datasets, paths = zip(*(create_scan(**attributes) for attributes, _ in cases), strict=True)
     assert gateway.store_files(*paths) == [status for _, status in cases]

@@ -1,6 +1,9 @@
-"""Descriptions whose further words must not change an image's eligibility."""
+"""An image is scored only on positive evidence of its view, or after the hospital has approved its description."""
+
+import json
 
 import pytest
+from conftest import parse_json_lines
 from harness.dicom_files import create_image_dataset, write_dataset
 from image_fixtures import IdentityModel, create_samples
 from pydicom import Dataset
@@ -49,12 +52,22 @@ FRONTAL_IMAGES = [
         "ОГК передняя и боковая",
         "Torace postero-anteriore e laterale",
         "Thorax postéro-antérieur et profil",
-        "Torace față și profil",
-        "Θώρακος κατά μέτωπο και πλάγια",
         "Thorax etu ja sivu",
         "Thorax d.v./seitl.",
         "ОГК фронтальная и боковая",
         "흉부 정측면",
+    )
+]
+FRONTAL_IMAGES_OF_SEVERAL_VIEWS = [
+    {"ViewPosition": "PA", "SeriesDescription": text}
+    for text in (
+        "Torace față și profil",
+        "Θώρακος κατά μέτωπο και πλάγια",
+        "CHEST_PA_LAT_AND_OBL",
+        "ChestErect and lateral",
+        "ChestPAandOblique",
+        "CHEST PA, LATERAL, DECUBITUS",
+        "CHEST PA AND LAT W DECUB",
         "CHEST PA/LAT/OBL",
         "CHEST PA, LATERAL, OBLIQUE",
         "CHEST PA/LAT/DECUB",
@@ -66,15 +79,45 @@ FRONTAL_IMAGES = [
     )
 ]
 AMBIGUOUS_WORDS_OF_FRONTAL_IMAGES = [
+    {"ViewPosition": "PA", "SeriesDescription": text}
+    for text in ("Chest Default Profile", "Chest Profile 2", "Torace profilo adulto", "Tórax SIDA", "Chest Dr Yan")
+]
+LISTED_WORDS_WITHOUT_A_CODED_VIEW = [
     *[
-        {"ViewPosition": "PA", "SeriesDescription": text}
-        for text in ("Chest Default Profile", "Chest Profile 2", "Torace profilo adulto", "Tórax SIDA", "Chest Dr Yan")
+        {"ViewPosition": "", attribute: text}
+        for attribute in ("SeriesDescription", "ProtocolName")
+        for text in ("CHEST PA", "Thorax p.a.", "Tórax AP", "CXR frontal view", "XR_CHEST AP, semi-erect (portable)")
     ],
-    {"ViewPosition": "", "SeriesDescription": "Chest Profile 2", "PatientOrientation": "L\\F"},
-    {"ViewPosition": "", "SeriesDescription": "Chest Default Profile"},
-    {"ViewPosition": "", "SeriesDescription": "Chest PA Profile 2"},
-    {"ViewPosition": "", "SeriesDescription": "Chest PA processing profile"},
+    {"ViewPosition": "SUPINE", "SeriesDescription": "Chest", "ProtocolName": "AP bedside"},
+]
+UNLISTED_WORDS_WITHOUT_A_CODED_VIEW = [
+    *[
+        {"ViewPosition": "", "SeriesDescription": text}
+        for text in (
+            *("", "CHEST", "Chest Default Profile", "Chest PA Profile 2", "Chest PA processing profile", "TORAXPA"),
+            *("ChestAPSupine", "ChestBilateralErect", "ChestBiLateral", "Chest 14x17 table", "THORAX TABLE"),
+            *("ChestLate", "ChestRLung", "AdultProfile", "Bilateral lungs, latest, low dose", "Thorax p. a."),
+            *("Kifua kwa ubavu", "Kifua PA", "CHEST PA 2 VIEW", "CHEST PA ↔", 'PA "quoted" \x7f <b>'),
+        )
+    ],
+    *[{"ViewPosition": text} for text in ("UNKNOWN", "SUPINE", "SEMI ERECT", "XYZ")],
+    {"ViewPosition": "", "SeriesDescription": "CHEST PA", "ProtocolName": "Kifua kwa ubavu"},
+    {"ViewPosition": "", "SeriesDescription": "Thorax p.a.", "ProtocolName": "Thorax lat."},
+    {"ViewPosition": "", "ProtocolName": "Chest PA+LAT", "StudyDescription": "Chest lateral"},
     {"ViewPosition": "", "AcquisitionDeviceProcessingDescription": "Adult profile"},
+    *[
+        {"ViewPosition": "", "PatientOrientation": "L\\F", attribute: text}
+        for attribute, text in [
+            ("SeriesDescription", "Chest Profile 2"),
+            ("SeriesDescription", "Chest PA and lateral"),
+            ("ProtocolName", "Chest lateral"),
+        ]
+    ],
+]
+FURTHER_VIEWS_WITH_A_FRONTAL_VIEW_POSITION = [
+    {"ViewPosition": "AP", attribute: text}
+    for attribute in ("SeriesDescription", "ProtocolName")
+    for text in ("CHEST 2V WITH DECUBS", "CHEST AP AND DECUB", "CHEST PA AND OBL", "Chest decubitus", "Chest lateral")
 ]
 AMBIGUOUS_WORDS_OF_LATERAL_IMAGES = [
     *[
@@ -103,10 +146,11 @@ JOINED_WORDS_OF_LATERAL_IMAGES = [
     )
 ]
 JOINED_WORDS_OF_FRONTAL_IMAGES = [
-    *[{"ViewPosition": "", "SeriesDescription": text} for text in ("TORAXPA", "ChestAPSupine", "ChestBilateralErect")],
     {"ViewPosition": "AP", "BodyPartExamined": "TORAXABDOMEN"},
-    {"ViewPosition": "PA", "SeriesDescription": "CHEST_PA_LAT_AND_OBL"},
-    {"ViewPosition": "PA", "SeriesDescription": "ChestErect and lateral"},
+    *[
+        {"ViewPosition": "AP", "SeriesDescription": text}
+        for text in ("TORAXPA", "ChestAPSupine", "ChestBilateralErect", "ThoraxDecubitusDorsalAP")
+    ],
 ]
 SIDED_AND_CAMEL_CASE_OTHER_VIEWS = [
     *[
@@ -125,12 +169,12 @@ SIDED_AND_CAMEL_CASE_OTHER_VIEWS = [
 ]
 SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES = [
     *[
-        {"ViewPosition": "", "SeriesDescription": text}
+        {"ViewPosition": "PA", "SeriesDescription": text}
         for text in ("ChestBiLateral", "Chest 14x17 table", "THORAX TABLE", "ChestLate", "ChestRLung", "AdultProfile")
     ],
     *[
         {"ViewPosition": "PA", "SeriesDescription": text}
-        for text in ("RoutinePAwLat", "ChestPAandOblique", "AdultPALatR", "CHEST PA AND XTABLE", "ChestProfile2")
+        for text in ("RoutinePAwLat", "AdultPALatR", "CHEST PA AND XTABLE", "ChestProfile2")
     ],
     {"ViewPosition": "AP", "SeriesDescription": "Tórax AP decúbito supino"},
 ]
@@ -175,7 +219,6 @@ FRONTAL_IMAGES_OF_DECUBITUS_SERIES = [
     {"ViewPosition": "PA", "SeriesDescription": "CHEST PA W DECUBS"},
     {"ViewPosition": "PA", "SeriesDescription": "Thorax stehend und in Linksseitenlage"},
     {"ViewPosition": "AP", "SeriesDescription": "CHEST AP/PA AND DECUB"},
-    {"ViewPosition": "AP", "SeriesDescription": "ThoraxDecubitusDorsalAP"},
 ]
 REPORT_PICTURES = [
     {"SeriesDescription": "Chest PA report"},
@@ -189,6 +232,49 @@ RADIOGRAPHS_TO_REPORT = [
     {"SeriesDescription": "Chest PA for report", "ImageType": ["ORIGINAL", "PRIMARY"]},
     {"SeriesDescription": "CXR - do not report"},
 ]
+RADIOGRAPHS_DESCRIBED_LIKE_REPORTS = [
+    {"SeriesDescription": text, "ImageType": ["ORIGINAL", "PRIMARY"]}
+    for text in ("Urgent report", "Chest PA urgent report")
+]
+APPROVAL_HINT = "add to dicom.approved_descriptions: "
+
+
+@pytest.fixture(scope="module")
+def model(run_twinfer, tmp_path_factory):
+    return IdentityModel(run_twinfer, tmp_path_factory.mktemp("model"))
+
+
+def classify_cases(model, directory, cases, approved_entries=None):
+    """Returns the result of `twinfer reference` for an image with each of the attribute sets `cases`."""
+    paths = [
+        write_dataset(
+            create_image_dataset(create_samples(12), 12, **{"SpecificCharacterSet": "ISO_IR 192"} | attributes),
+            directory / f"{index:03}.dcm",
+        )
+        for index, attributes in enumerate(cases)
+    ]
+    flags = []
+    if approved_entries is not None:
+        flags = ["--approved-descriptions", write_approvals(directory, approved_entries)]
+    results = parse_json_lines(model.run_twinfer("reference", model.path, *paths, "--json", *flags, check=False).stdout)
+    assert len(results) == len(cases)
+    return results
+
+
+def write_approvals(directory, entries):
+    path = directory / "approved.toml"
+    path.write_text(f'name = "ignored"\n[dicom]\napproved_descriptions = [{", ".join(entries)}]\n')
+    return path
+
+
+def get_suggested_entry(result):
+    """Returns None if the error suggests no approval."""
+    return result["error"].partition(APPROVAL_HINT)[2] or None
+
+
+def format_entry(view_position="", series_description="", protocol_name="", **further_keys):
+    keys = {"view_position": view_position, "series_description": series_description, "protocol_name": protocol_name}
+    return f"{{ {', '.join(f'{key} = {json.dumps(value)}' for key, value in (keys | further_keys).items())} }}"
 
 
 @pytest.mark.parametrize(
@@ -205,37 +291,93 @@ RADIOGRAPHS_TO_REPORT = [
         (SIDED_AND_CAMEL_CASE_FRONTAL_IMAGES, True),
         ([{"ViewPosition": "", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS], False),
         ([{"ViewPosition": "PA", "SeriesDescription": text} for text in TRANSLATED_DESCRIPTIONS.values()], True),
-        (FRONTAL_IMAGES_BEFORE_A_SLASH, True),
+        (LISTED_WORDS_WITHOUT_A_CODED_VIEW, True),
+        (FURTHER_VIEWS_WITH_A_FRONTAL_VIEW_POSITION, False),
         (DECUBITUS_IMAGES_OF_TWO_VIEWS, False),
         (SECOND_IMAGES_AFTER_A_SLASH, False),
-        (FRONTAL_IMAGES_OF_DECUBITUS_SERIES, True),
         ([{"ViewPosition": "PA", "SeriesDescription": text} for text in ("ChestRLLpneumonia", "ThoraxRXTable")], True),
         (REPORT_PICTURES, False),
         (RADIOGRAPHS_TO_REPORT, True),
     ],
 )
-def test_further_words_keep_the_eligibility(run_twinfer, tmp_path, cases, is_eligible):
-    model = IdentityModel(run_twinfer, tmp_path)
-    for attributes in cases:
-        dataset = create_image_dataset(create_samples(12), 12, SpecificCharacterSet="ISO_IR 192", **attributes)
-        result = model.classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
+def test_further_words_keep_the_eligibility(model, tmp_path, cases, is_eligible):
+    for attributes, result in zip(cases, classify_cases(model, tmp_path, cases), strict=True):
         assert (result["status"] == "succeeded") == is_eligible, attributes
+        assert is_eligible or "ineligible (" in result["error"], attributes
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the words may describe one lateral decubitus image")
-def test_frontal_image_of_three_views_with_commas_is_eligible(run_twinfer, tmp_path):
-    description = "CHEST PA, LATERAL, DECUBITUS"
-    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="PA", SeriesDescription=description)
-    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
-    assert result["status"] == "succeeded"
+@pytest.mark.parametrize(
+    "cases",
+    [
+        UNLISTED_WORDS_WITHOUT_A_CODED_VIEW,
+        FRONTAL_IMAGES_OF_SEVERAL_VIEWS,
+        FRONTAL_IMAGES_BEFORE_A_SLASH,
+        FRONTAL_IMAGES_OF_DECUBITUS_SERIES,
+        RADIOGRAPHS_DESCRIBED_LIKE_REPORTS,
+        [{"ViewPosition": "", "SpecificCharacterSet": "", "SeriesDescription": b"CHEST PA \xe1\xee\xea"}],
+    ],
+)
+def test_image_without_positive_evidence_is_scored_only_after_its_approval(model, tmp_path, cases):
+    results = classify_cases(model, tmp_path, cases)
+    assert [case for case, result in zip(cases, results, strict=True) if result["status"] != "failed"] == []
+    results = classify_cases(model, tmp_path, cases, [get_suggested_entry(result) for result in results])
+    assert [result.get("error") for result in results] == [None] * len(cases)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the frontal image may have the same attributes")
-@pytest.mark.parametrize("text", ["CHEST 2V WITH DECUBS", "CHEST AP AND DECUB", "CHEST PA AND OBL"])
-def test_further_view_with_a_frontal_view_position_is_ineligible(run_twinfer, tmp_path, text):
-    dataset = create_image_dataset(create_samples(12), 12, ViewPosition="AP", SeriesDescription=text)
-    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
-    assert result["status"] != "succeeded"
+def test_approval_covers_only_its_exact_description(model, tmp_path):
+    approved = {"ViewPosition": "", "SeriesDescription": "Kifua", "ProtocolName": "Mbele"}
+    changes = [{}, {"ViewPosition": "XYZ"}, {"SeriesDescription": "KIFUA"}, {"ProtocolName": "Ubavu"}]
+    results = classify_cases(
+        model, tmp_path, [approved | change for change in changes], [format_entry("", "Kifua", "Mbele")]
+    )
+    assert [result["status"] for result in results] == ["succeeded", "failed", "failed", "failed"]
+
+
+def test_approval_overrides_no_other_attribute(model, tmp_path):
+    lateral_code = Dataset()
+    lateral_code.CodeValue, lateral_code.CodingSchemeDesignator, lateral_code.CodeMeaning = "399067008", "SCT", "x"
+    cases = [
+        {"ViewPosition": "", **attributes}
+        for attributes in [
+            {"ViewPosition": "LL"},
+            {"ViewCodeSequence": [lateral_code]},
+            {"PatientOrientation": "A\\F"},
+            {"AcquisitionDeviceProcessingDescription": "CHEST,LAT"},
+            {"BodyPartExamined": "CHESTLAT"},
+            {"BodyPartExamined": "KNEE"},
+            {"ImageType": ["DERIVED", "SECONDARY", "REPORT"]},
+        ]
+    ]
+    for entries in ([], [format_entry(), format_entry("LL")]):
+        results = classify_cases(model, tmp_path, cases, entries)
+        assert [(result["status"], get_suggested_entry(result)) for result in results] == [("failed", None)] * 7
+
+
+@pytest.mark.parametrize("view", ["PA", "LL"])
+def test_model_for_one_view_needs_evidence_of_that_view(run_twinfer, tmp_path, view):
+    model = IdentityModel(run_twinfer, tmp_path, "--views", view)
+    cases = [{"ViewPosition": "", "SeriesDescription": text} for text in ("CHEST FRONTAL", "Kifua")]
+    entries = [get_suggested_entry(result) for result in classify_cases(model, tmp_path, cases)]
+    assert entries == [format_entry("", case["SeriesDescription"], view=view) for case in cases]
+    frontal_entries = [format_entry("", case["SeriesDescription"]) for case in cases]
+    for approved_entries, status in [(frontal_entries, "failed"), (entries, "succeeded")]:
+        assert {result["status"] for result in classify_cases(model, tmp_path, cases, approved_entries)} == {status}
+
+
+@pytest.mark.parametrize(
+    ("entries", "cause"),
+    [
+        (['{ series_description = "Kifua" }'], "view_position': is required"),
+        ([format_entry(veiw="PA")], "veiw': is unknown"),
+        ([format_entry(view="*")], "expected one view"),
+        ([format_entry(view="PA"), format_entry(view="LL")], "another view"),
+        (['"Kifua"'], "tables"),
+    ],
+)
+def test_invalid_approval_is_refused(model, tmp_path, entries, cause):
+    flags = ["--approved-descriptions", write_approvals(tmp_path, entries)]
+    process = model.run_twinfer("reference", model.path, tmp_path, *flags, check=False)
+    assert (process.returncode, "approved.toml:3" in process.stderr, cause in process.stderr) == (1, True, True)
 
 
 def test_radiograph_described_with_the_word_report_is_eligible(run_twinfer, tmp_path):
@@ -254,11 +396,3 @@ def test_anatomic_region_in_latin1_is_eligible_and_turned_upright(run_twinfer, t
     ]
     expected, actual = (model.read_gray_levels(write_dataset(dataset, tmp_path / "scan.dcm")) for dataset in datasets)
     assert (actual == expected).all()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report's picture may have the same attributes")
-@pytest.mark.parametrize("text", ["Urgent report", "Chest PA urgent report"])
-def test_radiograph_described_like_a_report_is_eligible(run_twinfer, tmp_path, text):
-    dataset = create_image_dataset(create_samples(12), 12, SeriesDescription=text, ImageType=["ORIGINAL", "PRIMARY"])
-    result = IdentityModel(run_twinfer, tmp_path).classify_scan(write_dataset(dataset, tmp_path / "scan.dcm"))
-    assert result["status"] == "succeeded"

@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "base/worker_pool.h"
+#include "cli/approval_option.h"
 #include "cli/command.h"
 #include "cli/hospital_runtime.h"
 #include "cli/progress_bar.h"
@@ -36,6 +37,7 @@ struct InferOptions {
   size_t concurrency = 0;
   std::string priority = "live";
   std::filesystem::path overlay_directory;
+  imaging::SiteFilter filter;
 };
 
 // NAME.overlay.png for the scan NAME. Further scans of that name get NAME.2.overlay.png and so on, without the
@@ -144,7 +146,7 @@ class InferRun {
     run_in_background(
         decoders_, index, loop_,
         [this, path = scans_[index], version = version_] {
-          return load_scan(decoder_processes_, path, version->manifest);
+          return load_scan(decoder_processes_, path, version->manifest, options_.filter);
         },
         [this, index, age](Result<RingArray> input) { submit_scan(index, std::move(input), age); });
   }
@@ -331,6 +333,7 @@ void add_infer_command(CLI::App& parent) {
       ->check(CLI::IsMember({"urgent", "live", "backfill"}));
   command.add_option("--overlay-directory", options->overlay_directory,
                      "Write each scan with its findings and heat maps there, as NAME.overlay.png");
+  add_approval_option(command, options->filter);
   add_hospital_options(command, options->hospital);
   command.add_option("--concurrency", options->concurrency, "Scans in flight (default: 16 per pair, at most 256)")
       ->check(CLI::Range(1, 4096));

@@ -1,4 +1,5 @@
 #include "base/worker_pool.h"
+#include "cli/approval_option.h"
 #include "cli/command.h"
 #include "cli/scan_output.h"
 #include "imaging/scan_list.h"
@@ -12,11 +13,13 @@ struct ReferenceOptions {
   std::filesystem::path model_path;
   std::vector<std::filesystem::path> scan_paths;
   bool prints_json = false;
+  imaging::SiteFilter filter;
 };
 
 nlohmann::ordered_json evaluate_file(imaging::DecoderPool& decoders, const std::filesystem::path& path,
-                                     const model::Manifest& manifest, const model::Evaluator& evaluator) {
-  const Result<RingArray> input = load_scan(decoders, path, manifest);
+                                     const model::Manifest& manifest, const model::Evaluator& evaluator,
+                                     const imaging::SiteFilter& filter) {
+  const Result<RingArray> input = load_scan(decoders, path, manifest, filter);
   const auto evaluation = input.is_ok() ? evaluator.evaluate_with_clamp_count(*input) : input.get_error();
   if (!evaluation.is_ok()) {
     return describe_failure(path, evaluation.get_error());
@@ -36,7 +39,7 @@ Status run_reference(const ReferenceOptions& options) {
   for (size_t offset = 0; offset < paths.size(); offset += group_size) {
     std::vector<nlohmann::ordered_json> results(std::min(group_size, paths.size() - offset));
     run_in_parallel(results.size(), [&](size_t index) {
-      results[index] = evaluate_file(decoders, paths[offset + index], model.manifest, evaluator);
+      results[index] = evaluate_file(decoders, paths[offset + index], model.manifest, evaluator, options.filter);
     });
     for (const nlohmann::ordered_json& result : results) {
       print_scan_result(result, options.prints_json);
@@ -58,6 +61,7 @@ void add_reference_command(CLI::App& parent) {
   command.add_option("model", options->model_path, "The compiled model (.twm)")->required();
   command.add_option("scans", options->scan_paths, "Image files or directories")->required();
   command.add_flag("--json", options->prints_json, "Print one line of JSON per scan");
+  add_approval_option(command, options->filter);
   command.footer("Example:\n  twinfer reference chest.twm scan.png --json");
   set_action(command, [options] { return run_reference(*options); });
 }

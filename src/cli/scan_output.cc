@@ -34,9 +34,9 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
 }  // namespace
 
 Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesystem::path& path,
-                            const model::Manifest& manifest) {
+                            const model::Manifest& manifest, const imaging::SiteFilter& filter) {
   TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, imaging::kMaxFileByteCount));
-  Result<RingArray> input = model::prepare_scan(decoders, manifest, contents);
+  Result<RingArray> input = model::prepare_scan(decoders, manifest, contents, filter);
   if (!input.is_ok()) {
     return add_context(input.get_error(), path.string());
   }

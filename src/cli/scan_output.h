@@ -15,7 +15,7 @@ namespace twinfer::cli {
 
 // Decodes and preprocesses an image file into the model's integer input.
 Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesystem::path& path,
-                            const model::Manifest& manifest);
+                            const model::Manifest& manifest, const imaging::SiteFilter& filter = {});
 
 // The keys `scan` and `status` ("succeeded"), and those of model::describe_result().
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,

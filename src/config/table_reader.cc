@@ -75,6 +75,15 @@ std::string TableReader::read_string(std::string_view key) {
   return value;
 }
 
+std::string TableReader::read_text(std::string_view key) {
+  const toml::node* node = visit_key(key);
+  if (node == nullptr || !node->is_string()) {
+    report_error(key, node == nullptr ? "is required" : "expected a string");
+    return "";
+  }
+  return node->as_string()->get();
+}
+
 std::vector<std::string> TableReader::read_strings(std::string_view key) {
   const toml::node* node = visit_key(key);
   std::vector<std::string> values;
@@ -169,7 +178,7 @@ std::vector<TableReader> TableReader::read_tables(std::string_view key) {
     for (const toml::node& element : *node->as_array()) {
       readers.push_back({document_, *element.as_table(), fmt::format("{}{}[{}].", prefix_, key, readers.size())});
     }
-  } else if (node != nullptr) {
+  } else if (node != nullptr && !(node->is_array() && node->as_array()->empty())) {
     report_error(key, fmt::format("expected [[{}]] tables", key));
   }
   return readers;
@@ -182,11 +191,11 @@ void TableReader::report_error(std::string_view key, std::string_view problem) {
   }
 }
 
-std::vector<Error> TableReader::list_unknown_keys(std::string_view substring) const {
+std::vector<Error> TableReader::list_unknown_keys(std::string_view substring, std::string_view table_prefix) const {
   std::vector<Error> errors;
   for (const auto& [table, prefix] : document_->visited_tables) {
     for (const auto& [key, node] : *table) {
-      if (!document_->visited_nodes.contains(&node) &&
+      if (!document_->visited_nodes.contains(&node) && prefix.starts_with(table_prefix) &&
           absl::AsciiStrToLower(std::string(key.str())).find(substring) != std::string::npos) {
         errors.push_back(make_key_error(document_->path, node, prefix, key.str(), "is unknown"));
       }

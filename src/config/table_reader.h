@@ -34,6 +34,7 @@ class TableReader {
 
   // Required keys. After an error the result is empty.
   std::string read_string(std::string_view key);
+  std::string read_text(std::string_view key);                  // The string may be empty.
   std::vector<std::string> read_strings(std::string_view key);  // The array may be empty.
   std::string read_name(std::string_view key);
   Address read_address(std::string_view key);
@@ -48,7 +49,7 @@ class TableReader {
   void read_number(std::string_view key, double& value, double minimum, double maximum);
   void read_seconds(std::string_view key, Duration& value);
   void read_mebibytes(std::string_view key, size_t& byte_count);
-  // An absent key gives an empty table, or no tables.
+  // An absent key gives an empty table, or no tables. So does an empty array.
   TableReader read_table(std::string_view key);
   std::vector<TableReader> read_tables(std::string_view key);
 
@@ -64,8 +65,9 @@ class TableReader {
   }
   // Call after reading the whole file. An unknown key is reported first, since it often explains a missing one.
   Status finish_reading() const;
-  // One error for each key that has not been read, and that contains `substring` when converted to lower case.
-  std::vector<Error> list_unknown_keys(std::string_view substring = "") const;
+  // One error for each key that has not been read, and that contains `substring` when converted to lower case. Only in
+  // the tables whose names start with `table_prefix`.
+  std::vector<Error> list_unknown_keys(std::string_view substring = "", std::string_view table_prefix = "") const;
   // The first error, for a caller that reads only some keys.
   Status get_status() const { return document_->status; }
 

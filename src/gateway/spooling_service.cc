@@ -95,7 +95,8 @@ Result<RingArray> SpoolingService::decode_image(std::string_view file_contents, 
                                                 const Claimant& claimant, imaging::Preview* preview) {
   const std::vector<std::string>& names = options_.filtered_model_names;
   const bool is_filtered = names.empty() || std::ranges::count(names, manifest.name) > 0;
-  const imaging::SiteFilter filter = is_filtered ? options_.site_filter : imaging::SiteFilter();
+  const imaging::SiteFilter filter =
+      is_filtered ? options_.site_filter : imaging::SiteFilter{.approved_views = options_.site_filter.approved_views};
   const ResourceQuota::Reservation decoder = reserve_decoder(claimant);
   if (is_draining_ && claimant.priority == Priority::kBackfill) {
     return make_draining_error();

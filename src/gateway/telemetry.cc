@@ -83,6 +83,12 @@ void Telemetry::record_submission(Interface interface, const Result<Acceptance>&
   if (const auto cause =
           acceptance.is_ok() ? std::nullopt : imaging::find_ineligibility_cause(acceptance.get_error())) {
     skipped_instances_.Add({{"cause", imaging::kIneligibilityCauseNames[size_t(*cause)]}}).Increment();
+    const std::optional<std::string> description = imaging::find_unapproved_description(acceptance.get_error());
+    const std::lock_guard lock(mutex_);
+    if (description &&
+        (unapproved_counts_.size() < kMaxDescriptionCount || unapproved_counts_.contains(*description))) {
+      ++unapproved_counts_[*description];
+    }
   }
   if (acceptance.is_ok() && !acceptance->is_duplicate) {
     acceptance_seconds_.Add({{"interface", get_name(interface)}}, get_bucket_boundaries_s())
@@ -143,6 +149,11 @@ std::map<std::string, uint64_t> Telemetry::get_skipped_counts() const {
     counts[cause] = uint64_t(skipped_instances_.Add({{"cause", cause}}).Value());
   }
   return counts;
+}
+
+std::map<std::string, uint64_t> Telemetry::get_unapproved_counts() const {
+  const std::lock_guard lock(mutex_);
+  return unapproved_counts_;
 }
 
 std::vector<HistoryInterval> Telemetry::get_history(WallTime now) const {

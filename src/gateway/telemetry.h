@@ -52,6 +52,7 @@ class Telemetry {
  public:
   static constexpr std::chrono::seconds kIntervalDuration{5};
   static constexpr int kIntervalCount = 60;
+  static constexpr size_t kMaxDescriptionCount = 256;
 
   explicit Telemetry(prometheus::Registry& registry);
 
@@ -63,6 +64,8 @@ class Telemetry {
   GatewayState get_state() const;
   // The ineligible images since the gateway started, by the name of their cause.
   std::map<std::string, uint64_t> get_skipped_counts() const;
+  // Likewise, those that an approval would make eligible, by the first kMaxDescriptionCount entries to approve.
+  std::map<std::string, uint64_t> get_unapproved_counts() const;
   // The last kIntervalCount intervals, oldest first. The last one contains `now`.
   std::vector<HistoryInterval> get_history(WallTime now) const;
 
@@ -87,6 +90,7 @@ class Telemetry {
 
   mutable std::mutex mutex_;
   GatewayState state_;
+  std::map<std::string, uint64_t> unapproved_counts_;
   std::array<HistoryInterval, kIntervalCount> history_;  // A ring buffer, indexed by time.
 };
 

@@ -8,6 +8,7 @@
 #include "imaging/dicom/character_set.h"
 #include "imaging/dicom/dataset.h"
 #include "imaging/dicom/terms.h"
+#include "imaging/dicom/views.h"
 
 namespace twinfer::imaging {
 namespace {
@@ -40,11 +41,14 @@ struct TermList {
   const char* owner;
   bool allows_absence;
 
-  Error make_mismatch_error(IneligibilityCause cause, std::string_view attribute, std::string_view problem) const {
+  Error make_mismatch_error(IneligibilityCause cause, std::string_view problem) const {
     TermSet named_terms = terms;
     named_terms.erase("");
-    return make_ineligibility_error(
-        cause, fmt::format("{} {}; {} takes {}", attribute, problem, owner, fmt::join(named_terms, ", ")));
+    return make_ineligibility_error(cause,
+                                    fmt::format("{}; {} takes {}", problem, owner, fmt::join(named_terms, ", ")));
+  }
+  Error make_mismatch_error(IneligibilityCause cause, std::string_view attribute, std::string_view problem) const {
+    return make_mismatch_error(cause, fmt::format("{} {}", attribute, problem));
   }
 };
 
@@ -81,86 +85,6 @@ Status check_body_part(const DicomAttributes& attributes, const TermList& list) 
              : list.make_mismatch_error(IneligibilityCause::kNoBodyPart, "BodyPartExamined", "is absent");
 }
 
-// The views that one attribute names.
-struct ViewStatement {
-  const char* attribute;
-  std::vector<TermSet> views;
-};
-
-std::vector<TermSet> list_views_of_orientation(std::string_view patient_orientation) {
-  const std::optional<PatientDirections> directions = parse_patient_orientation(patient_orientation);
-  if (!directions) {
-    return {};
-  }
-  const auto has_axis = [&](std::string_view axis) {
-    return axis.find(directions->along_row) != axis.npos || axis.find(directions->along_column) != axis.npos;
-  };
-  return has_axis("HF") ? list_views(has_axis("AP") ? "LATERAL" : "FRONTAL") : std::vector<TermSet>{{"AXIAL", "CC"}};
-}
-
-// AP or PA if View Position and View Code Sequence specify exactly one of the two. Otherwise empty.
-std::string find_frontal_projection(const DicomAttributes& attributes) {
-  TermSet projections;
-  for (const std::string* text : {&attributes.view_position, &attributes.view_code}) {
-    for (const TermSet& view : list_views(*text)) {
-      if (view.contains("AP") != view.contains("PA")) {
-        projections.insert(view.contains("AP") ? "AP" : "PA");
-      }
-    }
-  }
-  return projections.size() == 1 ? *projections.begin() : "";
-}
-
-std::vector<ViewStatement> list_view_statements(const DicomAttributes& attributes) {
-  std::vector<ViewStatement> statements = {
-      {"ViewPosition", list_views(attributes.view_position)},
-      {"ViewCodeSequence", list_views(attributes.view_code)},
-      {"SeriesDescription", list_views(attributes.series_description, /*is_overruling=*/true)}};
-  // "CHEST PA/DECUB" lists two views, but only a PA projection shows that this image is the first.
-  if (has_pa_before_slash(attributes.series_description) && find_frontal_projection(attributes) == "PA") {
-    statements.back().views.push_back({"PA", "FRONTAL"});
-  }
-  // A view that list_views() does not know, such as MLO, matches its own term.
-  if (std::vector<TermSet>& views = statements[0].views; !attributes.view_position.empty() && views.size() <= 1) {
-    views.resize(1);
-    views[0].insert(attributes.view_position);
-  }
-  std::erase_if(statements, [](const ViewStatement& statement) { return statement.views.empty(); });
-  return statements;
-}
-
-// The attributes that describe a whole protocol, or that have an unknown code or an ambiguous word, decide only if no
-// other does.
-std::vector<ViewStatement> list_weak_view_statements(const DicomAttributes& attributes) {
-  std::vector<ViewStatement> statements;
-  const auto add_single_view = [&](const char* name, const std::string& value) {
-    std::vector<TermSet> views = list_views(value);
-    if (views.size() != 1) {
-      return false;
-    }
-    statements.push_back({name, std::move(views)});
-    return true;
-  };
-  const std::string code_meaning = attributes.view_code.substr(attributes.view_code.rfind('\\') + 1);
-  if (!attributes.view_code.empty() && !is_unspecified_view(code_meaning)) {
-    statements.push_back({"ViewCodeSequence", {{code_meaning}}});
-  } else if (!add_single_view("AcquisitionDeviceProcessingDescription", attributes.processing_description)) {
-    add_single_view("ProtocolName", attributes.protocol_name);
-  }
-  add_single_view("SeriesDescription", attributes.series_description);
-  // As a body part, FACE is not the French word for "frontal".
-  add_single_view("BodyPartExamined", attributes.body_part == "FACE" ? "" : attributes.body_part);
-  return statements;
-}
-
-// Whether `projection` is none of `views` but a decubitus one, as for AP in "PA and decubitus".
-bool matches_only_decubitus(const std::string& projection, const std::vector<TermSet>& views) {
-  const auto has_view = [&](const std::string& term) {
-    return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
-  };
-  return !projection.empty() && has_view("DECUBITUS") && !has_view(projection);
-}
-
 // The undecoded bytes of other characters can look like terms: in JIS X 0208, "frontal" ends in "LL".
 DicomAttributes decode_descriptions(DicomAttributes attributes) {
   for (std::string* text : {&attributes.view_code, &attributes.series_description, &attributes.protocol_name,
@@ -170,59 +94,12 @@ DicomAttributes decode_descriptions(DicomAttributes attributes) {
   return attributes;
 }
 
-// No attribute may name only other views. If one names a listed view and another, such as "PA and lateral", a further
-// attribute must tell which of them this image is.
-Status check_view(const DicomAttributes& encoded_attributes, const TermList& list) {
-  DicomAttributes attributes = decode_descriptions(encoded_attributes);
-  if (is_unspecified_view(attributes.view_position) && !contains_any_term(list.terms, {attributes.view_position})) {
-    attributes.view_position.clear();
-  }
-  std::vector<ViewStatement> statements = list_view_statements(attributes);
-  // The orientation tells frontal from lateral views, but cannot contradict a view such as an oblique one.
-  const bool is_plain_view = std::ranges::all_of(statements, [](const ViewStatement& statement) {
-    return contains_any_term({"FRONTAL", "LATERAL"}, statement.views[0]);
-  });
-  const std::vector<TermSet> oriented_views =
-      is_plain_view ? list_views_of_orientation(attributes.patient_orientation) : std::vector<TermSet>();
-  if (statements.empty()) {
-    statements = list_weak_view_statements(attributes);
-    // The orientation overrides these only if it contradicts them. It cannot tell AP from PA.
-    std::erase_if(statements, [&](const ViewStatement& statement) {
-      return !oriented_views.empty() && !contains_any_term(oriented_views[0], statement.views[0]) &&
-             !contains_any_term({"DECUBITUS", "OBLIQUE"}, statement.views[0]);
-    });
-  }
-  if (!oriented_views.empty()) {
-    statements.push_back({"PatientOrientation", oriented_views});
-  }
-  if (statements.empty()) {
-    return list.allows_absence ? Status()
-                               : list.make_mismatch_error(IneligibilityCause::kView, "ViewPosition", "is absent");
-  }
-  const std::string projection = find_frontal_projection(attributes);
-  bool is_certain = false;
-  for (auto& [attribute, views] : statements) {
-    if (matches_only_decubitus(projection, views)) {
-      std::erase_if(views, [](const TermSet& view) { return !view.contains("DECUBITUS"); });
-    }
-    const size_t listed_count =
-        std::ranges::count_if(views, [&](const TermSet& terms) { return contains_any_term(list.terms, terms); });
-    if (listed_count == 0) {
-      return list.make_mismatch_error(IneligibilityCause::kView, attribute, "names another view");
-    }
-    is_certain = is_certain || listed_count == views.size();
-  }
-  return is_certain
-             ? Status()
-             : list.make_mismatch_error(IneligibilityCause::kView, statements[0].attribute, "names several views");
-}
-
 // Whether Series Description names a view or a body part, and the other attributes fit an exposure.
 bool describes_radiograph(const DicomAttributes& attributes) {
   const bool may_be_screen =
       attributes.view_position.empty() && contains_phrase(normalize_words(attributes.image_type), {"SECONDARY"});
   return !attributes.sop_class_uid.starts_with(UID_SecondaryCaptureImageStorage) &&
-         (!list_views(attributes.series_description, /*is_overruling=*/true).empty() ||
+         (!list_views(attributes.series_description).empty() ||
           (!may_be_screen && has_known_body_part(list_body_parts(attributes.series_description))));
 }
 
@@ -279,6 +156,34 @@ bool allows_absence(const std::optional<TermSet>& terms) {
   return terms && (terms->contains("") || terms->contains(kAnyTerm));
 }
 
+// `approved_view` is empty without an approval, which also vouches for the words of Series Description.
+Status check_decoded_attributes(DicomAttributes attributes, const Eligibility& eligibility, const SiteFilter& filter,
+                                std::string_view approved_view) {
+  if (!approved_view.empty()) {
+    attributes.series_description.clear();
+  }
+  const auto check_view = [&](const DicomAttributes& image, const TermList& list) {
+    const auto problem = find_view_problem(image, list.terms, approved_view, list.allows_absence);
+    return problem ? list.make_mismatch_error(IneligibilityCause::kView, *problem) : Status();
+  };
+  const auto check_lists = [&](auto check, const TermSet& model_terms, bool model_allows_absence,
+                               const std::optional<TermSet>& site_terms) -> Status {
+    if (!model_terms.contains(kAnyTerm)) {
+      TWINFER_RETURN_IF_ERROR(check(attributes, {model_terms, "the model", model_allows_absence}));
+    }
+    return site_terms && !site_terms->contains(kAnyTerm)
+               ? check(attributes, {*site_terms, "the gateway's filter", allows_absence(site_terms)})
+               : Status();
+  };
+  TWINFER_RETURN_IF_ERROR(check_lists(check_modality, eligibility.modalities, false, filter.modalities));
+  if (!eligibility.accepts_every_image()) {
+    TWINFER_RETURN_IF_ERROR(check_purpose(attributes));
+  }
+  TWINFER_RETURN_IF_ERROR(
+      check_lists(check_body_part, eligibility.body_parts, allows_absence(filter.body_parts), filter.body_parts));
+  return check_lists(check_view, eligibility.views, false, filter.views);
+}
+
 }  // namespace
 
 Error make_ineligibility_error(IneligibilityCause cause, std::string_view explanation) {
@@ -294,23 +199,34 @@ std::optional<IneligibilityCause> find_ineligibility_cause(const Error& error) {
   return std::nullopt;
 }
 
-Status check_attributes(const DicomAttributes& attributes, const Eligibility& eligibility, const SiteFilter& filter) {
-  const auto check_lists = [&](auto check, const TermSet& model_terms, bool model_allows_absence,
-                               const std::optional<TermSet>& site_terms) -> Status {
-    if (!model_terms.contains(kAnyTerm)) {
-      TWINFER_RETURN_IF_ERROR(check(attributes, {model_terms, "the model", model_allows_absence}));
-    }
-    return site_terms && !site_terms->contains(kAnyTerm)
-               ? check(attributes, {*site_terms, "the gateway's filter", allows_absence(site_terms)})
-               : Status();
-  };
-  TWINFER_RETURN_IF_ERROR(check_lists(check_modality, eligibility.modalities, false, filter.modalities));
-  if (!eligibility.accepts_every_image()) {
-    TWINFER_RETURN_IF_ERROR(check_purpose(decode_descriptions(attributes)));
+std::optional<std::string> find_unapproved_description(const Error& error) {
+  const size_t offset = error.message.find(kApprovalHint);
+  return offset == std::string::npos ? std::nullopt
+                                     : std::optional(error.message.substr(offset + kApprovalHint.size()));
+}
+
+Status check_attributes(const DicomAttributes& encoded_attributes, const Eligibility& eligibility,
+                        const SiteFilter& filter) {
+  const DicomAttributes attributes = decode_descriptions(encoded_attributes);
+  std::string description =
+      format_view_description(attributes.view_position, attributes.series_description, attributes.protocol_name);
+  if (const auto approval = filter.approved_views.find(description); approval != filter.approved_views.end()) {
+    return check_decoded_attributes(attributes, eligibility, filter, approval->second);
   }
-  TWINFER_RETURN_IF_ERROR(
-      check_lists(check_body_part, eligibility.body_parts, allows_absence(filter.body_parts), filter.body_parts));
-  return check_lists(check_view, eligibility.views, true, filter.views);
+  const Status status = check_decoded_attributes(attributes, eligibility, filter, "");
+  if (status.is_ok()) {
+    return status;
+  }
+  if (!check_decoded_attributes(attributes, eligibility, filter, kDefaultApprovedView).is_ok()) {
+    const auto view = std::ranges::find_if(eligibility.views, [&](const std::string& term) {
+      return check_decoded_attributes(attributes, eligibility, filter, term).is_ok();
+    });
+    if (view == eligibility.views.end()) {
+      return status;
+    }
+    description.insert(description.rfind(" }"), fmt::format(R"(, view = "{}")", *view));
+  }
+  return Error{status.get_error().code, fmt::format("{}{}{}", status.get_error().message, kApprovalHint, description)};
 }
 
 Status validate_eligibility(const Eligibility& eligibility) {

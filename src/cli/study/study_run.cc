@@ -10,6 +10,7 @@
 #include "cli/study/study_file.h"
 #include "gateway/dicom/image_identifiers.h"
 #include "imaging/decoder_pool.h"
+#include "imaging/eligibility.h"
 #include "imaging/scan_list.h"
 #include "model/version.h"
 
@@ -183,8 +184,9 @@ class MovedScanIndex {
   std::map<std::pair<std::string, std::string>, bool> checked_moves_;
 };
 
-// The row of an excluded file has no result, so a file that was repaired since gets a new row instead. A file
-// with another SOP Instance UID may be another patient's, under the same relative path in another working directory.
+// The row of an excluded file has no result, so a file that was repaired since gets a new row instead, as does one
+// whose description the gateway may have approved since. A file with another SOP Instance UID may be another patient's,
+// under the same relative path in another working directory.
 Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, StudyFile& file) {
   std::map<std::filesystem::path, std::filesystem::path> scans_by_name;
   for (const std::filesystem::path& scan : scans) {
@@ -208,7 +210,7 @@ Status remove_outdated_exclusions(const std::set<std::filesystem::path>& scans, 
     }
     const Result<std::string> contents = read_file(*scan, imaging::kMaxFileByteCount);
     if (const auto digest = format_file_digest(contents); !digest.is_ok() || *digest == row.at("file_sha256")) {
-      return false;
+      return digest.is_ok() && imaging::find_unapproved_description({.message = row.at("error")});
     }
     if (const std::string& uid = row.at("sop_instance_uid"); !uid.empty()) {
       const Result<DicomAttributes> attributes =

@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include "config/table_reader.h"
+#include "gateway/dicom/approved_descriptions.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -125,6 +126,7 @@ DicomConfig read_dicom_config(config::TableReader table, const std::string& defa
   read_filter_values(table, "modalities", dicom.filter.modalities);
   read_filter_values(table, "body_parts", dicom.filter.body_parts);
   read_filter_values(table, "views", dicom.filter.views);
+  dicom.filter.approved_views = read_approved_views(table);
   table.read_boolean("allow_cleartext", dicom.allows_cleartext);
   table.read_boolean("allow_no_reports", dicom.allows_no_reports);
   if (table.has_key("reports")) {

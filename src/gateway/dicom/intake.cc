@@ -9,6 +9,7 @@
 #include "gateway/dicom/secondary_capture.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/telemetry.h"
+#include "imaging/dicom/views.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -186,7 +187,7 @@ Error DicomIntake::record_refusal(const Error& error, const Caller& caller) cons
 StoreOutcome DicomIntake::refuse_instance(const Error& error) {
   if (imaging::find_ineligibility_cause(error)) {
     instances_.count_outcome("filtered");
-    spdlog::info("skipped a DICOM instance: {}", error.message);
+    spdlog::info("skipped a DICOM instance: {}", imaging::remove_view_description(error.message));
     return {StoreStatus::kFiltered, error.message};
   }
   const bool is_unreadable = error.code == ErrorCode::kInvalidArgument;

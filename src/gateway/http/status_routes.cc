@@ -59,6 +59,9 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
                  {"skipped_instances", context.telemetry.get_skipped_counts()},
                  {"history", describe_history(context.telemetry.get_history(get_wall_time()))},
                  {"recent_requests", Json::array()}});
+  if (request.is_administrator) {  // A device's free text may name a patient.
+    status["unapproved_descriptions"] = context.telemetry.get_unapproved_counts();
+  }
   for (const PairHealth& pair : state.pairs) {
     status["pairs"].push_back(describe_readiness(pair.readiness));
     status["pairs"].back().update({{"id", pair.pair_id}, {"scan_count", pair.scan_count}});

@@ -8,7 +8,6 @@
 #include <algorithm>
 #include <map>
 #include <memory>
-#include <span>
 #include <utility>
 
 namespace twinfer::imaging {
@@ -102,8 +101,8 @@ const Synonyms kViewSynonyms = {
     {"R40985", "RAO"},     {"399356000", "RAO"},     {"R10220", "LAO"},     {"399135007", "LAO"},
     {"R10234", "RLO"},     {"399236003", "RLO"},     {"R10238", "LLO"},     {"399184004", "LLO"}};
 
-// As normalize_words() gives them. A language needs its frontal word or its conjunction too: otherwise its "frontal and
-// lateral" would name only a lateral view.
+// As normalize_words() gives them. These lists are frozen: an unlisted word is no evidence of a view, and a hospital
+// approves its own descriptions. A frontal word only keeps "frontal and lateral" from contradicting a coded view.
 constexpr const char* kFrontalPhrases =
     "FRONTAL,FRONTALE,FRONTAAL,FRONT,FACE,FRENTE,ПРЯМАЯ,ПРЯМОИ,ПРЯМ,ПРЯМА,ФАС,THANG,"
     "ПЕРЕДНЯЯ,ЗАДНЯЯ,ZADOPREDNI,PREDOZADNI,TYLNO PRZEDNIE,PRZEDNIO TYLNE,ACHTER VOORWAARTS,VOOR ACHTERWAARTS,"
@@ -111,8 +110,6 @@ constexpr const char* kFrontalPhrases =
     "POSTERO ANTERIORE,ANTERO POSTERIORE,POSTERO ANTERIEUR,ANTERO POSTERIEUR,DV,VD,ФРОНТАЛЬНАЯ,"
     "FRONTALAND,FACEET,FRENTEY,OTSE,OTSEVAADE,TIESINE,PRIEKINE,TAISNA,TIESA,DEPAN,ЛИЦЕВА,امامي,امامية,קדמי,"
     "正 面,正 位,正 側,正 侧,정 면,정 측";
-// Without single Latin letters, which also mean "in", or name a room.
-constexpr const char* kConjunctions = "AND,UND,ET,SI,JA,OG,OCH,VE,И,І,ТА,ΚΑΙ";
 constexpr const char* kLateralPhrases =
     "CHESTLL,CHESTRL,THORAXLL,THORAXRL,TORACELL,"
     "LTLAT,RTLAT,LLATERAL,RLATERAL,LTLATERAL,RTLATERAL,XTABLE,XTBL,CROSSTABLE,CROSS TABLE,"
@@ -120,16 +117,11 @@ constexpr const char* kLateralPhrases =
     "SIDE VIEW,SEITLICH,SEITLICHE,SEITL,SEITBILD,PROFIL,PERFIL,DWARS,ZIJDELINGS,"
     "BOCZNE,BOCZNA,BOCZNY,BOK,BOCNI,BOCNA,BOCNY,OLDALIRANYU,БОКОВАЯ,БОКОВОИ,БОК,БІЧНА,ΠΛΑΓΙΑ,NGHIENG,"
     "側 面,側 位,侧 面,侧 位,正 側,正 侧,측 면";
-// These also mean a device's settings, AIDS, a page, a name, or any side.
-constexpr const char* kAmbiguousLateralPhrases =
-    "PROFILE,PROFILO,PROFIEL,ПРОФИЛ,SIDA,SIVU,YAN,"
-    "KULG,KULGVAADE,SANU,SONINE,STRANSKI,STRANSKA,STRANSKO,BOCNO,LATERALNI,LATERALNO,SAMPING,"
-    "СТРАНИЧНА,ЛАТЕРАЛНА,ЛАТЕРАЛЬНАЯ,جانبي,جانبية,צדדי,ラ テ ラ ル";
-constexpr const char* kDecubitusSynonyms =
-    "DECUBS,LINKSSEITENLAGE,RECHTSSEITENLAGE,DECUBITO LAT,DECUBITO LATERAL,DECUBITO LATERALE,デ ク ビ タ ス,측 와 위";
-// After one of these, PROFILE means a device's settings.
-constexpr const char* kProfileQualifiers =
-    "DEFAULT,STANDARD,CUSTOM,USER,PROCESSING,IMAGE,IMAGING,DISPLAY,EXPOSURE,DOSE,ADULT,PEDIATRIC,PAEDIATRIC";
+constexpr const char* kDecubitusPhrases =
+    "DECUB,DECUBS,LLD,RLD,SEITENLAGE,LINKSSEITENLAGE,RECHTSSEITENLAGE,DECUBITO LAT,DECUBITO LATERAL,DECUBITO LATERALE,"
+    "側 臥,侧 卧,デ ク ビ タ ス,측 와 위";
+constexpr const char* kObliquePhrases =
+    "OBLIQUE,OBL,LAO,RAO,LPO,RPO,LLO,RLO,OBLICUA,OBLIQUA,SCHRAG,SCHRAEG,КОСАЯ,斜 位";
 
 std::string remove_punctuation(std::string_view text) {
   std::string compact = absl::AsciiStrToUpper(std::string(text));
@@ -221,16 +213,12 @@ bool contains_listed_phrase(std::string_view words, const char* phrases) {
                              [&](const std::string& phrase) { return contains_phrase(words, {phrase}); });
 }
 
-// The members of `family` that `words` name, or all if they name none, and the family's own name.
-TermSet select_named_views(std::string_view words, const char* family_name, const TermSet& family) {
-  TermSet views;
-  std::ranges::copy_if(family, std::inserter(views, views.end()),
-                       [&](const std::string& view) { return contains_phrase(words, {view}); });
-  if (views.empty()) {
-    views = family;
-  }
-  views.insert(family_name);
-  return views;
+// With the members that `words` name, or all if they name none.
+NamedView select_named_view(std::string_view words, const char* family, const TermSet& members) {
+  NamedView view = {family};
+  std::ranges::copy_if(members, std::inserter(view.members, view.members.end()),
+                       [&](const std::string& member) { return contains_phrase(words, {member}); });
+  return view.members.empty() ? NamedView{family, members} : view;
 }
 
 // In upper case, without accents, and with full-width letters as ordinary ones. An invalid byte becomes U+FFFD.
@@ -261,152 +249,36 @@ std::string convert_latin1_to_utf8(std::string_view text) {
   return converted;
 }
 
-bool is_qualified_view(const TermSet& view) { return contains_any_term({"DECUBITUS", "OBLIQUE"}, view); }
-
-bool contains_qualified_view(std::string_view text) { return std::ranges::any_of(list_views(text), is_qualified_view); }
-
-// Whether `words` have "X and lateral", where X is no body part, and so presumably the frontal view.
-bool has_view_before_lateral(const std::string& words) {
-  const std::vector<std::string> list = split_text(words, ' ');
-  for (size_t index = 2; index < list.size(); ++index) {
-    const std::string word = ' ' + list[index] + ' ';
-    if ((contains_listed_phrase(word, kLateralPhrases) || contains_listed_phrase(word, kAmbiguousLateralPhrases)) &&
-        contains_listed_phrase(' ' + list[index - 1] + ' ', kConjunctions)) {
-      const std::vector<std::string> parts = split_text(split_compound_word(list[index - 2]), ' ');
-      return !has_known_body_part(list_body_parts(parts.empty() ? list[index - 2] : parts.back()));
-    }
-  }
-  return false;
-}
-
-// `text` without the numbered setting at the end of "Chest PA Profile 2". Only a space may separate it from AP or PA:
-// "PA/profile 2" and "Chest Profile 2" may describe a lateral image.
-std::string remove_numbered_profile(std::string_view text) {
-  const std::string upper_case = absl::AsciiStrToUpper(absl::StripTrailingAsciiWhitespace(std::string(text)));
-  const std::string prefix = upper_case.substr(0, upper_case.find_last_not_of("0123456789 ") + 1);
-  const bool is_setting = prefix != upper_case && (prefix.ends_with(" AP PROFILE") || prefix.ends_with(" PA PROFILE"));
-  return std::string(is_setting ? text.substr(0, prefix.rfind(' ')) : text);
-}
-
-// The frontal and lateral views in "PA/LAT/OBL". Empty without both: "CHEST,AP,DECUBITUS" is one view.
-// So may be "CHEST,AP,LAT,DECUB", since commas also separate the words of one view.
-std::vector<TermSet> list_enumerated_views(std::string_view text, std::string_view words) {
-  const bool may_be_one_view =
-      contains_phrase(words, {"LAT DECUB", "LAT DECUBITUS", "LATERAL DECUB", "LATERAL DECUBITUS"});
-  const std::string list =
-      absl::StrReplaceAll(absl::AsciiStrToUpper(absl::StrReplaceAll(std::string(text), {{"_", " "}})),
-                          {{" AND ", "/"}, {" WITH ", "/"}, {" W ", "/"}, {"&", "/"}, {"+", "/"}});
-  const std::vector<std::string> items = absl::StrSplit(list, absl::ByAnyChar(may_be_one_view ? ";/" : ",;/"));
-  std::vector<TermSet> views;
-  for (const std::string& item : std::span(items).first(items.size() - 1)) {
-    if (contains_qualified_view(item)) {
-      break;
-    }
-    std::vector<TermSet> item_views = list_views(item);
-    // "AP left lateral" may begin the name of one decubitus view.
-    if (item_views.size() > 1 && contains_phrase(words, {"DECUB", "DECUBITUS"})) {
-      break;
-    }
-    std::ranges::move(item_views, std::back_inserter(views));
-  }
-  const auto has_view = [&](const char* term) {
-    return std::ranges::any_of(views, [&](const TermSet& view) { return view.contains(term); });
-  };
-  return has_view("FRONTAL") && has_view("LATERAL") ? views : std::vector<TermSet>();
-}
-
-// The frontal views in "PA and decubitus" or "AP and oblique", which are further images of the examination.
-std::vector<TermSet> append_frontal_views(std::string_view text, std::string_view words, TermSet qualified_view) {
-  std::vector<TermSet> views = {std::move(qualified_view)};
-  std::ranges::move(list_enumerated_views(text, words), std::back_inserter(views));
-  for (const std::string view : {"AP", "PA"}) {
-    // In "decubitus AP and grid", the qualifier belongs to the frontal view.
-    const size_t offset = words.find(' ' + view + " AND ");
-    if (offset != std::string_view::npos && !contains_qualified_view(words.substr(0, offset))) {
-      views.push_back({view, "FRONTAL"});
-      // "AP or PA and decubitus" has either frontal view.
-      if (const std::string other_view = view == "AP" ? "PA" : "AP";
-          contains_phrase(words.substr(0, offset + 1), {other_view})) {
-        views.push_back({other_view, "FRONTAL"});
-      }
-    }
-  }
-  return views;
-}
-
-// `words` with DECUB for each of kDecubitusSynonyms. After a conjunction, the synonym ends a list of views. It is then
-// replaced only if AP or PA precedes the conjunction, since append_frontal_views() would lose any other view. For
-// that reason, it also stays after an earlier conjunction.
-std::string replace_decubitus_synonyms(std::string words) {
-  const auto has_conjunction = [](const std::string& text) {
-    return contains_phrase(text, {"AND", "UND", "MIT", "Y", "E", "CON", "COM"});
-  };
-  for (const std::string& synonym : split_text(kDecubitusSynonyms, ',')) {
-    const size_t offset = words.find(' ' + synonym + ' ');
-    if (offset == std::string::npos) {
-      continue;
-    }
-    const size_t previous_offset = offset == 0 ? 0 : words.rfind(' ', offset - 1);
-    if (!has_conjunction(words.substr(previous_offset, offset + 1 - previous_offset))) {
-      if (const std::string preceding = words.substr(0, offset + 1);
-          !has_conjunction(preceding) && !contains_phrase(preceding, {"WITH", "W"})) {
-        words.replace(offset + 1, synonym.size(), "DECUB");
-      }
-    } else if (const std::string prefix = words.substr(0, previous_offset);
-               prefix.ends_with(" AP") || prefix.ends_with(" PA")) {
-      words.replace(previous_offset + 1, offset - previous_offset + synonym.size(), "AND DECUB");
-    }
-  }
-  return words;
-}
-
-std::vector<TermSet> list_views_of_words(std::string_view text, bool is_overruling) {
+std::vector<NamedView> list_views_of_words(std::string_view text) {
   // The French "décubitus dorsal" means supine.
-  std::string words = absl::StrReplaceAll(
-      expand_synonyms(absl::StrReplaceAll(remove_numbered_profile(text), {{"&", " AND "}, {"+", " AND "}}),
-                      kViewSynonyms),
-      {{"DECUBITUS DORSAL ", " "},
-       {"DECUBITUSDORSAL", " "},
-       {"APANDDECUBITUS", " AP AND DECUBITUS"},
-       {"PAANDDECUBITUS", " PA AND DECUBITUS"},
-       {" IN FRONT ", " "},
-       {" P A ", " PA "},
-       {" A P ", " AP "},
-       {" L L ", " LL "},
-       {" WITH DECUB", " AND DECUB"},
-       {" WITH OBL", " AND OBL"}});
-  for (const std::string& setting : split_text(kProfileQualifiers, ',')) {
-    absl::StrReplaceAll({{' ' + setting + " PROFILE ", " "}}, &words);
-  }
+  std::string words = absl::StrReplaceAll(expand_synonyms(text, kViewSynonyms), {{"DECUBITUS DORSAL ", " "},
+                                                                                 {"DECUBITUSDORSAL", " "},
+                                                                                 {" IN FRONT ", " "},
+                                                                                 {" P A ", " PA "},
+                                                                                 {" A P ", " AP "},
+                                                                                 {" L L ", " LL "}});
   // `words` has no digits, so it cannot tell "X-table" from the cassette size in "14x17 table".
   if (remove_punctuation(text).find("XTABLE") != std::string::npos) {
     absl::StrReplaceAll({{" X TABLE ", " XTABLE "}}, &words);
   }
-  words = replace_decubitus_synonyms(std::move(words));
-  // These two qualify the other words, as in "AP oblique" and "left lateral decubitus".
-  if (words.find("DECUBITUS") != std::string::npos ||
-      contains_phrase(words, {"DECUB", "LLD", "RLD", "SEITENLAGE", "側 臥", "侧 卧"})) {
-    return append_frontal_views(text, words, select_named_views(words, "DECUBITUS", {"LLD", "RLD"}));
+  if (words.find("DECUBITUS") != std::string::npos || contains_listed_phrase(words, kDecubitusPhrases)) {
+    return {select_named_view(words, "DECUBITUS", {"LLD", "RLD"})};
   }
-  if (contains_phrase(words, {"OBLIQUE", "OBL", "LAO", "RAO", "LPO", "RPO", "LLO", "RLO", "OBLICUA", "OBLIQUA",
-                              "SCHRAG", "SCHRAEG", "КОСАЯ", "斜 位"})) {
-    return append_frontal_views(text, words,
-                                select_named_views(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"}));
+  if (contains_listed_phrase(words, kObliquePhrases)) {
+    return {select_named_view(words, "OBLIQUE", {"LAO", "RAO", "LPO", "RPO", "LLO", "RLO"})};
   }
-  std::vector<TermSet> views;
+  std::vector<NamedView> views;
   if (contains_phrase(words, {"AP", "ANTEROPOSTERIOR", "ANTERO POSTERIOR", "ANTERIOR POSTERIOR"})) {
-    views.push_back({"AP", "FRONTAL"});
+    views.push_back({"FRONTAL", {"AP"}});
   }
   if (contains_phrase(words, {"PA", "POSTEROANTERIOR", "POSTERO ANTERIOR", "POSTERIOR ANTERIOR"})) {
-    views.push_back({"PA", "FRONTAL"});
+    views.push_back({"FRONTAL", {"PA"}});
   }
-  if (views.empty() &&
-      (contains_listed_phrase(words, kFrontalPhrases) || (is_overruling && has_view_before_lateral(words)))) {
-    views.push_back({"AP", "PA", "FRONTAL"});
+  if (views.empty() && contains_listed_phrase(words, kFrontalPhrases)) {
+    views.push_back({"FRONTAL", {"AP", "PA"}});
   }
-  if (contains_listed_phrase(words, kLateralPhrases) ||
-      ((!is_overruling || !views.empty()) && contains_listed_phrase(words, kAmbiguousLateralPhrases))) {
-    views.push_back(select_named_views(words, "LATERAL", {"LL", "RL"}));
+  if (contains_listed_phrase(words, kLateralPhrases)) {
+    views.push_back(select_named_view(words, "LATERAL", {"LL", "RL"}));
   }
   return views;
 }
@@ -476,23 +348,27 @@ TermSet list_body_parts(std::string_view value) {
 
 bool has_known_body_part(const TermSet& terms) { return contains_any_term(kKnownBodyParts, terms); }
 
-std::vector<TermSet> list_views(std::string_view text, bool is_overruling) {
+std::vector<NamedView> list_views(std::string_view text) {
   // A change of case may also be a typing error, as in "LAteral", so it counts only if it reveals a further view.
-  std::vector<TermSet> views = list_views_of_words(text, is_overruling);
-  const std::string separated_text = split_camel_case(text);
-  if (separated_text == text) {
-    return views;
-  }
-  std::vector<TermSet> separated_views = list_views_of_words(separated_text, is_overruling);
-  const auto get_rank = [](const std::vector<TermSet>& list) {
-    return std::pair(std::ranges::any_of(list, is_qualified_view), list.size());
+  std::vector<NamedView> views = list_views_of_words(text);
+  std::vector<NamedView> separated_views = list_views_of_words(split_camel_case(text));
+  const auto get_rank = [](const std::vector<NamedView>& list) {
+    return std::pair(!list.empty() && (list[0].family == "DECUBITUS" || list[0].family == "OBLIQUE"), list.size());
   };
   return get_rank(separated_views) > get_rank(views) ? separated_views : views;
 }
 
-bool has_pa_before_slash(std::string_view text) {
-  const std::string_view first_item = text.substr(0, text.find('/'));
-  return first_item != text && normalize_words(first_item).ends_with(" PA ") && !contains_qualified_view(first_item);
+bool has_only_frontal_words(std::string_view text) {
+  static const TermSet kWords = {"CHEST",   "THORAX", "TORAX",   "CXR",     "XR",   "PA",     "AP",
+                                 "FRONTAL", "VIEW",   "ERECT",   "UPRIGHT", "SEMI", "SUPINE", "PORTABLE",
+                                 "PORT",    "MOBILE", "BEDSIDE", "ADULT",   "GRID"};
+  // normalize_words() omits digits, symbols and undecodable bytes, which may stand for a further view.
+  const auto is_letter_or_separator = [](char32_t character) {
+    return character < 128 && (absl::ascii_isalpha(character) || absl::ascii_ispunct(character) || character == ' ');
+  };
+  return std::ranges::all_of(fold_characters(text), is_letter_or_separator) &&
+         std::ranges::all_of(split_text(normalize_words(text), ' '),
+                             [](const std::string& word) { return kWords.contains(word); });
 }
 
 bool is_unspecified_view(std::string_view view_position) {

@@ -25,10 +25,17 @@ TermSet list_body_parts(std::string_view value);
 // Whether one of `terms` is a common body part, rather than a site's own word.
 bool has_known_body_part(const TermSet& terms);
 
-// One element for each view that `text` names, with every term that may stand for that view. With `is_overruling`, the
-// result may contradict another attribute, so doubts favour the frontal view: a word with a further meaning, such as
-// PROFILE, counts only beside a frontal view, and X in "X and lateral" is one.
-std::vector<TermSet> list_views(std::string_view text, bool is_overruling = false);
+// A view as one text names it.
+struct NamedView {
+  std::string family;  // FRONTAL, LATERAL, OBLIQUE or DECUBITUS, or a term of its own such as MLO.
+  TermSet members;     // The family's views that the text may mean: AP and PA for "frontal".
+};
+
+// The views that `text` names. A decubitus or oblique word qualifies all other words, so it gives the only view.
+std::vector<NamedView> list_views(std::string_view text);
+
+// Whether `text` has only words such as CHEST, PA and ERECT, which fit no other view than a frontal one.
+bool has_only_frontal_words(std::string_view text);
 
 // Whether a value of ViewPosition has only words such as UNKNOWN or SUPINE, which say nothing about the view.
 bool is_unspecified_view(std::string_view view_position);
@@ -41,8 +48,5 @@ struct PatientDirections {
 
 // Absent unless the value names two different axes.
 std::optional<PatientDirections> parse_patient_orientation(std::string_view value);
-
-// Whether `text` lists a plain PA view first, as "CHEST PA/DECUB" does. "CHEST/PA/DECUB" may be one view.
-bool has_pa_before_slash(std::string_view text);
 
 }  // namespace twinfer::imaging

@@ -154,6 +154,16 @@ function showSkippedImages(countsByCause) {
   showList("skipped", entries, createSkippedItem);
 }
 
+function createUnapprovedItem([entry, count]) {
+  return createElement("li", "", createElement("span", "badge pending", count), " ", createElement("code", "", entry));
+}
+
+function showUnapprovedDescriptions(countsByEntry) {
+  const entries = Object.entries(countsByEntry).sort(([, first], [, second]) => second - first);
+  getElement("unapproved-hint").hidden = entries.length === 0;
+  showList("unapproved", entries, createUnapprovedItem);
+}
+
 function createRequestRow(request) {
   const link = createElement("a", "", request.request_id.slice(0, 8));
   link.href = `v1/requests/${request.request_id}`;
@@ -192,6 +202,7 @@ function showStatus(status) {
   showList("pairs", status.pairs, createPairItem);
   showList("verdicts", status.canary_verdicts, createVerdictItem);
   showSkippedImages(status.skipped_instances);
+  showUnapprovedDescriptions(status.unapproved_descriptions ?? {});
   showList("requests", status.recent_requests, createRequestRow);
 }
 
