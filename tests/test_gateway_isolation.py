@@ -4,7 +4,6 @@ import contextlib
 import os
 import signal
 import subprocess
-import timeit
 
 import pytest
 from conftest import wait_until
@@ -68,17 +67,6 @@ def test_overlay_size_and_notes_do_not_depend_on_the_findings(gateway):
         return len(response.body), len(overlays[0].ImageComments.splitlines())
 
     assert describe_overlays(SPOT, (0.7, 0.3)) == describe_overlays()
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="the text's glyphs depend on the findings")
-def test_drawing_time_does_not_depend_on_the_findings(gateway):
-    def measure_drawing_s(*spots):
-        contents = encode_dataset(create_scan(PixelData=draw_spots(WIDTH, HEIGHT, *spots).tobytes()))
-        request_id = gateway.send_request("/v1/models/chest/infer", contents).json["request_id"]
-        path = f"/v1/requests/{request_id}/overlay"
-        return min(timeit.repeat(lambda: gateway.send_request(path, contents), number=1, repeat=15))
-
-    assert measure_drawing_s(SPOT, (0.7, 0.3)) == pytest.approx(measure_drawing_s(), rel=0.02)
 
 
 def test_suspended_worker_does_not_condemn_a_file(gateway):

@@ -45,9 +45,9 @@ def assert_conformance(dataset, directory):
     assert "Error" not in process.stderr
 
 
-def recognize_panel_text(overlay):
+def recognize_panel_text(pixels):
     """By optical character recognition, without white space."""
-    panel = ImageOps.invert(Image.fromarray(overlay.pixel_array[:, 1024:].max(axis=2)))
+    panel = ImageOps.invert(Image.fromarray(pixels[:, 1024:].max(axis=2)))
     file = io.BytesIO()
     ImageOps.scale(panel, 3).save(file, "PNG")
     command = ["env", "OMP_THREAD_LIMIT=1", "tesseract", "--psm", "6", "stdin", "stdout"]
@@ -110,9 +110,24 @@ def test_overlay_shows_the_finding_and_its_text_stays_text(gateway, tmp_path):
     assert overlay.SourceImageSequence[0].ReferencedSOPInstanceUID == scan.SOPInstanceUID
     assert locate_tints(overlay.pixel_array, WIDTH, HEIGHT)[:2] == (pytest.approx(SPOT, abs=0.012), None)
     assert parse_report(encode_dataset(report))[1]["Algorithm Version"] in overlay.ImageComments
-    text = recognize_panel_text(overlay)
-    for expected in ["<u>Doe</u>", "%s&amp;", "bright positive", "dark negative", VENDOR, "never</span>", "Version:"]:
+    text = recognize_panel_text(overlay.pixel_array)
+    for expected in ["bright positive", "dark negative", VENDOR, "never</span>", "Version:"]:
         assert expected.replace(" ", "") in text
+    contents = encode_dataset(scan)
+    request_id = gateway.send_request("/v1/models/chest/infer", contents).json["request_id"]
+    picture = Image.open(io.BytesIO(gateway.send_request(f"/v1/requests/{request_id}/overlay", contents).body))
+    assert "<u>Doe</u>%s&amp;" in recognize_panel_text(np.asarray(picture))
+
+
+def test_stored_overlay_shows_no_identifier_that_a_correction_could_change(gateway):
+    overlays = []
+    for index in range(2):
+        patient = {"PatientName": f"Name{index}", "PatientID": f"ID{index}", "AccessionNumber": f"A{index}"}
+        scan = create_spot_scan(**patient, StudyDate=f"2026020{index + 1}")
+        gateway.store_scans([scan])
+        overlays.append(wait_for_instances(gateway, scan)[0])
+    assert overlays[0].PixelData == overlays[1].PixelData
+    assert overlays[0].BurnedInAnnotation == "NO"
 
 
 @pytest.mark.parametrize(
@@ -215,7 +230,7 @@ def test_failed_request_gets_a_picture_without_a_tint(run_twinfer, start_cluster
         gateway.store_scans([scan])
         overlay, report = wait_for_instances(gateway, scan)
     assert overlay.SeriesDescription == "Model failure: chest"
-    assert "Noresult" in recognize_panel_text(overlay)
+    assert "Noresult" in recognize_panel_text(overlay.pixel_array)
     assert locate_tints(overlay.pixel_array, WIDTH, HEIGHT)[:2] == (None, None)
     assert_conformance(report, tmp_path)
     assert highdicom.sr.srread(io.BytesIO(encode_dataset(report))).content.get_image_measurement_groups() == []

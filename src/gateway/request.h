@@ -55,6 +55,7 @@ struct RequestRecord {
   RequestState state = RequestState::kPending;
   WallTime end_time;
   std::vector<int64_t> logits_fixed_point;  // With kSucceeded. See model::compute_prediction().
+  bool is_out_of_range = false;             // With kSucceeded. The request then has no scores.
   Error error{};                            // With kFailed.
 };
 

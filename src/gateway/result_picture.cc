@@ -3,6 +3,9 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 
+#include <list>
+#include <mutex>
+
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/spool/input_codec.h"
 #include "imaging/dicom/dataset.h"
@@ -15,6 +18,14 @@ using imaging::kMutedColour;
 using imaging::TextRow;
 
 constexpr size_t kMaxListedLabelCount = 20;
+// Each label has two cells of at least 4 kB, so a model with more labels lists none.
+constexpr size_t kMaxRankedLabelCount = 1024;
+constexpr size_t kMaxPanelCount = 16;
+constexpr size_t kScoreLength = 9;
+constexpr size_t kFindingLength = 9;
+constexpr const char* kOutOfRangeText =
+    "The image is outside the range that this model can evaluate, so it has no score. That says nothing about the "
+    "patient or the image's quality. Do not repeat the scan because of it.";
 // Orange, sky blue, purple, yellow and green, after Okabe and Ito's palette for colour-blind readers.
 constexpr std::array<imaging::Colour, 5> kLayerColours = {
     {{255, 140, 0}, {60, 180, 255}, {240, 110, 190}, {240, 228, 66}, {0, 200, 140}}};
@@ -51,19 +62,66 @@ size_t count_possible_layers(const model::Manifest& manifest, const model::Predi
   return prediction.heat_maps.size() - (model::has_thresholds(manifest) || scored_count == 0 ? 0 : scored_count - 1);
 }
 
-void add_findings(const model::Manifest& manifest, const model::Prediction& prediction, OverlayContents& contents) {
+TextRow create_result_heading(const model::Manifest& manifest, std::optional<size_t> positive_count) {
+  const bool is_counted = model::has_thresholds(manifest) && manifest.labels.size() <= kMaxRankedLabelCount;
+  return create_heading(!positive_count ? "No score"
+                        : is_counted    ? fmt::format("Positive findings: {}", *positive_count)
+                                        : "Scores");
+}
+
+TextRow create_result_note(bool is_out_of_range, bool has_layers) {
+  return create_note(is_out_of_range ? kOutOfRangeText
+                     : has_layers    ? "A tint shows where the model responds most to the label of that colour. It is "
+                                       "not the outline of a lesion."
+                                     : "");
+}
+
+// At most kFindingLength + kScoreLength characters.
+std::string format_score(double score, std::optional<bool> finding) {
+  const std::string decimal = fmt::format("{:.3f}", score);
+  const std::string number = decimal.size() <= kScoreLength ? decimal : fmt::format("{:.1e}", score);
+  return (!finding ? "" : *finding ? "positive " : "negative ") + number;
+}
+
+// The rows that can replace each other in add_findings().
+std::vector<std::vector<TextRow>> list_alternative_rows(const model::Manifest& manifest) {
+  const size_t label_count = manifest.labels.size() <= kMaxRankedLabelCount ? manifest.labels.size() : 0;
+  std::vector<std::vector<TextRow>> alternatives = {
+      {create_result_note(true, false), create_result_note(false, true), create_result_note(false, false)},
+      {create_result_heading(manifest, std::nullopt), create_result_heading(manifest, 0)}};
+  for (size_t count = 1; count <= label_count; ++count) {
+    alternatives.back().push_back(create_result_heading(manifest, count));
+  }
+  for (size_t index = 0; index < label_count; ++index) {
+    // If every label is listed, only their order changes, so each keeps its own height.
+    if (index == 0 || label_count <= kMaxListedLabelCount) {
+      alternatives.emplace_back();
+    }
+    for (const bool is_bold : {false, true}) {
+      alternatives.back().push_back({.text = manifest.labels[index], .value = "0", .is_bold = is_bold});
+    }
+  }
+  return alternatives;
+}
+
+// Adds the same number of rows and layers for every result of a model. An out-of-range result has no logits.
+void add_findings(const RequestRecord& record, OverlayContents& contents) {
+  const model::Manifest& manifest = record.version->manifest;
+  const bool has_scores = !record.is_out_of_range;
+  const std::vector<int64_t> zero_logits(model::get_output_element_count(manifest.program));
+  const model::Prediction prediction =
+      model::compute_prediction(manifest, has_scores ? record.logits_fixed_point : zero_logits);
   auto& [rows, layers] = contents;
   const bool has_thresholds = model::has_thresholds(manifest);
-  const auto positive_count = std::ranges::count(prediction.findings, std::optional(true));
-  rows.push_back(create_heading(has_thresholds ? fmt::format("Positive findings: {}", positive_count) : "Scores"));
+  const size_t positive_count = std::ranges::count(prediction.findings, std::optional(true));
+  rows.push_back(create_result_heading(manifest, has_scores ? std::optional(positive_count) : std::nullopt));
   std::vector<size_t> ranking = model::rank_labels(manifest, prediction);
-  ranking.resize(std::min(ranking.size(), kMaxListedLabelCount));
+  ranking.resize(ranking.size() > kMaxRankedLabelCount ? 0 : std::min(ranking.size(), kMaxListedLabelCount));
   for (const size_t index : ranking) {
     const std::optional<bool> finding = prediction.findings[index];
-    const char* call = !finding ? "" : *finding ? "positive  " : "negative  ";
     TextRow row = {.text = manifest.labels[index],
-                   .value = fmt::format("{}{:.3f}", call, prediction.scores[index]),
-                   .is_bold = finding.value_or(!has_thresholds && index == ranking[0])};
+                   .value = has_scores ? format_score(prediction.scores[index], finding) : "no score",
+                   .is_bold = has_scores && finding.value_or(!has_thresholds && index == ranking[0])};
     if (const auto map = std::ranges::find(prediction.heat_maps, row.text, &model::HeatMap::label);
         row.is_bold && map != prediction.heat_maps.end()) {
       row.colour = add_layer(*map, layers).value_or(row.colour);
@@ -73,22 +131,18 @@ void add_findings(const model::Manifest& manifest, const model::Prediction& pred
   if (const size_t omitted_count = manifest.labels.size() - ranking.size(); omitted_count > 0) {
     rows.push_back(create_note(fmt::format("Labels that are not listed: {}", omitted_count)));
   }
-  for (const model::HeatMap& map : prediction.heat_maps) {
-    const bool has_score = std::ranges::find(manifest.labels, map.label) != manifest.labels.end();
-    if (const auto colour = has_score ? std::nullopt : add_layer(map, layers)) {
-      rows.push_back({map.label, "map", *colour});
+  for (size_t row_count = 0; const model::HeatMap& map : prediction.heat_maps) {
+    if (std::ranges::count(manifest.labels, map.label) == 0 && row_count++ < kLayerColours.size()) {
+      const auto colour = has_scores ? add_layer(map, layers) : std::nullopt;
+      rows.push_back({map.label, colour ? "map" : "not drawn", colour.value_or(kMutedColour)});
     }
   }
-  // The drawing time shifts later scans, which servers see. So invisible layers replace those of negative findings.
+  // Invisible layers replace those of negative findings.
   const size_t max_layer_count = count_possible_layers(manifest, prediction);
   while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
     std::ranges::fill(layers.back().levels, 0);
   }
-  if (!layers.empty()) {
-    rows.push_back(
-        create_note("A tint shows where the model responds most to the label of that colour. It is not the "
-                    "outline of a lesion."));
-  }
+  rows.push_back(create_result_note(record.is_out_of_range, !layers.empty()));
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
@@ -111,6 +165,9 @@ std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
 }  // namespace
 
 std::string describe_missing_scores(const RequestRecord& record) {
+  if (record.is_out_of_range) {
+    return kOutOfRangeText;
+  }
   return record.state == RequestState::kSucceeded ? "" : "The image was not scored: " + record.error.message;
 }
 
@@ -119,7 +176,7 @@ OverlayContents describe_overlay(const RequestRecord& record) {
   OverlayContents contents;
   std::vector<TextRow>& rows = contents.rows;
   if (record.state == RequestState::kSucceeded) {
-    add_findings(manifest, model::compute_prediction(manifest, record.logits_fixed_point), contents);
+    add_findings(record, contents);
   } else {
     rows = {create_heading("No result"), create_note(describe_missing_scores(record))};
   }
@@ -137,13 +194,32 @@ OverlayContents describe_overlay(const RequestRecord& record) {
   return contents;
 }
 
+Result<std::shared_ptr<const imaging::TextPanel>> prepare_text_panel(const model::ModelVersion& version) {
+  using Entry = std::pair<ModelVersionId, std::shared_ptr<const imaging::TextPanel>>;
+  static std::mutex mutex;
+  static std::list<Entry> entries;  // The most recently used one is first.
+  const std::scoped_lock lock(mutex);
+  if (const auto entry = std::ranges::find(entries, version.id, &Entry::first); entry != entries.end()) {
+    entries.splice(entries.begin(), entries, entry);
+  } else {
+    const size_t value_length = kScoreLength + (model::has_thresholds(version.manifest) ? kFindingLength : 0);
+    TWINFER_ASSIGN_OR_RETURN(imaging::TextPanel panel,
+                             imaging::TextPanel::create(list_alternative_rows(version.manifest), value_length));
+    entries.emplace_front(version.id, std::make_shared<const imaging::TextPanel>(std::move(panel)));
+    entries.resize(std::min(entries.size(), kMaxPanelCount));
+  }
+  return entries.front().second;
+}
+
 Result<imaging::Image> render_result(const RequestRecord& record, const imaging::Preview& preview,
                                      const imaging::DicomAttributes& source) {
   TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
   const OverlayContents contents = describe_overlay(record);
   std::vector<TextRow> rows = describe_patient(source);
   rows.insert(rows.end(), contents.rows.begin(), contents.rows.end());
-  return imaging::render_overlay(preview, record.version->manifest.preprocessing, contents.layers, std::move(rows));
+  TWINFER_ASSIGN_OR_RETURN(const auto panel, prepare_text_panel(*record.version));
+  return imaging::render_overlay(preview, record.version->manifest.preprocessing, contents.layers, *panel,
+                                 std::move(rows));
 }
 
 Result<std::string> render_result_on_file(const RequestRecord& record, imaging::DecoderPool& decoders,

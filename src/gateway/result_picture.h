@@ -19,9 +19,14 @@ std::string describe_missing_scores(const RequestRecord& record);
 // without thresholds that of the highest score, and then those that belong to no label.
 OverlayContents describe_overlay(const RequestRecord& record);
 
-// Adds the patient and the study of `source`, which is empty for a file other than DICOM.
+// Has a cell for each row of describe_overlay() that depends on a result. The drawing time shifts later scans, which
+// servers see. Keeps the panels of the last few versions. Thread-safe.
+Result<std::shared_ptr<const imaging::TextPanel>> prepare_text_panel(const model::ModelVersion& version);
+
+// Adds the patient and the study of `source`. It is empty for a picture that is stored apart from its image, whose
+// pixels a correction of the patient would not reach.
 Result<imaging::Image> render_result(const RequestRecord& record, const imaging::Preview& preview,
-                                     const imaging::DicomAttributes& source);
+                                     const imaging::DicomAttributes& source = {});
 
 // A PNG file from the request's own image file. kPermissionDenied if `file_contents` gives the model another input than
 // the one with `record.input_checksum`. Blocks on a decoder.

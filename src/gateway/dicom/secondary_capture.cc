@@ -19,7 +19,7 @@ std::string format_comments(const RequestRecord& record) {
   std::string comments;
   for (const imaging::TextRow& row : describe_overlay(record).rows) {
     const std::string line = fmt::format("{}{}{}\r\n", row.text, row.value.empty() ? "" : ": ", row.value);
-    comments += comments.size() + line.size() <= kMaxLongTextBytes ? line : "";
+    comments += !row.text.empty() && comments.size() + line.size() <= kMaxLongTextBytes ? line : "";
   }
   return comments;
 }
@@ -51,7 +51,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   const imaging::DicomAttributes& source = subject.source;
   TWINFER_ASSIGN_OR_RETURN(const auto preview,
                            imaging::decode_preview(encoded_preview, imaging::PreviewCoding::kJpegLs));
-  TWINFER_ASSIGN_OR_RETURN(const imaging::Image picture, render_result(record, preview, source));
+  TWINFER_ASSIGN_OR_RETURN(const imaging::Image picture, render_result(record, preview));
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const char* title = record.state == RequestState::kSucceeded ? "Model overlay" : "Model failure";
@@ -66,7 +66,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
                              {DCM_Laterality, ""},
                              {DCM_ImageType, kImageType},
                              {DCM_ConversionType, "WSD"},
-                             {DCM_BurnedInAnnotation, "YES"},
+                             {DCM_BurnedInAnnotation, "NO"},
                              {DCM_PatientOrientation, has_orientation ? source.patient_orientation : ""}}));
   DcmItem* reference = nullptr;
   TWINFER_CHECK(dataset->findOrCreateSequenceItem(DCM_SourceImageSequence, reference).good());

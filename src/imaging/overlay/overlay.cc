@@ -136,7 +136,8 @@ bool write_uncompressed_png(png_structp writer, png_infop info, const Image& ima
 }  // namespace
 
 Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
-                             std::span<const HeatLayer> layers, std::vector<TextRow> rows) {
+                             std::span<const HeatLayer> layers, const TextPanel& text_panel,
+                             std::vector<TextRow> rows) {
   const ImageRegion region = find_input_region(preview.source_height, preview.source_width, preprocessing);
   const uint32_t side_length = std::max({preview.image.height, preview.image.width, kMinShownSideLength});
   bool is_cropped = false;
@@ -146,7 +147,7 @@ Result<Image> render_overlay(const Preview& preview, const Preprocessing& prepro
   if (is_cropped) {
     rows.push_back({.text = "The model has not seen the darkened margins.", .font_size = 14, .starts_section = true});
   }
-  TWINFER_ASSIGN_OR_RETURN(const Image panel, render_text_panel(rows, scan.height));
+  TWINFER_ASSIGN_OR_RETURN(const Image panel, text_panel.render_rows(rows, scan.height));
   Image picture = allocate_image(panel.height, scan.width + panel.width, 3);
   paste_image(scan, 0, picture);
   paste_image(panel, scan.width, picture);

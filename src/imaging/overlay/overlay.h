@@ -18,7 +18,7 @@ struct HeatLayer {
 // An RGB image with the scan at its top left. Darkens the part of the scan that `preprocessing` crops, and then says
 // so below `rows`. Earlier layers cover later ones. Thread-safe.
 Result<Image> render_overlay(const Preview& preview, const Preprocessing& preprocessing,
-                             std::span<const HeatLayer> layers, std::vector<TextRow> rows);
+                             std::span<const HeatLayer> layers, const TextPanel& text_panel, std::vector<TextRow> rows);
 
 // `image` is RGB. The file is uncompressed, so that neither its size nor the time depends on the pixels.
 Result<std::string> encode_png(const Image& image);

@@ -12,7 +12,7 @@ TEST(TextPanelTest, ShowsTheLastWordOfALongLabel) {
   const auto render_label = [](const std::string& side) {
     const TextRow row = {
         .text = "Moderate or large pleural effusion on the " + side, .value = "positive  0.912", .is_bold = true};
-    return render_text_panel({&row, 1}, 512)->samples;
+    return TextPanel::create({}, 18)->render_rows({&row, 1}, 512)->samples;
   };
   EXPECT_NE(render_label("left"), render_label("right"));
 }
@@ -21,7 +21,7 @@ TEST(TextPanelTest, ConcurrentThreadsDrawTheSamePixels) {
   const auto render_names = [] {
     const std::vector<TextRow> rows = {{.text = "Müller^Иван", .value = "0.912", .is_bold = true},
                                        {.text = "محمد שרה 山田", .font_size = 14}};
-    return render_text_panel(rows, 512)->samples;
+    return TextPanel::create({}, 18)->render_rows(rows, 512)->samples;
   };
   std::vector<std::future<decltype(render_names())>> panels(16);
   std::ranges::generate(panels, [&] { return std::async(std::launch::async, render_names); });
