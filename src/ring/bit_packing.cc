@@ -1,5 +1,6 @@
 #include "ring/bit_packing.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -85,6 +86,34 @@ void unpack_blocks(const uint8_t* packed, unsigned bit_count, std::span<uint32_t
   kWidthKernels[bit_count - 1].second(packed, values);
 }
 
+void pack_wide_blocks(std::span<const uint64_t> values, unsigned bit_count, uint8_t* packed) {
+  RingArray halves(kBlockElementCount);
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount) {
+    for (unsigned shift = 0; shift < bit_count; shift += 32) {
+      std::ranges::transform(values.subspan(block, kBlockElementCount), halves.begin(),
+                             [shift](uint64_t value) { return static_cast<uint32_t>(value >> shift); });
+      const unsigned half_bit_count = std::min(bit_count - shift, 32U);
+      pack_blocks(halves, half_bit_count, packed);
+      packed += half_bit_count * kBlockBytesPerBit;
+    }
+  }
+}
+
+void unpack_wide_blocks(const uint8_t* packed, unsigned bit_count, std::span<uint64_t> values) {
+  RingArray halves = RingArray::create_zeroed(2 * kBlockElementCount);
+  for (size_t block = 0; block < values.size(); block += kBlockElementCount) {
+    for (unsigned shift = 0; shift < bit_count; shift += 32) {
+      const unsigned half_bit_count = std::min(bit_count - shift, 32U);
+      unpack_blocks(packed, half_bit_count,
+                    std::span(halves).subspan(shift / 32 * kBlockElementCount, kBlockElementCount));
+      packed += half_bit_count * kBlockBytesPerBit;
+    }
+    for (size_t index = 0; index < kBlockElementCount; ++index) {
+      values[block + index] = halves[index] | uint64_t{halves[kBlockElementCount + index]} << 32;
+    }
+  }
+}
+
 }  // namespace twinfer::ring::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
 
@@ -92,24 +121,37 @@ HWY_AFTER_NAMESPACE();
 namespace twinfer::ring {
 namespace {
 
-void check_sizes(size_t element_count, unsigned bit_count, size_t byte_count) {
-  TWINFER_CHECK(bit_count >= 1 && bit_count <= 32 && element_count % kBlockElementCount == 0);
-  TWINFER_CHECK(byte_count == element_count / 8 * bit_count);
+template <typename Word>
+void check_sizes(std::span<Word> values, unsigned bit_count, size_t byte_count) {
+  TWINFER_CHECK(bit_count >= 1 && bit_count <= 8 * sizeof(Word) && values.size() % kBlockElementCount == 0);
+  TWINFER_CHECK(byte_count == values.size() / 8 * bit_count);
 }
 
 }  // namespace
 
 HWY_EXPORT(pack_blocks);
 HWY_EXPORT(unpack_blocks);
+HWY_EXPORT(pack_wide_blocks);
+HWY_EXPORT(unpack_wide_blocks);
 
 void pack_bits(std::span<const uint32_t> values, unsigned bit_count, MutableBytes packed) {
-  check_sizes(values.size(), bit_count, packed.size());
+  check_sizes(values, bit_count, packed.size());
   HWY_DYNAMIC_DISPATCH(pack_blocks)(values, bit_count, packed.data());
 }
 
 void unpack_bits(Bytes packed, unsigned bit_count, std::span<uint32_t> values) {
-  check_sizes(values.size(), bit_count, packed.size());
+  check_sizes(values, bit_count, packed.size());
   HWY_DYNAMIC_DISPATCH(unpack_blocks)(packed.data(), bit_count, values);
+}
+
+void pack_bits(std::span<const uint64_t> values, unsigned bit_count, MutableBytes packed) {
+  check_sizes(values, bit_count, packed.size());
+  HWY_DYNAMIC_DISPATCH(pack_wide_blocks)(values, bit_count, packed.data());
+}
+
+void unpack_bits(Bytes packed, unsigned bit_count, std::span<uint64_t> values) {
+  check_sizes(values, bit_count, packed.size());
+  HWY_DYNAMIC_DISPATCH(unpack_wide_blocks)(packed.data(), bit_count, values);
 }
 
 }  // namespace twinfer::ring

@@ -22,4 +22,9 @@ void pack_bits(std::span<const uint32_t> values, unsigned bit_count, MutableByte
 // The inverse of pack_bits. The bits above `bit_count` are zero.
 void unpack_bits(Bytes packed, unsigned bit_count, std::span<uint32_t> values);
 
+// The same for 1 <= bit_count <= 64. Up to 32 bits the layout is equal. A wider block is the packed block of the low
+// 32 bits, followed by that of the remaining ones.
+void pack_bits(std::span<const uint64_t> values, unsigned bit_count, MutableBytes packed);
+void unpack_bits(Bytes packed, unsigned bit_count, std::span<uint64_t> values);
+
 }  // namespace twinfer::ring

@@ -41,5 +41,34 @@ TEST(BitPackingTest, MatchesTheDocumentedLayoutAndDropsHighBits) {
   });
 }
 
+TEST(BitPackingTest, WideWordsArePackedAsTwoNarrowBlocks) {
+  twinfer::testing::SeededRandom random(1);
+  const auto values = testing::generate_words<uint64_t>(3 * kBlockElementCount, random);
+  testing::for_each_target([&] {
+    for (unsigned bit_count = 1; bit_count <= 64; ++bit_count) {
+      SCOPED_TRACE(bit_count);
+      std::vector<uint8_t> expected;
+      for (size_t block = 0; block < values.size(); block += kBlockElementCount) {
+        for (unsigned shift = 0; shift < bit_count; shift += 32) {
+          RingArray halves(kBlockElementCount);
+          for (size_t index = 0; index < halves.size(); ++index) {
+            halves[index] = static_cast<uint32_t>(values[block + index] >> shift);
+          }
+          std::ranges::copy(pack_bit_by_bit(halves, std::min(bit_count - shift, 32U)), std::back_inserter(expected));
+        }
+      }
+      std::vector<uint8_t> packed(expected.size(), 0xff);
+      pack_bits(values, bit_count, packed);
+      ASSERT_EQ(packed, expected);
+
+      std::vector<uint64_t> unpacked(values.size(), ~uint64_t{0});
+      unpack_bits(packed, bit_count, unpacked);
+      for (size_t index = 0; index < values.size(); ++index) {
+        ASSERT_EQ(unpacked[index], values[index] << (64 - bit_count) >> (64 - bit_count));
+      }
+    }
+  });
+}
+
 }  // namespace
 }  // namespace twinfer::ring

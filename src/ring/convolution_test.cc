@@ -15,8 +15,9 @@ namespace {
 
 using testing::generate_words;
 
-void accumulate_pixel_naively(const ConvolutionShape& shape, const RingArray& weights, const RingArray& input,
-                              int64_t row, int64_t column, uint32_t* output) {
+template <typename Word>
+void accumulate_pixel_naively(const ConvolutionShape& shape, const SecretArray<Word>& weights,
+                              const SecretArray<Word>& input, int64_t row, int64_t column, Word* output) {
   const auto& [rows, columns] = shape.window;
   const size_t depth = shape.input.channel_count / shape.group_count;
   const size_t group_size = shape.output.channel_count / shape.group_count;
@@ -27,9 +28,8 @@ void accumulate_pixel_naively(const ConvolutionShape& shape, const RingArray& we
       continue;
     }
     for (size_t channel = 0; channel < shape.input.channel_count; ++channel) {
-      const uint32_t value =
-          input[(input_row * shape.input.width + input_column) * shape.input.channel_count + channel];
-      const uint32_t* weight_row = &weights[(tap * depth + channel % depth) * shape.output.channel_count];
+      const Word value = input[(input_row * shape.input.width + input_column) * shape.input.channel_count + channel];
+      const Word* weight_row = &weights[(tap * depth + channel % depth) * shape.output.channel_count];
       const size_t group_begin = channel / depth * group_size;
       for (size_t index = group_begin; index < group_begin + group_size; ++index) {
         output[index] += value * weight_row[index];
@@ -39,14 +39,16 @@ void accumulate_pixel_naively(const ConvolutionShape& shape, const RingArray& we
 }
 
 // Checks the whole output, and each region on an input whose other rows hold different values.
-void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm) {
-  const unsigned ring_bits = algorithm == Algorithm::kDirect ? 32 : kMaxWinogradRingBits;
+template <typename Word = uint32_t>
+void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm,
+                         unsigned direct_ring_bits = kWordBits<Word>) {
+  const unsigned ring_bits = algorithm == Algorithm::kDirect ? direct_ring_bits : kMaxWinogradRingBits;
   twinfer::testing::SeededRandom random(shape.get_weight_count());
-  const RingArray weights = generate_words(shape.get_weight_count(), random);
-  const RingArray input = generate_words(shape.input.get_element_count(), random);
-  const RingArray initial_output = generate_words(shape.output.get_element_count(), random);
+  const SecretArray<Word> weights = generate_words<Word>(shape.get_weight_count(), random);
+  const SecretArray<Word> input = generate_words<Word>(shape.input.get_element_count(), random);
+  const SecretArray<Word> initial_output = generate_words<Word>(shape.output.get_element_count(), random);
   const size_t channel_count = shape.output.channel_count;
-  RingArray expected = RingArray::copy_from(initial_output);
+  SecretArray<Word> expected = SecretArray<Word>::copy_from(initial_output);
   for (size_t pixel = 0; pixel < size_t{shape.output.height} * shape.output.width; ++pixel) {
     accumulate_pixel_naively(shape, weights, input, pixel / shape.output.width, pixel % shape.output.width,
                              &expected[pixel * channel_count]);
@@ -57,20 +59,21 @@ void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm) {
   }
 
   testing::for_each_target([&] {
-    Convolution convolution(shape, algorithm);
+    BasicConvolution<Word> convolution(shape, algorithm, ring_bits);
     for (size_t end = weights.size(); end > 0;) {
       const size_t count = 1 + random.generate_uint64() % end;
       end -= count;
       convolution.write_weights(end, std::span(weights).subspan(end, count));
     }
-    EXPECT_EQ(convolution.get_byte_count(), get_prepared_byte_count(shape));
+    EXPECT_EQ(convolution.get_byte_count(), get_prepared_byte_count(shape, sizeof(Word)));
+    EXPECT_TRUE(convolution.has_intact_weights());
     for (const OutputRegion& region : regions) {
       const Range input_rows = get_input_rows(shape.window.rows, shape.input.height, region.rows);
       const size_t row_size = size_t{shape.input.width} * shape.input.channel_count;
-      RingArray partial_input = RingArray::create_zeroed(input.size());
+      SecretArray<Word> partial_input = SecretArray<Word>::create_zeroed(input.size());
       std::copy_n(input.data() + input_rows.begin * row_size, input_rows.get_size() * row_size,
                   partial_input.data() + input_rows.begin * row_size);
-      RingArray output = RingArray::copy_from(initial_output);
+      SecretArray<Word> output = SecretArray<Word>::copy_from(initial_output);
       convolution.accumulate_region(partial_input, output, region);
 
       size_t mismatch_count = 0;
@@ -79,7 +82,7 @@ void expect_naive_result(const ConvolutionShape& shape, Algorithm algorithm) {
         const size_t channel = index % channel_count;
         const bool is_inside = row >= region.rows.begin && row < region.rows.end && channel >= region.channels.begin &&
                                channel < region.channels.end;
-        mismatch_count += is_inside ? (output[index] - expected[index]) << (32 - ring_bits) != 0
+        mismatch_count += is_inside ? (output[index] - expected[index]) << (kWordBits<Word> - ring_bits) != 0
                                     : output[index] != initial_output[index];
       }
       EXPECT_EQ(mismatch_count, 0) << "region at row " << region.rows.begin << ", channel " << region.channels.begin;
@@ -135,6 +138,14 @@ TEST(ConvolutionTest, MatchesNaiveLoopOnRandomShapes) {
     SCOPED_TRACE(seed);
     std::mt19937 generator(seed);
     expect_naive_result(draw_shape(generator), Algorithm::kDirect);
+  }
+}
+
+TEST(ConvolutionTest, WideWordsMatchNaiveLoopOnRandomShapes) {
+  for (uint32_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 generator(seed);
+    expect_naive_result<uint64_t>(draw_shape(generator), Algorithm::kDirect, std::array{38, 52, 53, 64}[seed % 4]);
   }
 }
 

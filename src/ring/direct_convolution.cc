@@ -75,15 +75,17 @@ PixelClass create_pixel_class(const ConvolutionShape& shape, const TapRun& rows,
   return result;
 }
 
-void accumulate_classes(const ConvolutionShape& shape, std::vector<PixelClass> classes,
-                        const uint32_t* prepared_weights, const uint32_t* input, uint32_t* output,
-                        const OutputRegion& region) {
+template <typename Word>
+void accumulate_classes(const ConvolutionShape& shape, unsigned ring_bits, std::vector<PixelClass> classes,
+                        const Word* prepared_weights, const Word* input, Word* output, const OutputRegion& region) {
   // The largest class goes first, since it hides the most of a panel's transfer from memory.
   std::ranges::stable_sort(classes, std::greater(), [](const PixelClass& item) { return item.pixels.size(); });
   const size_t depth = shape.input.channel_count / shape.group_count;
   const size_t group_size = shape.output.channel_count / shape.group_count;
-  const auto compute_product = is_depthwise(shape) ? compute_depthwise_product : compute_panel_product;
-  const uint32_t* panel = prepared_weights;
+  using Kernel = void (*)(const PanelProduct<Word>&);
+  const Kernel compute_product =
+      is_depthwise(shape) ? Kernel{compute_depthwise_product} : Kernel{compute_panel_product};
+  const Word* panel = prepared_weights;
   for (const Range& channels : list_panel_channels(shape)) {
     if (channels.begin >= region.channels.begin && channels.end <= region.channels.end) {
       for (const PixelClass& pixel_class : classes) {
@@ -92,7 +94,8 @@ void accumulate_classes(const ConvolutionShape& shape, std::vector<PixelClass> c
                          .output = output + channels.begin,
                          .segments = pixel_class.segments,
                          .pixels = pixel_class.pixels,
-                         .channel_count = channels.get_size()});
+                         .channel_count = channels.get_size(),
+                         .ring_bits = ring_bits});
       }
     }
     panel += is_depthwise(shape) ? 0 : get_panel_row_count(shape) * kPanelWidth;
@@ -101,22 +104,28 @@ void accumulate_classes(const ConvolutionShape& shape, std::vector<PixelClass> c
 
 }  // namespace
 
-void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
-                       uint32_t* output, const OutputRegion& region) {
+template <RingWord Word>
+void accumulate_direct(const ConvolutionShape& shape, unsigned ring_bits, const Word* prepared_weights,
+                       const Word* input, Word* output, const OutputRegion& region) {
   const auto column_runs = list_tap_runs(shape.window.columns, shape.input.width, {0, shape.output.width});
   std::vector<PixelClass> classes;
   size_t segment_count = 0;
   for (const TapRun& rows : list_tap_runs(shape.window.rows, shape.input.height, region.rows)) {
     for (const TapRun& columns : column_runs) {
       if (segment_count >= kMaxBatchSegmentCount) {
-        accumulate_classes(shape, std::exchange(classes, {}), prepared_weights, input, output, region);
+        accumulate_classes(shape, ring_bits, std::exchange(classes, {}), prepared_weights, input, output, region);
         segment_count = 0;
       }
       classes.push_back(create_pixel_class(shape, rows, columns));
       segment_count += classes.back().segments.size();
     }
   }
-  accumulate_classes(shape, std::move(classes), prepared_weights, input, output, region);
+  accumulate_classes(shape, ring_bits, std::move(classes), prepared_weights, input, output, region);
 }
+
+template void accumulate_direct(const ConvolutionShape&, unsigned, const uint32_t*, const uint32_t*, uint32_t*,
+                                const OutputRegion&);
+template void accumulate_direct(const ConvolutionShape&, unsigned, const uint64_t*, const uint64_t*, uint64_t*,
+                                const OutputRegion&);
 
 }  // namespace twinfer::ring

@@ -6,7 +6,8 @@
 namespace twinfer::ring {
 
 // `region.channels` consists of whole panels.
-void accumulate_direct(const ConvolutionShape& shape, const uint32_t* prepared_weights, const uint32_t* input,
-                       uint32_t* output, const OutputRegion& region);
+template <RingWord Word>
+void accumulate_direct(const ConvolutionShape& shape, unsigned ring_bits, const Word* prepared_weights,
+                       const Word* input, Word* output, const OutputRegion& region);
 
 }  // namespace twinfer::ring

@@ -16,18 +16,21 @@ constexpr size_t kColdByteCount = 128 << 20;
 constexpr size_t kMaxCopyCount = 1024;
 
 // The product rate includes taps in the padding, which the kernels skip.
-void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, Algorithm algorithm) {
+template <typename Word>
+void measure_convolution(benchmark::State& state, const ConvolutionShape& shape, Algorithm algorithm,
+                         unsigned ring_bits) {
   twinfer::testing::SeededRandom random(1);
-  const RingArray weights = testing::generate_words(shape.get_weight_count(), random);
-  const RingArray input = testing::generate_words(shape.input.get_element_count(), random);
-  RingArray output = RingArray::create_zeroed(shape.output.get_element_count());
+  const SecretArray<Word> weights = testing::generate_words<Word>(shape.get_weight_count(), random);
+  const SecretArray<Word> input = testing::generate_words<Word>(shape.input.get_element_count(), random);
+  SecretArray<Word> output = SecretArray<Word>::create_zeroed(shape.output.get_element_count());
   const std::vector<OutputRegion> regions = split_output(shape);
-  std::vector<Convolution> copies;
-  while (copies.size() < std::min<size_t>(kMaxCopyCount, kColdByteCount / get_prepared_byte_count(shape) + 1)) {
-    copies.emplace_back(shape, algorithm).write_weights(0, weights);
+  std::vector<BasicConvolution<Word>> copies;
+  while (copies.size() <
+         std::min<size_t>(kMaxCopyCount, kColdByteCount / get_prepared_byte_count(shape, sizeof(Word)) + 1)) {
+    copies.emplace_back(shape, algorithm, ring_bits).write_weights(0, weights);
   }
   while (state.KeepRunning()) {
-    const Convolution& convolution = copies[state.iterations() % copies.size()];
+    const BasicConvolution<Word>& convolution = copies[state.iterations() % copies.size()];
     for (const OutputRegion& region : regions) {
       convolution.accumulate_region(input, output, region);
     }
@@ -63,8 +66,13 @@ bool register_convolutions() {
          {std::pair{"direct", Algorithm::kDirect}, std::pair{"winograd2", Algorithm::kWinograd2x2},
           std::pair{"winograd4", Algorithm::kWinograd4x4}}) {
       if (algorithm == Algorithm::kDirect || supports_winograd(shape)) {
-        benchmark::RegisterBenchmark((name + "/" + algorithm_name).c_str(), measure_convolution, shape, algorithm);
+        benchmark::RegisterBenchmark((name + "/" + algorithm_name).c_str(), measure_convolution<uint32_t>, shape,
+                                     algorithm, 32);
       }
+    }
+    for (const unsigned ring_bits : {52, 64}) {
+      benchmark::RegisterBenchmark((name + "/wide" + std::to_string(ring_bits)).c_str(), measure_convolution<uint64_t>,
+                                   shape, Algorithm::kDirect, ring_bits);
     }
   }
   return true;

@@ -6,9 +6,13 @@
 #include <cstdint>
 #include <span>
 
+#include "ring/word.h"
+
 namespace twinfer::ring {
 
 inline constexpr size_t kPanelWidth = 32;
+// Up to this width, 64-bit words can take AVX-512's 52-bit multiply-add.
+inline constexpr unsigned kMaxFusedRingBits = 52;
 
 // `length` consecutive inputs that multiply consecutive rows of a panel.
 struct Segment {
@@ -25,17 +29,20 @@ struct PixelOffsets {
 // For each pixel and each channel < channel_count, the sum over all segments and k < segment.length of
 //   input[pixel.input + segment.input_offset + k] * panel[(segment.panel_row + k) * kPanelWidth + channel]
 // goes to output[pixel.output + channel].
+template <RingWord Word>
 struct PanelProduct {
-  const uint32_t* input = nullptr;
-  const uint32_t* panel = nullptr;  // 64-byte aligned.
-  uint32_t* output = nullptr;
+  const Word* input = nullptr;
+  const Word* panel = nullptr;  // 64-byte aligned.
+  Word* output = nullptr;
   std::span<const Segment> segments;
   std::span<const PixelOffsets> pixels;
   size_t channel_count = kPanelWidth;
-  bool is_accumulating = true;   // Whether the sum is added to the output or replaces it.
-  size_t prefetch_distance = 0;  // From `panel` to the one that will be used next.
+  bool is_accumulating = true;           // Whether the sum is added to the output or replaces it.
+  size_t prefetch_distance = 0;          // From `panel` to the one that will be used next.
+  unsigned ring_bits = kWordBits<Word>;  // Only these low bits of each output are defined.
 };
 
-void compute_panel_product(const PanelProduct& product);
+void compute_panel_product(const PanelProduct<uint32_t>& product);
+void compute_panel_product(const PanelProduct<uint64_t>& product);
 
 }  // namespace twinfer::ring

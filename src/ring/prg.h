@@ -30,6 +30,12 @@ class Prg {
                {reinterpret_cast<uint8_t*>(output.data()), output.size_bytes()});
   }
 
+  // Likewise for 64-bit words, and multiples of 8.
+  void fill_words(StreamId stream, uint64_t word_offset, std::span<uint64_t> output) const {
+    fill_bytes(stream, word_offset * sizeof(uint64_t),
+               {reinterpret_cast<uint8_t*>(output.data()), output.size_bytes()});
+  }
+
  private:
   alignas(16) std::array<std::array<uint8_t, 16>, 11> round_keys_;
 };

@@ -51,8 +51,9 @@ size_t count_panel_words(const ConvolutionShape& shape) {
                              : list_panel_channels(shape).size() * get_panel_row_count(shape) * kPanelWidth;
 }
 
-void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index,
-                  std::span<const uint32_t> weights, uint32_t* panels) {
+template <RingWord Word>
+void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index, std::span<const Word> weights,
+                  Word* panels) {
   if (is_depthwise(shape)) {
     std::ranges::copy(weights, panels + first_index);
     return;
@@ -68,12 +69,12 @@ void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t fir
       const Range& channels = panel_channels[panel];
       const Range whole{row * row_size + channels.begin, row * row_size + channels.end};
       const Range part{std::max(whole.begin, first_index), std::min(whole.end, end_index)};
-      uint32_t* destination = panels + (panel * row_count + panel_row) * kPanelWidth;
-      const uint32_t* prefetched = panels + (panel * row_count + prefetched_row) * kPanelWidth;
+      Word* destination = panels + (panel * row_count + panel_row) * kPanelWidth;
+      const Word* prefetched = panels + (panel * row_count + prefetched_row) * kPanelWidth;
       __builtin_prefetch(prefetched, 0, 2);
       __builtin_prefetch(prefetched + kPanelWidth / 2, 0, 2);
       if (part.begin + kPanelWidth == part.end) {
-        std::memcpy(destination, &weights[part.begin - first_index], kPanelWidth * sizeof(uint32_t));
+        std::memcpy(destination, &weights[part.begin - first_index], kPanelWidth * sizeof(Word));
       } else if (part.begin < part.end) {
         std::copy_n(&weights[part.begin - first_index], part.get_size(), destination + (part.begin - whole.begin));
         if (part.end == whole.end) {
@@ -83,5 +84,8 @@ void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t fir
     }
   }
 }
+
+template void write_panels(const ConvolutionShape&, Algorithm, size_t, std::span<const uint32_t>, uint32_t*);
+template void write_panels(const ConvolutionShape&, Algorithm, size_t, std::span<const uint64_t>, uint64_t*);
 
 }  // namespace twinfer::ring

@@ -24,7 +24,8 @@ size_t get_panel_row_count(const ConvolutionShape& shape);
 size_t count_panel_words(const ConvolutionShape& shape);
 
 // Copies `weights`, which start at `first_index` in the order of ConvolutionShape, to their positions in `panels`.
-void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index,
-                  std::span<const uint32_t> weights, uint32_t* panels);
+template <RingWord Word>
+void write_panels(const ConvolutionShape& shape, Algorithm algorithm, size_t first_index, std::span<const Word> weights,
+                  Word* panels);
 
 }  // namespace twinfer::ring

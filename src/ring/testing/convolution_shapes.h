@@ -46,9 +46,10 @@ inline std::vector<Layer> list_layers() {
           {"3x3_28x37x45", create_square_shape(28, 37, 45, 3, 1)}};
 }
 
-inline RingArray generate_words(size_t word_count, RandomSource& random) {
-  RingArray words(word_count);
-  random.fill_bytes({reinterpret_cast<uint8_t*>(words.data()), word_count * sizeof(uint32_t)});
+template <typename Word = uint32_t>
+SecretArray<Word> generate_words(size_t word_count, RandomSource& random) {
+  SecretArray<Word> words(word_count);
+  random.fill_bytes({reinterpret_cast<uint8_t*>(words.data()), word_count * sizeof(Word)});
   return words;
 }
 
