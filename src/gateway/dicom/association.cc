@@ -141,7 +141,8 @@ class Association {
   const char* serve_peer(int socket) {
     if (const OFCondition condition = connection_.layer.receive_association(socket, network_, association_);
         condition.bad()) {
-      spdlog::info("a DICOM connection made no valid association request: {}", condition.text());
+      spdlog::info("a DICOM connection from {} made no valid association request: {}", connection_.peer_address,
+                   condition.text());
       return "failed";
     }
     if (!admit_peer(connection_.peer_address)) {

@@ -16,11 +16,36 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr int kAssociationTimeoutS = 10;
+// 112 bits, as BCP 195 requires: RSA and DH from 2,048 bits, curves from 224 bits, and no SHA-1 or MD5 signature.
+constexpr int kTlsSecurityLevel = 2;
 
 void enable_tcp_option(int socket, int option) {
   const int is_enabled = 1;
   setsockopt(socket, IPPROTO_TCP, option, &is_enabled, sizeof(is_enabled));
 }
+
+// Adds the cause of a refused certificate to the handshake's error.
+class DiagnosingTlsConnection : public DcmTLSConnection {
+ public:
+  DiagnosingTlsConnection(DcmNativeSocketType socket, SSL* session)
+      : DcmTLSConnection(socket, session), session_(session) {}
+
+  OFCondition serverSideHandshake() override { return add_verification_error(DcmTLSConnection::serverSideHandshake()); }
+  OFCondition clientSideHandshake() override { return add_verification_error(DcmTLSConnection::clientSideHandshake()); }
+
+ private:
+  OFCondition add_verification_error(const OFCondition& condition) const {
+    const auto result = SSL_get_verify_result(session_);
+    if (condition.good() || result == X509_V_OK) {
+      return condition;
+    }
+    const std::string text =
+        fmt::format("the peer's certificate is refused: {}", X509_verify_cert_error_string(result));
+    return makeDcmnetCondition(DULC_TLSERROR, OF_error, text.c_str());
+  }
+
+  const SSL* const session_;  // Owned by the base class.
+};
 
 template <typename Base>
 class Connection final : public Base {
@@ -67,6 +92,8 @@ Result<std::shared_ptr<DcmTLSTransportLayer>> create_tls_layer(const DicomTlsFil
     TWINFER_CHECK(layer->addCipherSuite(name).good());
   }
   TWINFER_CHECK(layer->activateCipherSuites().good());
+  // DCMTK sets the level 0. The level also applies to the own chain, so it precedes setCertificateFile().
+  SSL_CTX_set_security_level(layer->getNativeHandle(), kTlsSecurityLevel);
   if (files.credentials) {
     const auto& [certificate, key] = *files.credentials;
     layer->setPrivateKeyPasswd("");
@@ -105,7 +132,7 @@ DcmTransportConnection* SocketLayer::createConnection(DcmNativeSocketType socket
   }
   SSL* session = SSL_new(tls_layer_->getNativeHandle());
   TWINFER_CHECK(session != nullptr && SSL_set_fd(session, socket) == 1);
-  return new Connection<DcmTLSConnection>(socket, session);
+  return new Connection<DiagnosingTlsConnection>(socket, session);
 }
 
 OFCondition SocketLayer::receive_association(int socket, T_ASC_Network*& network, T_ASC_Association*& association) {
