@@ -44,6 +44,7 @@ class Gateway:
         self.address = urllib.parse.urlsplit(self.url).netloc
         self.data_directory = Path(node["data_directory"])
         self.config_file = self.data_directory.parent / "node.toml"
+        self.tombstone_file = self.data_directory.with_name("data.tombstones")
 
     def send_request(self, path, body=None, headers=None, method=None):
         return send_http_request(self.address, path, body, headers, method)

@@ -27,7 +27,7 @@ SCRIPTS = {
     "upgraded_cropping_model_delivers_wrong_report": FIXED,
     # The spool
     "resend_after_restore_delivers_withdrawn_report": FIXED,
-    "restore_steps_undo_erasure": DETERMINISTIC,
+    "restore_steps_undo_erasure": FIXED,
 }
 
 

@@ -151,24 +151,46 @@ Status run_operation(const RequestsOptions& options, const Operation& operation)
   return {};
 }
 
+CLI::Option* add_selector(const std::shared_ptr<RequestsOptions>& options, CLI::App& owner, const char* flag,
+                          const char* key, const char* description) {
+  return owner.add_option_function<std::string>(
+      flag, [options, key](const std::string& value) { options->selector[key] = value; }, description);
+}
+
 void add_operation(CLI::App& group, const Operation& operation) {
   const auto options = std::make_shared<RequestsOptions>();
   CLI::App& command = *group.add_subcommand(operation.name, operation.description);
-  const auto add_selector = [&](CLI::App& owner, const char* flag, const char* key, const char* description) {
-    return owner.add_option_function<std::string>(
-        flag, [options, key](const std::string& value) { options->selector[key] = value; }, description);
-  };
   CLI::App& selectors = *command.add_option_group("Selection")->require_option(1)->footer("");
-  CLI::Option* patient_id = add_selector(selectors, "--patient-id", "patient_id", "A Patient ID");
-  add_selector(selectors, "--study-uid", "study_instance_uid", "A Study Instance UID");
-  add_selector(selectors, "--accession-number", "accession_number", "An Accession Number");
-  add_selector(selectors, "--request-id", "request_id", "One request");
-  add_selector(command, "--issuer", "issuer_of_patient_id", "The Issuer of Patient ID, or '' for none (default: any)")
+  CLI::Option* patient_id = add_selector(options, selectors, "--patient-id", "patient_id", "A Patient ID");
+  add_selector(options, selectors, "--study-uid", "study_instance_uid", "A Study Instance UID");
+  add_selector(options, selectors, "--accession-number", "accession_number", "An Accession Number");
+  add_selector(options, selectors, "--request-id", "request_id", "One request");
+  add_selector(options, command, "--issuer", "issuer_of_patient_id",
+               "The Issuer of Patient ID, or '' for none (default: any)")
       ->needs(patient_id);
   add_gateway_options(command, options->gateway);
   command.add_flag("--json", options->prints_json, "Print JSON");
   command.footer(fmt::format("Example:\n  twinfer requests {} --patient-id 4711", operation.name));
   set_action(command, [options, &operation] { return run_operation(*options, operation); });
+}
+
+Status run_lift(const RequestsOptions& options) {
+  TWINFER_ASSIGN_OR_RETURN(const GatewayClient gateway, GatewayClient::create(options.gateway));
+  TWINFER_RETURN_IF_ERROR(
+      gateway.send_request("/v1/requests/lift", "image_count", kResponseTimeout,
+                           {{{"Content-Type", "application/json"}}, format_json_line(options.selector)}));
+  fmt::print("the gateway accepts the image again\n");
+  return {};
+}
+
+void add_lift_operation(CLI::App& group) {
+  const auto options = std::make_shared<RequestsOptions>();
+  CLI::App& command = *group.add_subcommand("lift", "Accept an erased image again. Its erased requests do not return");
+  add_selector(options, command, "--patient-id", "patient_id", "The image's Patient ID, or '' for none")->required();
+  add_selector(options, command, "--instance-uid", "sop_instance_uid", "Its SOP Instance UID")->required();
+  add_gateway_options(command, options->gateway);
+  command.footer("Example:\n  twinfer requests lift --patient-id 4711 --instance-uid 2.25.42");
+  set_action(command, [options] { return run_lift(*options); });
 }
 
 }  // namespace
@@ -180,6 +202,7 @@ void add_requests_command(CLI::App& parent) {
   for (const Operation& operation : kOperations) {
     add_operation(group, operation);
   }
+  add_lift_operation(group);
 }
 
 }  // namespace twinfer::cli

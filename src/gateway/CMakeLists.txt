@@ -5,7 +5,7 @@ twinfer_add_module(gateway
                    LIBRARIES twinfer_client twinfer_storage nlohmann_json::nlohmann_json
                              prometheus-cpp::core absl::strings dcmnet dcmsr dcmtls
                    TEST_LIBRARIES twinfer_client_testing)
-target_link_libraries(twinfer_gateway PRIVATE simdjson::simdjson ZLIB::ZLIB)
+target_link_libraries(twinfer_gateway PRIVATE absl::time simdjson::simdjson ZLIB::ZLIB)
 target_compile_definitions(twinfer_gateway PRIVATE TWINFER_VERSION="${PROJECT_VERSION}")
 
 # The status page and the OpenAPI file are compiled into the program.

@@ -7,6 +7,7 @@
 #include "config/table_reader.h"
 #include "config/text_lines.h"
 #include "gateway/dicom/socket_layer.h"
+#include "gateway/spool/tombstone_file.h"
 #include "storage/postgres_connection.h"
 #include "transport/http_listener.h"
 
@@ -82,6 +83,15 @@ void read_spool_keys(config::TableReader& table, SpoolOptions& spool) {
   table.read_seconds("max_spool_downtime_s", spool.max_downtime);
 }
 
+void read_tombstone_key(config::TableReader& table, const std::filesystem::path& config_file, SpoolOptions& spool) {
+  spool.tombstone_file = table.has_key("tombstone_file")
+                             ? table.read_path("tombstone_file")
+                             : get_default_tombstone_file(config_file, spool.data_directory);
+  if (is_in_directory(spool.tombstone_file, spool.data_directory)) {
+    table.report_error("tombstone_file", "expected a path outside data_directory, which a restore replaces");
+  }
+}
+
 void read_http_keys(config::TableReader table, GatewayConfig& gateway) {
   HttpOptions& http = gateway.http;
   if (table.has_key("certificate") || table.has_key("private_key") || table.has_key("client_ca_certificate")) {
@@ -115,6 +125,7 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(config::TableReader table, config::TableReader::open_file(path));
   GatewayConfig gateway{config::read_node_keys(table, identity::Role::kHospital)};
   read_spool_keys(table, gateway.spool);
+  read_tombstone_key(table, path, gateway.spool);
   gateway.spool.gateway_name = gateway.node.identity.name;
   if (table.has_key("default_model")) {
     gateway.default_model = table.read_name("default_model");

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "gateway/access_log_import.h"
 #include "gateway/http/routes.h"
-#include "gateway/logged_changes.h"
 #include "gateway/spool/spool_transfer.h"
 
 namespace twinfer::gateway {
@@ -23,7 +23,8 @@ Result<std::unique_ptr<Gateway>> Gateway::start_gateway(const GatewayConfig& con
   TWINFER_RETURN_IF_ERROR(check_spool_is_moved(config.spool));
   TWINFER_ASSIGN_OR_RETURN(auto spool, Spool::open_spool(config.spool));
   TWINFER_RETURN_IF_ERROR(check_no_move_has_begun(*spool));
-  TWINFER_RETURN_IF_ERROR(repeat_logged_changes(spool->get_database(), config.service.access_log_file));
+  TWINFER_RETURN_IF_ERROR(
+      open_tombstone_file(spool->get_database(), config.spool.tombstone_file, config.service.access_log_file));
   TWINFER_ASSIGN_OR_RETURN(const SpoolUsage usage, spool->run_maintenance());
   if (spool->is_shared() && !usage.is_replicated) {
     spdlog::warn("the database has no synchronous standby, so confirmed scans are lost with its machine");
@@ -61,7 +62,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       disk_executor_(disk_executor),
       spool_(std::move(spool)),
       client_(std::move(client)),
-      restore_witness_(loop, disk_executor, *client_, spool_, config.service.access_log_file),
+      restore_witness_(loop, disk_executor, *client_, spool_),
       pair_update_cache_(cluster_owner),
       record_storage_(loop, disk_executor, *client_, cluster_owner, spool_),
       canary_service_(loop, disk_executor, *client_, spool_, metrics, config.canary_fraction,

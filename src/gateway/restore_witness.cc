@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "gateway/logged_changes.h"
-
 namespace twinfer::gateway {
 namespace {
 
@@ -153,7 +151,6 @@ void RestoreWitness::start_exchange() {
   // Also without a report, which the servers must not learn. The previous process may have used any pair.
   client_.set_needs_all_pairs(true);
   collection_deadline_ = loop_.get_time() + kCollectionTimeout;
-  repeated_timeline_id_ = spool_->get_database().get_initial_state().timeline_id();
   update_pause();
   check_collection();
   send_witnesses_periodically();
@@ -177,7 +174,6 @@ void RestoreWitness::send_witnesses_periodically() {
   for (client::PairChannel* channel : client_.get_pair_pool().get_channels()) {
     channel->send_witness(witness);
   }
-  repeat_changes_after_restore();
   const bool holds_new_reports = spool_->get_database().get_committed_state().holds_new_reports();
   if (!std::exchange(has_logged_hold_, holds_new_reports) && holds_new_reports) {
     spdlog::warn(
@@ -200,11 +196,7 @@ void RestoreWitness::check_collection() {
 void RestoreWitness::declare_restore() {
   run_in_background(
       disk_executor_, 0, loop_,
-      [spool = spool_, access_log_file = access_log_file_]() -> Status {
-        SpoolDatabase& database = spool->get_database();
-        TWINFER_RETURN_IF_ERROR(database.declare_restored_before_opening(kWitnessEvidence));
-        return repeat_logged_changes(database, access_log_file);
-      },
+      [spool = spool_] { return spool->get_database().declare_restored_before_opening(kWitnessEvidence); },
       lifetime_.bind_callback([this](const Status& status) {
         if (status.is_ok()) {
           lost_witness_.reset();
@@ -212,21 +204,6 @@ void RestoreWitness::declare_restore() {
         } else {
           loop_.post_after(kWitnessInterval, lifetime_.bind_callback([this] { declare_restore(); }));
         }
-      }));
-}
-
-// The watermark or another gateway can show a restore at any time.
-void RestoreWitness::repeat_changes_after_restore() {
-  const uint64_t timeline_id = spool_->get_database().get_committed_state().timeline_id();
-  if (timeline_id == repeated_timeline_id_ || std::exchange(is_repeating_, true)) {
-    return;
-  }
-  run_in_background(
-      disk_executor_, 0, loop_,
-      [spool = spool_, path = access_log_file_] { return repeat_logged_changes(spool->get_database(), path); },
-      lifetime_.bind_callback([this, timeline_id](const Status& status) {
-        is_repeating_ = false;
-        repeated_timeline_id_ = status.is_ok() ? timeline_id : repeated_timeline_id_;
       }));
 }
 

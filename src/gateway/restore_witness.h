@@ -33,13 +33,8 @@ class RestoreWitness {
   // The longest time for which reports wait for the servers' witnesses at a start.
   static constexpr Duration kCollectionTimeout = std::chrono::seconds(5);
 
-  RestoreWitness(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool,
-                 std::filesystem::path access_log_file)
-      : loop_(loop),
-        disk_executor_(disk_executor),
-        client_(client),
-        spool_(std::move(spool)),
-        access_log_file_(std::move(access_log_file)) {}
+  RestoreWitness(EventLoop& loop, Executor& disk_executor, client::Client& client, std::shared_ptr<Spool> spool)
+      : loop_(loop), disk_executor_(disk_executor), client_(client), spool_(std::move(spool)) {}
 
   // Precedes the first claim of a report, and the client's first connection.
   void start_exchange();
@@ -50,19 +45,15 @@ class RestoreWitness {
   void send_witnesses_periodically();
   void check_collection();
   void declare_restore();
-  void repeat_changes_after_restore();
   void update_pause();
 
   EventLoop& loop_;
   Executor& disk_executor_;
   client::Client& client_;
   const std::shared_ptr<Spool> spool_;
-  const std::filesystem::path access_log_file_;
   const uint64_t process_id_ = get_system_random().generate_uint64();
   std::optional<TimePoint> collection_deadline_;
   std::optional<wire::SpoolWitness> lost_witness_;  // Until the spool has recorded the restore.
-  uint64_t repeated_timeline_id_ = 0;               // For which the access log's changes are repeated.
-  bool is_repeating_ = false;
   bool has_logged_hold_ = false;
   Lifetime lifetime_;
 };

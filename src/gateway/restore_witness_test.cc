@@ -1,7 +1,6 @@
 #include "gateway/restore_witness.h"
 
 #include "base/file.h"
-#include "gateway/logged_changes.h"
 #include "gateway/testing/spool_fixture.h"
 
 namespace twinfer::gateway {
@@ -64,20 +63,6 @@ TEST_F(RestoreWitnessTest, LostCommitMarksOnlyTheReportsFromBeforeTheOpeningAsRe
   EXPECT_THAT(deliver_reports(), ::testing::IsEmpty());
   spool_->get_reports().set_paused(false);
   EXPECT_THAT(deliver_reports(), ::testing::ElementsAre("new"));
-}
-
-TEST_F(RestoreWitnessTest, LateWitnessErasesNoUploadThatAReplayHasConfirmed) {
-  const RequestOptions options = {.identity = {"key"}, .input_seed = 1};
-  const RequestId id = add_request(options).id;
-  const std::string entry = fmt::format(
-      R"({{"time":"2000-01-01T00:00:00.000Z","client":"a","action":"erase","outcome":"ok","request_ids":["{}"]}})",
-      id.to_hex());
-  ASSERT_TRUE(write_file_durably(directory_ / "access.log", entry).is_ok());
-  reopen_spool();
-  ASSERT_EQ(add_request(options).id, id);
-  ASSERT_TRUE(spool_->get_database().declare_restored_before_opening("of a witness").is_ok());
-  ASSERT_TRUE(repeat_logged_changes(spool_->get_database(), directory_ / "access.log").is_ok());
-  EXPECT_TRUE(spool_->read_request(id).is_ok());
 }
 
 TEST_F(RestoreWitnessTest, OtherTimelineFromTheSameStateShowsARestoreOnceUnlessItIsAClone) {

@@ -7,6 +7,7 @@
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_search.h"
 #include "gateway/spool/same_acquisition.h"
+#include "gateway/spool/tombstone_store.h"
 #include "model/contract.h"
 #include "model/scan_input.h"
 
@@ -302,7 +303,11 @@ Status SpoolingService::record_exclusion(const Submission& submission, const Err
     }
   }
   return database.run_write([&](Transaction& transaction) -> Status {
-    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, submission.identifiers, "", submission.receipt));
+    const wire::ImageIdentifiers& image = submission.identifiers;
+    TWINFER_RETURN_IF_ERROR(check_change_order(transaction, image, "", submission.receipt));
+    if (!database.get_tombstones().check_image(image.patient_id(), image.sop_instance_uid()).is_ok()) {
+      return {};  // An exclusion would bring the erased identifiers back.
+    }
     store_exclusion(transaction, exclusion);
     if (submission.compared_event_count) {
       hold_concurrent_originals(transaction, exclusion, *submission.compared_event_count);

@@ -53,12 +53,13 @@ enum class IneligibilityCause {
   kNotAnatomy,
   kColour,
   kNoContrast,
+  kErased,  // Only from a gateway.
 };
 
 // By IneligibilityCause. They appear in messages and metrics.
-inline constexpr std::array<const char*, 9> kIneligibilityCauseNames = {
-    "modality",        "body_part",   "no_body_part", "view",       "for_processing",
-    "quality_control", "not_anatomy", "colour",       "no_contrast"};
+inline constexpr std::array<const char*, 10> kIneligibilityCauseNames = {
+    "modality",        "body_part",   "no_body_part", "view",        "for_processing",
+    "quality_control", "not_anatomy", "colour",       "no_contrast", "erased"};
 
 // Checks a manifest's lists.
 Status validate_eligibility(const Eligibility& eligibility);

@@ -2,6 +2,7 @@
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/http/explanation.h"
 #include "gateway/http/routes.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kMaxSelectorBytes = 4096;
 constexpr std::array<std::string_view, 4> kSelectorKeys = {"patient_id", "study_instance_uid", "accession_number",
                                                            "request_id"};
 constexpr const char* kIssuerKey = "issuer_of_patient_id";
+
+Json parse_small_body(std::string_view text) {
+  return text.size() <= kMaxSelectorBytes ? Json::parse(text, nullptr, /*allow_exceptions=*/false) : Json();
+}
 
 Result<SearchResult> find_matches(const RouteContext& context, const HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
@@ -49,10 +54,10 @@ Result<HttpResponse> apply_change(const RouteContext& context, const HttpRequest
   }
   access_log.record_event(request.caller, event);
   const Result<SearchResult> changed_matches = change_spool();
-  if (!changed_matches.is_ok()) {
-    access_log.record_event(request.caller, {action, matches.list_request_ids(), "incomplete"});
-    return add_context(changed_matches.get_error(), "the change may be incomplete, so repeat it");
+  if (!changed_matches.is_ok() && is_tombstone_write_error(changed_matches.get_error())) {
+    access_log.record_event(request.caller, {action, matches.list_request_ids(), "failed"});
   }
+  TWINFER_RETURN_IF_ERROR(changed_matches);
   return make_matches_response(context, *changed_matches);
 }
 
@@ -79,10 +84,26 @@ Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& re
                       [&] { return erase_requests(context.spool.get_database(), matches); });
 }
 
+Result<HttpResponse> handle_lift(const RouteContext& context, HttpRequest& request) {
+  TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "lift"));
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {}));
+  Json body = parse_small_body(request.body.get_contents());
+  if (!body.is_object() || body.size() != 2 || !body["patient_id"].is_string() ||
+      !body["sop_instance_uid"].is_string()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "expected a JSON object of at most {} bytes with the strings patient_id and sop_instance_uid",
+                      kMaxSelectorBytes);
+  }
+  TWINFER_RETURN_IF_ERROR(context.spool.get_database().get_tombstones().lift_image(
+      normalize_identifier(body["patient_id"]), normalize_identifier(body["sop_instance_uid"])));
+  context.service.get_access_log().record_event(request.caller, {"lift"});
+  return make_json_response({{"image_count", 1}});
+}
+
 }  // namespace
 
 Result<RequestSelector> parse_selector(std::string_view text) {
-  Json body = text.size() <= kMaxSelectorBytes ? Json::parse(text, nullptr, /*allow_exceptions=*/false) : Json();
+  Json body = parse_small_body(text);
   RequestSelector selector;
   if (body.contains("patient_id") && body.contains(kIssuerKey) && body[kIssuerKey].is_string()) {
     selector.issuer = normalize_identifier(body[kIssuerKey]);
@@ -113,6 +134,7 @@ void add_patient_routes(HttpServer& server, const RouteContext& context) {
   server.add_route(kPost, "/v1/requests/find", create_handler(context, handle_search));
   server.add_route(kPost, "/v1/requests/cancel", create_handler(context, handle_cancellation));
   server.add_route(kPost, "/v1/requests/erase", create_handler(context, handle_erasure));
+  server.add_route(kPost, "/v1/requests/lift", create_handler(context, handle_lift));
 }
 
 }  // namespace twinfer::gateway

@@ -24,7 +24,7 @@ void add_upload_routes(HttpServer& server, const RouteContext& context);
 void add_inference_protocol_routes(HttpServer& server, const RouteContext& context);
 // /v1/reports/...
 void add_report_routes(HttpServer& server, const RouteContext& context);
-// /v1/requests/find, cancel and erase.
+// /v1/requests/find, cancel, erase and lift.
 void add_patient_routes(HttpServer& server, const RouteContext& context);
 // /v1/canaries...
 void add_canary_routes(HttpServer& server, const RouteContext& context);

@@ -33,16 +33,22 @@ void DocumentStore::store_document(Transaction& transaction, std::string_view ki
       {kind, name, transaction.get_key().seal_value(kDocumentTable, std::string(kind) + name, value)});
 }
 
+std::map<std::string, std::string> DocumentStore::load_documents(Transaction& transaction, std::string_view kind,
+                                                                 std::string_view first_key) {
+  std::map<std::string, std::string> documents;
+  for (const SqlRow& row :
+       transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind = ?1 AND name >= ?2",
+                              {kind, encode_key(first_key)})) {
+    if (std::optional<std::string> value = open_document(transaction, row)) {
+      documents[row[1].bytes.substr(1)] = *std::move(value);
+    }
+  }
+  return documents;
+}
+
 Result<std::map<std::string, std::string>> DocumentStore::list_documents(std::string_view kind) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::map<std::string, std::string>> {
-    std::map<std::string, std::string> documents;
-    for (const SqlRow& row :
-         transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind = ?1", {kind})) {
-      if (std::optional<std::string> value = open_document(transaction, row)) {
-        documents[row[1].bytes.substr(1)] = *std::move(value);
-      }
-    }
-    return documents;
+    return load_documents(transaction, kind, "");
   });
 }
 
@@ -90,7 +96,8 @@ Status DocumentStore::copy_documents(DocumentStore& source,
   TWINFER_ASSIGN_OR_RETURN(const RestoreMark mark, source.read_restore_mark());
   SqlRows documents;
   TWINFER_RETURN_IF_ERROR(source.database_.run_read([&](Transaction& transaction) {
-    for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents")) {
+    for (const SqlRow& row : transaction.query_rows("SELECT kind, name, contents FROM documents WHERE kind <> ?1",
+                                                    {kTombstoneDocumentKind})) {
       if (const std::optional<std::string> value = open_document(transaction, row)) {
         documents.push_back({row[0], row[1], {.bytes = *value}});
       }

@@ -7,6 +7,9 @@
 
 namespace twinfer::gateway {
 
+// See tombstone_store.h. DocumentStore::copy_documents() omits this kind, since each spool numbers its own.
+inline constexpr std::string_view kTombstoneDocumentKind = "tombstones";
+
 // The events after which a spool may lack documents, in this spool or in one whose documents it has copied. Each field
 // is empty before the first such event, and differs for each.
 struct RestoreMark {
@@ -37,6 +40,9 @@ class DocumentStore {
   // The steps for a caller's own transaction. The result is absent for a missing or damaged document.
   static std::optional<std::string> load_document(Transaction& transaction, std::string_view kind,
                                                   std::string_view key);
+  // By key, from `first_key` on.
+  static std::map<std::string, std::string> load_documents(Transaction& transaction, std::string_view kind,
+                                                           std::string_view first_key);
   static void store_document(Transaction& transaction, std::string_view kind, std::string_view key,
                              std::string_view value);
   static void store_downtime_mark(Transaction& transaction);

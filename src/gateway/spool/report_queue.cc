@@ -6,6 +6,7 @@
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/request_rows.h"
 #include "gateway/spool/restored_reports.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -299,10 +300,16 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
 }
 
 Status ReportQueue::drop_report(RequestId id) {
-  return database_.run_write([&](Transaction& transaction) {
-    return erase_report(transaction, id.to_bytes(), wire::REPORT_OUTCOME_DROPPED) ? Status()
-                                                                                  : make_unknown_report_error(id);
-  });
+  Status status;
+  const auto check_report = [&](Transaction& transaction) {
+    const bool has_report = !transaction.query_rows("SELECT 1 FROM reports WHERE request_id = ?1", {id.bytes}).empty();
+    return status = has_report ? Status() : make_unknown_report_error(id);
+  };
+  TWINFER_RETURN_IF_ERROR(database_.run_read(check_report));
+  TWINFER_RETURN_IF_ERROR(database_.get_tombstones().add_tombstones(
+      std::array{TombstoneBatch{create_tombstone(wire::Tombstone::DROPPED_REPORT, id.to_bytes())}},
+      [&](Transaction& transaction, size_t) { std::ignore = check_report(transaction); }));
+  return status;  // The report may have left meanwhile.
 }
 
 Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<RequestId> after_id, size_t max_count) {

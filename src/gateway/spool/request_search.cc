@@ -8,6 +8,7 @@
 #include "gateway/spool/resend_rule.h"
 #include "gateway/spool/restored_reports.h"
 #include "gateway/spool/same_acquisition.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -352,39 +353,44 @@ std::vector<std::string> convert_to_row_ids(std::span<const RequestId> ids) {
   return row_ids;
 }
 
-void cancel_batch(Transaction& transaction, std::span<const RequestId> ids, const Error& cause) {
-  std::vector<Outcome> outcomes;
-  for (const RequestId& id : ids) {
-    record_request_change(transaction, id.to_bytes());
-    ReportQueue::erase_report(transaction, id.to_bytes(), wire::REPORT_OUTCOME_CANCELLED);
-    if (!transaction.query_rows("SELECT 1 FROM pending WHERE request_id = ?1", {id.bytes}).empty()) {
-      outcomes.push_back({id.to_bytes(), cause});
-    }
-  }
-  end_requests(transaction, outcomes);
-  transaction.get_state().set_erasure_number(transaction.allocate_event_number());
-}
+using TombstoneFactory = std::function<void(const FoundRequest&, TombstoneBatch&)>;
 
-// Reads each batch again before `change_batch`, since a report may have left after the search.
-template <typename Operation>
-Status change_matches(SpoolDatabase& database, SearchResult& matches, const Operation& change_batch) {
-  const std::vector<RequestId> ids = matches.list_request_ids();
+// Reads each batch again in the transaction that changes it, since a report may have left after the search.
+// `further_batches` follow those of the requests.
+Status change_matches(SpoolDatabase& database, SearchResult& matches, const TombstoneFactory& add_tombstones,
+                      const std::vector<TombstoneBatch>& further_batches = {}) {
+  std::vector<TombstoneBatch> batches((matches.requests.size() + kBatchSize - 1) / kBatchSize);
+  std::vector<std::vector<std::string>> batch_ids(batches.size() + further_batches.size());
+  for (size_t index = 0; index < matches.requests.size(); ++index) {
+    add_tombstones(matches.requests[index], batches[index / kBatchSize]);
+    batch_ids[index / kBatchSize].push_back(matches.requests[index].id.to_bytes());
+  }
+  batches.insert(batches.end(), further_batches.begin(), further_batches.end());
   matches.requests.clear();
-  return write_in_batches<RequestId>(database, ids, [&](Transaction& transaction, std::span<const RequestId> batch) {
-    add_matches(transaction, convert_to_row_ids(batch), {}, matches);
-    change_batch(transaction, batch);
+  return database.get_tombstones().add_tombstones(batches, [&](Transaction& transaction, size_t batch_index) {
+    add_matches(transaction, batch_ids[batch_index], {}, matches);
   });
 }
 
-void erase_batch(Transaction& transaction, std::span<const RequestId> ids) {
-  cancel_batch(transaction, ids, {ErrorCode::kNotFound, "erased"});
-  for (const RequestId& id : ids) {
-    if (const auto stored = load_request(transaction, id.to_bytes());
-        stored.is_ok() && !stored->instance_digest().empty() && !stored->origin().identifiers().is_anonymized()) {
-      record_picture_erasure(transaction, stored->origin().identifiers().acquisition_time());
+void add_image_erasure(SpoolDatabase& database, const std::string& patient_id, const std::string& sop_instance_uid,
+                       TombstoneBatch& batch) {
+  if (!sop_instance_uid.empty()) {
+    batch.push_back(
+        database.get_tombstones().create_image_tombstone(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid));
+  }
+}
+
+TombstoneBatch create_exclusion_erasure(SpoolDatabase& database, const std::string& id,
+                                        const wire::Exclusion& exclusion) {
+  TombstoneBatch batch = {create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id, exclusion.time_us())};
+  if (exclusion.cause() != kRejectionNoteCause) {  // A note that arrives again must still hold later images.
+    const std::string& patient_id = exclusion.identifiers().patient_id();
+    add_image_erasure(database, patient_id, exclusion.identifiers().sop_instance_uid(), batch);
+    for (const std::string& uid : exclusion.earlier_sop_instance_uids()) {
+      add_image_erasure(database, patient_id, uid, batch);
     }
   }
-  delete_requests(transaction, convert_to_row_ids(ids));
+  return batch;
 }
 
 }  // namespace
@@ -489,27 +495,38 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
 }
 
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause) {
-  TWINFER_RETURN_IF_ERROR(change_matches(
-      database, matches, [&](Transaction& transaction, auto batch) { cancel_batch(transaction, batch, cause); }));
+  std::set<RequestId> pending_ids;
+  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, [&](const FoundRequest& request, TombstoneBatch& batch) {
+    const bool may_be_pending = request.is_pending() || request.is_damaged;
+    batch.push_back(create_cancellation(request.id, may_be_pending ? cause.message : ""));
+    if (may_be_pending) {
+      pending_ids.insert(request.id);
+    }
+  }));
+  TombstoneBatch corrections;  // A request that has ended after the search must keep its outcome in a restored spool.
+  for (const FoundRequest& request : matches.requests) {
+    if (!request.is_pending() && !request.is_damaged && pending_ids.contains(request.id)) {
+      corrections.push_back(create_cancellation(request.id, ""));
+    }
+  }
+  if (!corrections.empty()) {
+    TWINFER_RETURN_IF_ERROR(database.get_tombstones().add_tombstones(std::span(&corrections, 1)));
+  }
   return matches;
 }
 
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
-  // Oldest first, since a repeated search reaches a superseded request only through its successor.
-  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, erase_batch));
-  std::vector<std::string> exclusion_ids;
-  std::ranges::transform(matches.exclusions, std::back_inserter(exclusion_ids),
-                         [](const auto& entry) { return entry.first; });
-  const auto erase_exclusions = [&](Transaction& transaction, std::span<const std::string> ids) {
-    for (const std::string& id : ids) {
-      record_change(transaction, matches.exclusions.at(id).identifiers());
-      for (const wire::RefusedPicture& picture : matches.exclusions.at(id).pictures()) {
-        record_picture_erasure(transaction, picture.acquisition_time());
-      }
-      delete_exclusion(transaction, id);
-    }
+  std::vector<TombstoneBatch> exclusion_batches;
+  for (const auto& [id, exclusion] : matches.exclusions) {
+    exclusion_batches.push_back(create_exclusion_erasure(database, id, exclusion));
+  }
+  const auto add_erasure = [&](const FoundRequest& request, TombstoneBatch& batch) {
+    batch.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, request.id.to_bytes()));
+    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+    add_image_erasure(database, image.patient_id(), image.sop_instance_uid(), batch);
   };
-  TWINFER_RETURN_IF_ERROR(write_in_batches<std::string>(database, exclusion_ids, erase_exclusions));
+  // Oldest first, since a repeated search reaches a superseded request only through its successor.
+  TWINFER_RETURN_IF_ERROR(change_matches(database, matches, add_erasure, exclusion_batches));
   TWINFER_RETURN_IF_ERROR(database.erase_stale_copies());
   return matches;
 }

@@ -57,10 +57,12 @@ struct SearchResult {
 Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelector& selector);
 // Precedes a cancellation or an erasure, which also concerns the scans that are still being received.
 Status record_selector_change(SpoolDatabase& database, const RequestSelector& selector);
-// The next two return `matches` as they were in the transactions that changed them.
-// Fails those that are pending with `cause`, and deletes the undelivered reports. No failure is reported to the PACS.
+// The next two add tombstones: see TombstoneStore::add_tombstones(). They return `matches` as they were in the
+// transactions that changed them. Fails those that are pending with the message of `cause`, and deletes the undelivered
+// reports. No failure is reported to the PACS.
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause);
-// Deletes every row of the requests and exclusions. The outcome of a running request is then discarded.
+// Deletes every row of the requests and exclusions, and refuses their images from then on. The outcome of a running
+// request is then discarded.
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches);
 // Those of `ids` that are erased or have expired.
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids);

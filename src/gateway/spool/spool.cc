@@ -8,6 +8,7 @@
 #include "gateway/spool/move_conflicts.h"
 #include "gateway/spool/recent_changes.h"
 #include "gateway/spool/spool_transfer.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -85,21 +86,6 @@ RequestContents create_contents(const NewRequest& request, std::span<const uint3
   return contents;
 }
 
-// So that no change from the access log of a restored spool undoes it.
-void record_confirmation(Transaction& transaction, const wire::SpoolState& initial_state, const RequestRecord& record) {
-  // A witness can still show that any request from before the opening is a restored one.
-  if (record.acceptance_time.time_since_epoch().count() > initial_state.database_time_us() &&
-      transaction.get_state().uncertain_event_count() == 0) {
-    return;
-  }
-  const std::string id = record.id.to_bytes();
-  if (Result<wire::SpooledRequest> stored = load_request(transaction, id); stored.is_ok()) {
-    const size_t previous_size = stored->ByteSizeLong();
-    stored->set_confirmation_time_us(transaction.get_state().database_time_us());
-    update_request(transaction, id, *stored, previous_size);
-  }
-}
-
 }  // namespace
 
 Result<std::shared_ptr<Spool>> Spool::open_spool(const SpoolOptions& options) {
@@ -131,6 +117,8 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
   bool is_key_known = false;  // Otherwise no request is equal, whatever its preview.
   std::optional<PictureSketch> file_sketch;
   const auto insert_or_match = [&](Transaction& transaction) -> Result<std::optional<Acceptance>> {
+    const wire::ImageIdentifiers& image = request.origin.identifiers();
+    TWINFER_RETURN_IF_ERROR(database_.get_tombstones().check_image(image.patient_id(), image.sop_instance_uid()));
     ResendMatch match;
     if (may_be_resend(transaction, request.resend_key)) {
       missing_versions = list_missing_versions(transaction, request.resend_key, input_digests);
@@ -165,7 +153,6 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
       } else if (!match.similar_requests.empty()) {  // A success would confirm a revert that has had no effect.
         return order.get_error();
       }
-      record_confirmation(transaction, database_.get_initial_state(), *match.equal_request);
       return std::optional(Acceptance{*std::move(match.equal_request), true});
     }
     TWINFER_RETURN_IF_ERROR(order);
@@ -312,9 +299,6 @@ Result<std::optional<RequestRecord>> Spool::find_equal_request(const ResendKey& 
                                                                Duration timeout) {
   return database_.run_write([&](Transaction& transaction) -> Result<std::optional<RequestRecord>> {
     TWINFER_ASSIGN_OR_RETURN(ResendMatch match, match_resend(transaction, key, {}, priority, timeout));
-    if (match.equal_request) {
-      record_confirmation(transaction, database_.get_initial_state(), *match.equal_request);
-    }
     return std::move(match.equal_request);
   });
 }
@@ -373,6 +357,7 @@ Result<SpoolUsage> Spool::run_maintenance() {
     return delete_expired_requests(transaction);
   });
   database_.update_watermark_file();
+  database_.get_tombstones().update_file();
   picture_cache_.evict_unused_pictures(database_.get_position().clock_us);
   return usage;
 }

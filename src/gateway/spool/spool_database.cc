@@ -8,6 +8,7 @@
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/request_rows.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -187,6 +188,14 @@ std::set<std::string> Transaction::list_model_names() {
   }
   return names;
 }
+
+SpoolDatabase::SpoolDatabase(std::unique_ptr<storage::SqlConnection> connection, SpoolKey key,
+                             std::filesystem::path data_directory)
+    : transaction_(std::move(connection), std::move(key)),
+      data_directory_(std::move(data_directory)),
+      tombstones_(std::make_unique<TombstoneStore>(*this)) {}
+
+SpoolDatabase::~SpoolDatabase() { update_watermark_file(); }
 
 Status SpoolDatabase::initialize_tables(const SpoolOptions& options, const Status& creation_permission) {
   // A former primary may accept connections, and only a transaction shows that it cannot commit.
@@ -419,6 +428,10 @@ SpoolPosition SpoolDatabase::get_position() const {
   return {watermark_.event_count, committed_clock_us_};
 }
 
+bool SpoolDatabase::can_read_directly() const {
+  return !transaction_.connection_->is_shared() && !tombstones_->has_unstored_tombstones();
+}
+
 Status SpoolDatabase::read_directly(const Body& body) {
   std::unique_lock lock(transaction_mutex_, std::defer_lock);
   do {
@@ -466,6 +479,7 @@ Status SpoolDatabase::commit_in_group(const Body& body) {
     if (!transaction_.leases_.empty() && transaction_.get_clock_us() >= transaction_.renewal_deadline_us_) {
       transaction_.renew_leases();
     }
+    tombstones_->synchronize_spool(transaction_);
     for (const Write* member : group) {
       member->body(transaction_);
     }

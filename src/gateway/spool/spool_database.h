@@ -18,6 +18,8 @@
 
 namespace twinfer::gateway {
 
+class TombstoneStore;
+
 using storage::SqlRow;
 using storage::SqlRows;
 
@@ -105,9 +107,8 @@ class SpoolDatabase {
   static constexpr Duration kMaxClockStep = std::chrono::seconds(10);
 
   // `data_directory` holds the watermark, and may be empty.
-  SpoolDatabase(std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, std::filesystem::path data_directory)
-      : transaction_(std::move(connection), std::move(key)), data_directory_(std::move(data_directory)) {}
-  ~SpoolDatabase() { update_watermark_file(); }
+  SpoolDatabase(std::unique_ptr<storage::SqlConnection> connection, SpoolKey key, std::filesystem::path data_directory);
+  ~SpoolDatabase();
 
   // Creates the tables or checks their format and key, and rebuilds what can be derived. Precedes all other calls.
   // Holds the reports if the spool is a restored copy, or if its last write is more than `options.max_downtime` ago.
@@ -147,6 +148,7 @@ class SpoolDatabase {
   wire::SpoolState get_committed_state() const;
   const SpoolKey& get_key() const { return transaction_.key_; }
   SpoolPosition get_position() const;
+  TombstoneStore& get_tombstones() { return *tombstones_; }
 
  private:
   using Body = std::function<void(Transaction&)>;
@@ -160,8 +162,7 @@ class SpoolDatabase {
   auto run_operation(const Operation& operation, bool is_write) -> std::invoke_result_t<Operation, Transaction&> {
     std::invoke_result_t<Operation, Transaction&> result = Error{ErrorCode::kUnavailable, "the operation did not run"};
     const Body body = [&](Transaction& transaction) { result = operation(transaction); };
-    const Status status =
-        is_write || transaction_.connection_->is_shared() ? commit_in_group(body) : read_directly(body);
+    const Status status = is_write || !can_read_directly() ? commit_in_group(body) : read_directly(body);
     if (!status.is_ok()) {
       return add_context(status.get_error(), is_write ? "cannot write to the spool" : "cannot read the spool");
     }
@@ -176,6 +177,7 @@ class SpoolDatabase {
   Status check_progress() const;
   Status wait_unless_stalled(std::unique_lock<std::mutex>& lock, const std::function<bool()>& is_done);
   void verify_damage();
+  bool can_read_directly() const;
   Status read_directly(const Body& body);
   Status commit_in_group(const Body& body);
   Status commit_transaction(const std::function<void()>& body);
@@ -213,6 +215,8 @@ class SpoolDatabase {
 
   std::mutex watermark_file_mutex_;
   Watermark saved_watermark_ = watermark_;
+
+  const std::unique_ptr<TombstoneStore> tombstones_;
 };
 
 }  // namespace twinfer::gateway

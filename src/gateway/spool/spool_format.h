@@ -23,6 +23,7 @@ struct SpoolOptions {
   std::filesystem::path data_directory;  // May be empty with `database_url`.
   std::string database_url;              // Empty: SQLite in `data_directory`.
   std::filesystem::path key_file;        // Empty, with SQLite only: a file that is created in `data_directory`.
+  std::filesystem::path tombstone_file;  // For open_tombstone_file(). Outside `data_directory`.
   size_t limit_bytes = size_t{2} << 30;
   // How long a result and its idempotency key are kept after the request has ended and its report has left.
   Duration retention = std::chrono::hours(7 * 24);

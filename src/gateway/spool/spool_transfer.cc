@@ -6,15 +6,16 @@
 
 #include "base/file.h"
 #include "fleet.pb.h"
+#include "gateway/access_log_import.h"
 #include "gateway/canary_service.h"
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
-#include "gateway/logged_changes.h"
 #include "gateway/spool/identifier_index.h"
 #include "gateway/spool/input_codec.h"
 #include "gateway/spool/move_conflicts.h"
 #include "gateway/spool/restored_reports.h"
+#include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -402,6 +403,8 @@ Result<TransferSummary> copy_spool(Spool& source, Spool& target) {
   TWINFER_ASSIGN_OR_RETURN(const MoveProgress progress, read_progress(target.get_documents(), state));
   TWINFER_RETURN_IF_ERROR(check_no_assumed_loss(state, target.get_database().get_committed_state()));
   TWINFER_ASSIGN_OR_RETURN(state, source.get_database().run_write(&begin_move));
+  TWINFER_RETURN_IF_ERROR(
+      target.get_database().get_tombstones().merge_with_source(source.get_database().get_tombstones()));
   TWINFER_RETURN_IF_ERROR(target.get_documents().copy_documents(source.get_documents(), is_newer_document));
   TWINFER_RETURN_IF_ERROR(target.get_database().run_write([&](Transaction& transaction) {
     wire::SpoolState& target_state = transaction.get_state();
@@ -470,7 +473,7 @@ Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
   }
   TWINFER_RETURN_IF_ERROR(source);
   TWINFER_RETURN_IF_ERROR(detect_restore(**source));
-  TWINFER_RETURN_IF_ERROR(repeat_logged_changes((*source)->get_database(), access_log_file));
+  TWINFER_RETURN_IF_ERROR(open_tombstone_file((*source)->get_database(), options.tombstone_file, access_log_file));
   SpoolOptions target_options = options;
   target_options.data_directory.clear();  // Its watermark is the source's.
   TWINFER_ASSIGN_OR_RETURN(const std::shared_ptr<Spool> target, Spool::open_spool(target_options));

@@ -58,8 +58,8 @@ SpoolOptions get_sqlite_options(SpoolOptions options);
 // Each request enters it once, and no gateway may use `source` from the first call on.
 Result<TransferSummary> copy_spool(Spool& source, Spool& target);
 
-// Copies the SQLite spool in the data directory to the database of `options`, and renames its file. A restored
-// one first repeats the changes of `access_log_file`. Before that, `detect_restore` may declare it restored.
+// Copies the SQLite spool in the data directory to the database of `options`, and renames its file. It first
+// calls open_tombstone_file(). Before that, `detect_restore` may declare it restored.
 Result<TransferSummary> move_spool_to_database(const SpoolOptions& options,
                                                const std::filesystem::path& access_log_file,
                                                const std::function<Status(Spool&)>& detect_restore);

@@ -15,6 +15,7 @@ const SKIP_CAUSE_NAMES = {
   not_anatomy: "Dose screen or document",
   colour: "Colour",
   no_contrast: "No contrast",
+  erased: "Erased earlier",
 };
 const VERDICT_DESCRIPTIONS = {
   dropped: "failed a canary, and is not used",

@@ -1,0 +1,282 @@
+#include "gateway/spool/tombstone_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "gateway/dicom/image_identifiers.h"
+#include "gateway/spool/document_store.h"
+#include "gateway/spool/tombstone_effects.h"
+#include "imaging/eligibility.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMergeBatchSize = 256;
+
+// Sorts like the number.
+std::string format_batch_key(uint64_t number) { return fmt::format("{:020}", number); }
+
+TombstoneBatch list_values(const TombstoneMap& tombstones) {
+  TombstoneBatch values;
+  for (const auto& [key, tombstone] : tombstones) {
+    values.push_back(tombstone);
+  }
+  return values;
+}
+
+std::vector<std::span<const wire::Tombstone>> split_into_batches(std::span<const wire::Tombstone> tombstones) {
+  std::vector<std::span<const wire::Tombstone>> batches;
+  for (size_t start = 0; start < tombstones.size(); start += kMergeBatchSize) {
+    batches.push_back(tombstones.subspan(start, std::min(kMergeBatchSize, tombstones.size() - start)));
+  }
+  return batches;
+}
+
+void remove_covered_tombstone(TombstoneMap& tombstones, const wire::Tombstone& tombstone) {
+  const auto position = tombstones.find(get_tombstone_key(tombstone));
+  if (position != tombstones.end() && position->second.counter() <= tombstone.counter()) {
+    tombstones.erase(position);
+  }
+}
+
+// From `first_number` on, without the damaged ones.
+std::vector<wire::StoredTombstones> load_batches(Transaction& transaction, uint64_t first_number) {
+  std::vector<wire::StoredTombstones> batches;
+  for (const auto& [key, value] :
+       DocumentStore::load_documents(transaction, kTombstoneDocumentKind, format_batch_key(first_number))) {
+    if (!batches.emplace_back().ParseFromString(value)) {
+      batches.pop_back();
+    }
+  }
+  return batches;
+}
+
+std::string compute_image_digest(const std::string& digest_key, const std::string& patient_id,
+                                 const std::string& sop_instance_uid) {
+  return SpoolKey::compute_keyed_digest(model::view_as_bytes(digest_key),
+                                        fmt::format("{}:{}:{}", patient_id.size(), patient_id, sop_instance_uid));
+}
+
+// Also for the tombstones that the spool has: a recovery, a move or a conversion may have added their rows since.
+Status apply_all_tombstones(SpoolDatabase& database, std::span<const wire::Tombstone> tombstones) {
+  size_t change_count = 0;
+  for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
+    TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
+      change_count += apply_tombstones(transaction, batch);
+      return Status();
+    }));
+  }
+  if (change_count == 0) {
+    return {};
+  }
+  spdlog::warn("repeated {} erasures, cancellations or drops that the spool lacked", change_count);
+  return database.erase_stale_copies();
+}
+
+}  // namespace
+
+Status TombstoneStore::open_file(const std::filesystem::path& path,
+                                 const std::function<Result<TombstoneBatch>()>& list_initial_tombstones) {
+  Result<TombstoneBatch> tombstones = file_.emplace(path).load_tombstones();
+  if (!tombstones.is_ok() && tombstones.get_error().code == ErrorCode::kNotFound) {
+    spdlog::info("creating tombstone_file {}", path.string());
+    tombstones = list_initial_tombstones();
+  }
+  TWINFER_RETURN_IF_ERROR(tombstones);
+  TWINFER_RETURN_IF_ERROR(read_spool());
+  TombstoneMap merged;
+  for (const TombstoneBatch& batch : {list_tombstones(), *tombstones}) {
+    for (const wire::Tombstone& tombstone : batch) {
+      merge_tombstone(merged, tombstone);
+    }
+  }
+  const TombstoneBatch all_tombstones = list_values(merged);
+  TWINFER_RETURN_IF_ERROR(file_->add_tombstones(all_tombstones));
+  TWINFER_RETURN_IF_ERROR(apply_all_tombstones(database_, all_tombstones));
+  merge_tombstones(all_tombstones);
+  return read_spool();
+}
+
+Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch) {
+  TombstoneBatch tombstones;
+  for (const TombstoneBatch& batch : batches) {
+    tombstones.insert(tombstones.end(), batch.begin(), batch.end());
+  }
+  if (file_ && !tombstones.empty()) {
+    TWINFER_RETURN_IF_ERROR(file_->add_tombstones(tombstones));
+  }
+  Status status;
+  for (size_t index = 0; index < batches.size() && status.is_ok(); ++index) {
+    status = database_.run_write([&](Transaction& transaction) {
+      if (observe_batch) {
+        observe_batch(transaction, index);
+      }
+      apply_tombstones(transaction, batches[index]);
+      store_batch(transaction, batches[index]);
+      return Status();
+    });
+  }
+  merge_tombstones(tombstones);  // Last, since a transaction would otherwise apply them before `observe_batch`.
+  return status.is_ok() ? status : add_context(status.get_error(), "the change takes effect once the spool works");
+}
+
+void TombstoneStore::update_file() {
+  if (!file_) {
+    return;
+  }
+  std::unique_lock lock(mutex_);
+  const TombstoneBatch tombstones = list_values(unwritten_);
+  lock.unlock();
+  const Status status = file_->add_tombstones(tombstones);
+  lock.lock();
+  if (!std::exchange(has_file_error_, !status.is_ok()) && !status.is_ok()) {
+    spdlog::error("{}; retrying", status.get_error().message);
+  }
+  if (status.is_ok()) {
+    for (const wire::Tombstone& tombstone : tombstones) {
+      remove_covered_tombstone(unwritten_, tombstone);
+    }
+  }
+}
+
+Status TombstoneStore::merge_with_source(TombstoneStore& source) {
+  TWINFER_RETURN_IF_ERROR(source.read_spool());
+  std::unique_lock lock(source.mutex_);
+  const std::set<std::string> digest_keys = source.digest_keys_;
+  lock.unlock();
+  merge_tombstones(source.list_tombstones());
+  TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
+    store_batch(transaction, {}, digest_keys);
+    return Status();
+  }));
+  source.merge_tombstones(list_tombstones());
+  TWINFER_RETURN_IF_ERROR(source.read_spool());
+  source.update_file();
+  return {};
+}
+
+wire::Tombstone TombstoneStore::create_image_tombstone(wire::Tombstone::Kind kind, const std::string& patient_id,
+                                                       const std::string& sop_instance_uid) const {
+  // The time orders this tombstone after those that only a stopped gateway's file has.
+  return create_tombstone(
+      kind, compute_image_digest(digest_key_, patient_id, sop_instance_uid),
+      std::max({uint64_t(get_wall_time().time_since_epoch().count()),
+                find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid) + 1,
+                find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid) + 1}));
+}
+
+Status TombstoneStore::check_image(const std::string& patient_id, const std::string& sop_instance_uid) const {
+  const uint64_t counter = find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid);
+  if (counter != 0 && counter >= find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)) {
+    return imaging::make_ineligibility_error(imaging::IneligibilityCause::kErased,
+                                             "see `twinfer requests lift`, which accepts the image again");
+  }
+  return {};
+}
+
+Status TombstoneStore::lift_image(const std::string& patient_id, const std::string& sop_instance_uid) {
+  TWINFER_RETURN_IF_ERROR(read_spool());
+  if (check_image(patient_id, sop_instance_uid).is_ok()) {
+    return Error{ErrorCode::kNotFound, "no erasure refuses the image with this patient_id and sop_instance_uid"};
+  }
+  return add_tombstones(
+      std::array{TombstoneBatch{create_image_tombstone(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid)}});
+}
+
+// A tombstone stays in `unstored_` until a later transaction reads it, so a rollback loses none.
+void TombstoneStore::synchronize_spool(Transaction& transaction) {
+  if (cursor_.state_mark != transaction.get_state().tombstone_mark()) {
+    read_new_batches(transaction);
+  }
+  std::unique_lock lock(mutex_);
+  const TombstoneBatch tombstones = list_values(unstored_);
+  lock.unlock();
+  for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
+    apply_tombstones(transaction, batch);
+    store_batch(transaction, batch);
+  }
+}
+
+bool TombstoneStore::has_unstored_tombstones() const {
+  const std::lock_guard lock(mutex_);
+  return !unstored_.empty();
+}
+
+Status TombstoneStore::read_spool() {
+  return database_.run_write([](Transaction&) { return Status(); });
+}
+
+void TombstoneStore::read_new_batches(Transaction& transaction) {
+  std::vector<wire::StoredTombstones> batches = load_batches(transaction, cursor_.number);
+  const bool continues_history = !batches.empty() && batches[0].mark() == cursor_.mark;
+  if (!continues_history && cursor_.number != 0) {
+    batches = load_batches(transaction, 0);
+  }
+  if (transaction.query_rows("SELECT 1").empty()) {  // A statement has failed, so `batches` may be incomplete.
+    return;
+  }
+  cursor_ = {batches.empty() ? 0 : batches.back().number(), batches.empty() ? 0 : batches.back().mark(),
+             transaction.get_state().tombstone_mark()};
+  const std::lock_guard lock(mutex_);
+  if (!continues_history) {
+    unstored_ = tombstones_;
+  }
+  for (const wire::StoredTombstones& batch : batches) {
+    digest_keys_.insert(batch.digest_keys().begin(), batch.digest_keys().end());
+    for (const wire::Tombstone& tombstone : batch.tombstones()) {
+      remove_covered_tombstone(unstored_, tombstone);
+      if (merge_tombstone(tombstones_, tombstone)) {
+        merge_tombstone(unwritten_, tombstone);
+      }
+    }
+  }
+}
+
+void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+                                 const std::set<std::string>& digest_keys) {
+  wire::SpoolState& state = transaction.get_state();
+  wire::StoredTombstones batch;
+  batch.set_number(std::max(state.tombstone_batch_count(), cursor_.number) + 1);  // A rebuilt state counts none.
+  batch.set_mark(get_system_random().generate_uint64() | 1);
+  batch.mutable_tombstones()->Assign(tombstones.begin(), tombstones.end());
+  batch.mutable_digest_keys()->Assign(digest_keys.begin(), digest_keys.end());
+  DocumentStore::store_document(transaction, kTombstoneDocumentKind, format_batch_key(batch.number()),
+                                batch.SerializeAsString());
+  state.set_tombstone_batch_count(batch.number());
+  state.set_tombstone_mark(batch.mark());
+}
+
+void TombstoneStore::merge_tombstones(std::span<const wire::Tombstone> tombstones) {
+  const std::lock_guard lock(mutex_);
+  for (const wire::Tombstone& tombstone : tombstones) {
+    if (merge_tombstone(tombstones_, tombstone)) {
+      merge_tombstone(unstored_, tombstone);
+      merge_tombstone(unwritten_, tombstone);
+    }
+  }
+}
+
+TombstoneBatch TombstoneStore::list_tombstones() const {
+  const std::lock_guard lock(mutex_);
+  return list_values(tombstones_);
+}
+
+uint64_t TombstoneStore::find_image_counter(wire::Tombstone::Kind kind, const std::string& patient_id,
+                                            const std::string& sop_instance_uid) const {
+  std::unique_lock lock(mutex_);
+  if (tombstones_.empty() || sop_instance_uid.empty()) {
+    return 0;
+  }
+  lock.unlock();
+  const std::set<std::string> patient_ids = list_stored_forms(patient_id);
+  lock.lock();
+  uint64_t counter = 0;
+  for (const std::string& digest_key : digest_keys_) {
+    for (const std::string& form : patient_ids) {
+      const auto position = tombstones_.find({kind, compute_image_digest(digest_key, form, sop_instance_uid)});
+      counter = position == tombstones_.end() ? counter : std::max(counter, position->second.counter());
+    }
+  }
+  return counter;
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,78 @@
+// The erasures, cancellations and drops, as a set that only grows. See journal/tombstones.md.
+//
+// The spool has it in the table `documents`, and each gateway in its file. Every transaction first applies and stores
+// the tombstones that the spool lacks, so no operation sees a row that they cover, and nothing recognises a restore.
+#pragma once
+
+#include "gateway/spool/spool_database.h"
+#include "gateway/spool/tombstone_file.h"
+
+namespace twinfer::gateway {
+
+using TombstoneBatch = std::vector<wire::Tombstone>;
+
+// Thread-safe. A method that takes no transaction blocks on the database or on the file.
+class TombstoneStore {
+ public:
+  using BatchObserver = std::function<void(Transaction&, size_t batch_index)>;
+
+  explicit TombstoneStore(SpoolDatabase& database) : database_(database) {}
+
+  // Applies every tombstone of the file and of the spool, and merges the two. If the file is missing, it is created
+  // with `list_initial_tombstones()`. Precedes concurrent calls. Without this call, only the spool has tombstones.
+  Status open_file(const std::filesystem::path& path,
+                   const std::function<Result<TombstoneBatch>()>& list_initial_tombstones);
+  // Writes the file, and then applies and stores each batch in one transaction, which first calls `observe_batch`.
+  // Unless is_tombstone_write_error() holds, the tombstones also take effect after an error.
+  Status add_tombstones(std::span<const TombstoneBatch> batches, const BatchObserver& observe_batch = nullptr);
+  // Copies to the file what other gateways have added. Logs a failure once.
+  void update_file();
+  // Precedes a move of `source`'s rows into this spool. Afterwards each spool has applied the tombstones of both.
+  Status merge_with_source(TombstoneStore& source);
+
+  // `kind` is ERASED_IMAGE or LIFTED_IMAGE. The tombstone overrides the known ones of that image.
+  wire::Tombstone create_image_tombstone(wire::Tombstone::Kind kind, const std::string& patient_id,
+                                         const std::string& sop_instance_uid) const;
+  // An ineligibility error if the image is erased and not lifted since. Call it within a transaction. Does not block.
+  Status check_image(const std::string& patient_id, const std::string& sop_instance_uid) const;
+  // Accepts an erased image again. kNotFound if it is not refused.
+  Status lift_image(const std::string& patient_id, const std::string& sop_instance_uid);
+
+  // For SpoolDatabase. The first step of each transaction that may write.
+  void synchronize_spool(Transaction& transaction);
+  // Whether a read must follow that step. Does not block.
+  bool has_unstored_tombstones() const;
+
+ private:
+  // The last batch that has been read from the spool.
+  struct Cursor {
+    uint64_t number = 0;
+    uint64_t mark = 0;
+    std::optional<uint64_t> state_mark;  // SpoolState::tombstone_mark at that time. Absent before the first read.
+  };
+
+  Status read_spool();
+  void read_new_batches(Transaction& transaction);
+  void store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+                   const std::set<std::string>& digest_keys = {});
+  // Makes the next transaction apply and store those that are new.
+  void merge_tombstones(std::span<const wire::Tombstone> tombstones);
+  TombstoneBatch list_tombstones() const;
+  // The highest one of that kind, or 0.
+  uint64_t find_image_counter(wire::Tombstone::Kind kind, const std::string& patient_id,
+                              const std::string& sop_instance_uid) const;
+
+  SpoolDatabase& database_;
+  const std::string digest_key_ = database_.get_key().compute_keyed_digest("tombstone digests");
+  std::optional<TombstoneFile> file_;
+  Cursor cursor_;  // Used only within transactions, which are serial.
+
+  mutable std::mutex mutex_;
+  TombstoneMap tombstones_;
+  TombstoneMap unstored_;   // Not yet read from the spool.
+  TombstoneMap unwritten_;  // Not yet known to be in the file.
+  bool has_file_error_ = false;
+  std::set<std::string> digest_keys_ = {digest_key_};  // Also those of the spools that have moved into this one.
+};
+
+}  // namespace twinfer::gateway

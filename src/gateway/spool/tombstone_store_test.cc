@@ -1,0 +1,105 @@
+// tests/test_tombstones.py covers the commands, crashes and restores of running gateways.
+#include "gateway/spool/tombstone_store.h"
+
+#include <regex>
+
+#include "base/file.h"
+#include "gateway/access_log_import.h"
+#include "gateway/spool/request_search.h"
+#include "gateway/testing/spool_fixture.h"
+
+namespace twinfer::gateway {
+namespace {
+
+class TombstoneStoreTest : public testing::SpoolFixture {
+ protected:
+  void open_file() {
+    const Status status = open_tombstone_file(spool_->get_database(), directory_ / "tombstones", directory_ / "log");
+    ASSERT_TRUE(status.is_ok()) << status.get_error().message;
+  }
+  SearchResult find_request(RequestId id) {
+    return *find_requests(spool_->get_database(), {IdentifierKind::kRequestId, id.to_bytes()});
+  }
+  void restore_spool_file(const std::string& contents) {
+    spool_.reset();
+    ASSERT_TRUE(write_file_durably(directory_ / kSpoolFileName, contents).is_ok());
+    reopen_spool();
+    open_file();
+  }
+};
+
+TEST_F(TombstoneStoreTest, RequestThatEndsBetweenSearchAndCancellationKeepsItsOutcomeAfterARestore) {
+  const RequestId id = add_request({.delivery_context = "report"}).id;
+  spool_.reset();
+  const std::string backup = *read_file(directory_ / kSpoolFileName, SIZE_MAX);
+  restore_spool_file(backup);
+  const SearchResult matches = find_request(id);
+  end_pending_requests();
+  ASSERT_TRUE(cancel_requests(spool_->get_database(), matches, {ErrorCode::kFailedPrecondition, "cancelled"}).is_ok());
+  restore_spool_file(backup);
+  end_pending_requests();
+  EXPECT_EQ(spool_->read_request(id)->state, RequestState::kSucceeded);
+  EXPECT_FALSE(find_request(id).requests.at(0).report);
+}
+
+TEST_F(TombstoneStoreTest, StartAppliesAStoredTombstoneToARowThatHasReturned) {
+  const NewRequest request = create_request({});
+  ASSERT_TRUE(spool_->add_request(request).is_ok());
+  ASSERT_TRUE(erase_requests(spool_->get_database(), find_request(request.record.id)).is_ok());
+  ASSERT_TRUE(spool_->add_request(request).is_ok());  // As by a recovery that finds an outdated copy.
+  reopen_spool();
+  open_file();
+  EXPECT_EQ(spool_->read_request(request.record.id).get_error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(TombstoneStoreTest, FileReplacesADamagedDocument) {
+  open_file();
+  TombstoneStore& tombstones = spool_->get_database().get_tombstones();
+  const TombstoneBatch batch = {tombstones.create_image_tombstone(wire::Tombstone::ERASED_IMAGE, "patient", "1.2")};
+  ASSERT_TRUE(tombstones.add_tombstones(std::span(&batch, 1)).is_ok());
+  run_in_transaction([](Transaction& transaction) {
+    transaction.execute_statement("UPDATE documents SET contents = kind WHERE kind = ?1", {kTombstoneDocumentKind});
+  });
+  const auto is_refused = [&] {
+    return !spool_->get_database().get_tombstones().check_image("patient", "1.2").is_ok();
+  };
+  reopen_spool();
+  ASSERT_FALSE(is_refused());
+  open_file();
+  reopen_spool();
+  EXPECT_TRUE(is_refused());
+}
+
+TEST_F(TombstoneStoreTest, ImportSkipsARequestThatAResendHasConfirmedSinceTheEntry) {
+  const RequestId confirmed_id = add_request().id;
+  const RequestId erased_id = add_request().id;
+  run_in_transaction([&](Transaction& transaction) {  // As release 0.2.1 does in a restored spool.
+    wire::SpooledRequest stored = *load_request(transaction, confirmed_id.to_bytes());
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.set_confirmation_time_us(transaction.get_state().database_time_us());
+    update_request(transaction, confirmed_id.to_bytes(), stored, previous_size);
+  });
+  const std::string entry = fmt::format(
+      R"({{"time":"2000-01-01T00:00:00.000Z","client":"a","action":"erase","outcome":"ok","request_ids":["{}","{}"]}})",
+      confirmed_id.to_hex(), erased_id.to_hex());
+  ASSERT_TRUE(write_file_durably(directory_ / "log", entry).is_ok());
+  open_file();
+  EXPECT_TRUE(spool_->read_request(confirmed_id).is_ok());
+  EXPECT_FALSE(spool_->read_request(erased_id).is_ok());
+}
+
+TEST(DefaultTombstoneFileTest, IsOutsideTheDataDirectoryAndWritableByThePackagesUnit) {
+  EXPECT_EQ(get_default_tombstone_file("/srv/a.toml", "/srv/data/"), "/srv/data.tombstones");
+  EXPECT_EQ(get_default_tombstone_file("/srv/a.toml", "/srv/data/."), "/srv/data.tombstones");
+  EXPECT_EQ(get_default_tombstone_file("/srv/a.toml", ""), "/srv/a.toml.tombstones");
+  const std::string unit = *read_file(TWINFER_SOURCE_DIRECTORY "/deploy/systemd/twinfer@.service", SIZE_MAX);
+  std::smatch match;
+  ASSERT_TRUE(std::regex_search(unit, match, std::regex("\nStateDirectory=twinfer/%i (.*)")));
+  for (const char* data_directory : {"/var/lib/twinfer/gateway", "/srv/data", ""}) {
+    EXPECT_EQ(get_default_tombstone_file("/etc/twinfer/gateway.toml", data_directory),
+              "/var/lib/" + match.str(1) + "/gateway.tombstones");
+  }
+}
+
+}  // namespace
+}  // namespace twinfer::gateway
