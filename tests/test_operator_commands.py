@@ -239,7 +239,9 @@ def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(star
         run_twinfer("infer", *[scans] * 60, *flags)
         earlier_export = export_ledger(1, "earlier")
         run_twinfer("infer", scans / "000.png", *flags)
-        run_twinfer("audit", export_ledger(0, "later"), earlier_export)
+        sources = [export_ledger(0, "later"), earlier_export]
+        assert "error: 1 of 602 records are in only one" in run_twinfer("audit", *sources, check=False).stderr
+        run_twinfer("audit", *sources, "--max-unmatched-fraction", 0.01)
         cluster.stop_nodes(get_server_names(0), signal.SIGTERM)
         cluster.restart_nodes(get_server_names(0))
         run_twinfer("infer", scans / "000.png", *flags)

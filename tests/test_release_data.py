@@ -86,15 +86,16 @@ def test_the_old_files_give_the_old_logits(start_cluster, run_twinfer, tmp_path,
         report = json.loads(run_twinfer("audit", *data_directories, "--json").stdout)
         assert report["consumed_bundle_count"] >= EXPECTED["audit"]["consumed_bundle_count"] + 2
         sources = [*data_directories, DATA_DIRECTORY / "operator0.export"]
-        joined = run_twinfer("audit", *sources, "--max-unmatched-fraction", 1, "--json")
+        joined = run_twinfer("audit", *sources, "--max-unmatched-fraction", 1, "--json", check=False)
         assert json.loads(joined.stdout) == report | {"ledger_count": 3}
 
 
 def test_the_audit_reads_old_ledgers_and_exports(run_twinfer, tmp_path):
     shutil.copytree(DATA_DIRECTORY, tmp_path / "old")
-    for pattern in ("cluster/nodes/pair*/data", "*.export"):
-        report = json.loads(run_twinfer("audit", *(tmp_path / "old").glob(pattern), "--json").stdout)
-        assert report == EXPECTED["audit"] | {"repeated_seed_count": 0, "unmatched_record_count": 0}
+    for pattern, expected_exit_code in (("cluster/nodes/pair*/data", 0), ("*.export", 1)):
+        audit = run_twinfer("audit", *(tmp_path / "old").glob(pattern), "--json", check=False)
+        assert audit.returncode == expected_exit_code
+        assert json.loads(audit.stdout) == EXPECTED["audit"] | {"repeated_seed_count": 0, "unmatched_record_count": 0}
 
 
 def test_the_audit_reads_and_merges_the_exports_of_the_previous_release(run_twinfer, tmp_path):
@@ -107,7 +108,16 @@ def test_the_audit_reads_and_merges_the_exports_of_the_previous_release(run_twin
         assert (report["consumed_bundle_count"], report["unmatched_record_count"]) == (6, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an export of 0.1.0 does not show its party")
 def test_the_audit_fails_for_a_copy_of_an_old_export(run_twinfer, tmp_path):
     copies = [shutil.copy(DATA_DIRECTORY / "operator0.export", tmp_path / name) for name in ("first", "second")]
-    assert run_twinfer("audit", *copies, check=False).returncode == 1
+    converted = [tmp_path / f"{copy.name}.converted" for copy in copies]
+    for copy, output in zip(copies, converted, strict=True):
+        run_twinfer("ledger", "export", copy, "--output", output)
+    for sources in (copies, converted):
+        audit = run_twinfer("audit", *sources, check=False)
+        assert (audit.returncode, "2 exports do not show one party" in audit.stderr) == (1, True)
+    merged = [tmp_path / f"operator{party}" for party in (0, 1)]
+    for copy, output in zip(copies, merged, strict=True):
+        later_export = DATA_DIRECTORY.parent / f"export_format2/{output.name}.export"
+        run_twinfer("ledger", "export", copy, later_export, "--output", output)
+    run_twinfer("audit", *merged)

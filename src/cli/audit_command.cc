@@ -7,13 +7,11 @@
 namespace twinfer::cli {
 namespace {
 
-constexpr double kDefaultUnmatchedFraction = 0.01;
-
 struct AuditOptions {
   std::vector<std::filesystem::path> sources;
   std::string cluster_directory;
   std::filesystem::path export_path;
-  std::optional<double> max_unmatched_fraction;
+  double max_unmatched_fraction = 0;
   bool prints_json = false;
 };
 
@@ -39,25 +37,19 @@ Status print_report(const ledger::AuditReport& report, size_t source_count, bool
   return {};
 }
 
-Status check_completeness(const ledger::AuditReport& report, std::optional<double> max_unmatched_fraction) {
-  const uint64_t record_count = report.consumed_bundle_count + report.opened_weight_mask_count;
-  const double max_fraction = max_unmatched_fraction.value_or(kDefaultUnmatchedFraction);
-  if (static_cast<double>(report.unmatched_record_count) > max_fraction * static_cast<double>(record_count)) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "{} of {} records are in only one source, above --max-unmatched-fraction {}; an operator's "
-                      "export is missing, incomplete or old",
-                      report.unmatched_record_count, record_count, max_fraction);
-  }
+Status check_completeness(const ledger::AuditReport& report, double max_unmatched_fraction) {
   if (report.skipped_record_count > 0) {
     return make_error(
         ErrorCode::kDataLoss,
         "a source lacks {} records although it has later ones of their sessions, so it is damaged or edited",
         report.skipped_record_count);
   }
-  if (report.unmatched_session_count > 0 && !max_unmatched_fraction) {
+  const uint64_t record_count = report.consumed_bundle_count + report.opened_weight_mask_count;
+  if (static_cast<double>(report.unmatched_record_count) > max_unmatched_fraction * static_cast<double>(record_count)) {
     return make_error(ErrorCode::kFailedPrecondition,
-                      "{} sessions are in only one source; an operator's export lacks a server, or is older than these "
-                      "sessions. Export again, or accept them with --max-unmatched-fraction",
+                      "{} of {} records are in only one source, above --max-unmatched-fraction {}, and {} sessions are "
+                      "in only one source; an operator's export is missing, incomplete or old",
+                      report.unmatched_record_count, record_count, max_unmatched_fraction,
                       report.unmatched_session_count);
   }
   return {};
@@ -78,6 +70,12 @@ Status run_audit(const AuditOptions& options) {
   }
   TWINFER_ASSIGN_OR_RETURN(const ledger::AuditReport report, ledger::audit_ledgers(sources));
   TWINFER_RETURN_IF_ERROR(print_report(report, sources.size(), options.prints_json));
+  if (report.unattributed_export_count > 0) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} exports do not show one party, as those of release 0.1.0, so they may all come from one "
+                      "operator. Have each operator merge its own with a current export",
+                      report.unattributed_export_count);
+  }
   // One source has no counterpart, and the directory of a stopped server may lag until it catches up.
   const bool compares_exports =
       sources.size() > 1 && std::ranges::any_of(sources, [](const std::filesystem::path& source) {
@@ -99,14 +97,13 @@ void add_audit_command(CLI::App& parent) {
   CLI::App& audit = *parent.add_subcommand("audit", "Join ledgers, and check them for reused triples and masks");
   audit.footer(
       "The servers may be running. The exit code is 1 if a reuse was recorded or refused, if a seed repeats,\n"
-      "or if one operator's export lacks the other's records.\n\n"
+      "if one operator's export lacks the other's records, or if an export does not show its party.\n\n"
       "Examples:\n  twinfer audit operator0.export operator1.export\n  twinfer audit --directory /tmp/cluster --json");
   audit.add_option("--directory", options->cluster_directory, "The directory given to `cluster up`");
   audit
       .add_option("--max-unmatched-fraction", options->max_unmatched_fraction,
-                  fmt::format("The records that may be in only one export, such as those between the two exports' "
-                              "times. Default: {}, and no whole session",
-                              kDefaultUnmatchedFraction))
+                  "The records that may be in only one export, such as those between the two exports' times. "
+                  "Default: 0")
       ->check(create_range_validator(0.0, 1.0));
   set_action(audit, [options] { return run_audit(*options); });
 

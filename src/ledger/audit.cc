@@ -77,6 +77,12 @@ Status merge_source(SqliteDatabase& database, const std::filesystem::path& path,
                     : fmt::format("SELECT {} FROM ledger.{}", table.columns, table.name));
     }
   }
+  if (!is_ledger) {
+    script += fmt::format(
+        "INSERT INTO temp.unattributed_exports SELECT 1 WHERE ({}) IS NULL AND "
+        "EXISTS (SELECT id FROM ledger.bundle_uses UNION ALL SELECT id FROM ledger.mask_uses);",
+        party_query);
+  }
   return database.run_script(script + "COMMIT; DETACH ledger");
 }
 
@@ -93,6 +99,7 @@ Result<SqliteDatabase> merge_sources(const std::vector<std::filesystem::path>& s
         fmt::format("CREATE TEMP TABLE {0} ({1}, source_count, first_party, PRIMARY KEY ({1})) WITHOUT ROWID",
                     table.name, table.columns)));
   }
+  TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE unattributed_exports (marker)"));
   for (const std::filesystem::path& source : sources) {
     std::error_code ignored;  // Attaching reports the failure.
     const bool is_directory = std::filesystem::is_directory(source, ignored);
@@ -128,11 +135,14 @@ Result<AuditReport> count_uses(SqliteDatabase& database) {
                                           "WHERE source_count = 1 AND sequence_number <= last_matched_number"));
   TWINFER_ASSIGN_OR_RETURN(report.unmatched_session_count,
                            query_sessions("SELECT count(*) FROM sessions WHERE last_matched_number IS NULL"));
+  TWINFER_ASSIGN_OR_RETURN(report.unattributed_export_count,
+                           database.query_integer("SELECT count(*) FROM unattributed_exports"));
   return report;
 }
 
 Status write_export(SqliteDatabase& database, const std::filesystem::path& path) {
-  TWINFER_RETURN_IF_ERROR(database.run_script("CREATE TEMP TABLE row_counts (table_name, row_count)"));
+  TWINFER_RETURN_IF_ERROR(
+      database.run_script("DROP TABLE unattributed_exports; CREATE TEMP TABLE row_counts (table_name, row_count)"));
   for (const UseTable& table : kTables) {
     TWINFER_RETURN_IF_ERROR(database.run_script(fmt::format(
         "ALTER TABLE temp.{0} DROP first_party; INSERT INTO row_counts SELECT '{0}', count(*) FROM temp.{0}",
@@ -157,10 +167,11 @@ Result<AuditReport> export_ledgers(const std::vector<std::filesystem::path>& sou
     return make_error(ErrorCode::kFailedPrecondition, "'{}' is not the name of a new file", path.string());
   }
   TWINFER_ASSIGN_OR_RETURN(SqliteDatabase database, merge_sources(sources));
+  TWINFER_ASSIGN_OR_RETURN(const AuditReport report, count_uses(database));
   if (const Status status = write_export(database, std::filesystem::absolute(path)); !status.is_ok()) {
     return add_context(status.get_error(), path.string());
   }
-  return count_uses(database);
+  return report;
 }
 
 }  // namespace twinfer::ledger

@@ -23,6 +23,8 @@ struct AuditReport {
   // other source has lost them.
   uint64_t skipped_record_count = 0;
   uint64_t unmatched_session_count = 0;  // Sessions without any matched record.
+  // Exports with records, but without the seeds of exactly one party. Both operators' files can be equal.
+  uint64_t unattributed_export_count = 0;
 
   bool operator==(const AuditReport&) const = default;
 };
