@@ -1,6 +1,6 @@
-"""Spools that release 0.2.0 wrote, on SQLite and PostgreSQL, for the cluster of data/release_0_1_0.
+"""Spools that releases 0.2.0 and 0.2.1 wrote, on SQLite and PostgreSQL, for the cluster of data/release_0_1_0.
 
-Run as a program with that release's binary as its argument, this file writes data/spool_format3.
+Run as a program with such a release's binary as its argument, this file writes data/spool_format3 or data/spool_format4.
 """
 
 import contextlib
@@ -23,7 +23,7 @@ from spool_operations import deliver_reports, list_hold_causes, refuse_all_repor
 from test_gateway_resends import change_scan
 from test_release_data import SCAN, install_old_files
 
-DATA_DIRECTORY = REPOSITORY / "tests/data/spool_format3"
+DATA_DIRECTORY = REPOSITORY / "tests/data"
 
 
 @contextlib.contextmanager
@@ -50,9 +50,10 @@ def prepare_gateway(cluster, database_url):
 
 
 @pytest.mark.parametrize("kind", ["sqlite", "postgres"])
-def test_spool_of_format_3_keeps_everything(start_cluster, request, kind):
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, format_version, kind):
     url = request.getfixturevalue("replicated_postgres").create_database() if kind == "postgres" else None
-    directory = DATA_DIRECTORY / kind
+    directory = DATA_DIRECTORY / f"spool_format{format_version}" / kind
     with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster, prepare_gateway(cluster, url) as gateway:
         if url:
             run_program("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", url, "--file", directory / "spool.sql")
@@ -96,8 +97,9 @@ def write_spool(cluster, database_url, directory):
 
 
 if __name__ == "__main__":
+    format_version = json.loads(run_program(sys.argv[1], "version", "--json"))["spool_format_version"]
     with start_postgres() as postgres, tempfile.TemporaryDirectory() as work_directory:
         for kind, url in {"sqlite": None, "postgres": postgres.create_database()}.items():
             old_cluster = Cluster(Program(Path(sys.argv[1])), Path(work_directory, kind))
             with old_cluster.run_nodes("--dealers", 2, "--gateways", 1, "--round-trip-ms", 0):
-                write_spool(old_cluster, url, DATA_DIRECTORY / kind)
+                write_spool(old_cluster, url, DATA_DIRECTORY / f"spool_format{format_version}" / kind)
