@@ -14,6 +14,8 @@ from harness.programs import DEFAULT_BINARY, Program
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan
 from pydicom import Dataset, uid
 
+SKIPPED = 0xB006
+
 
 def preload_library(gateway, name):
     return Program(gateway.cluster.program.binary, wrapper=["env", f"LD_PRELOAD={DEFAULT_BINARY.parent}/lib{name}.so"])
@@ -56,6 +58,7 @@ def iterate_interruptions(gateway, name):
         if not is_killed:
             return
         shutil.rmtree(gateway.data_directory)
+        gateway.tombstone_file.unlink(missing_ok=True)  # The steps are independent.
 
 
 def kill_at_each_sync(gateway, name):
@@ -111,6 +114,12 @@ def create_rejection_note(scan):
 
 def store_scan(gateway, scan):
     return gateway.send_request("/dicomweb/studies", encode_dataset(scan), {"Content-Type": "application/dicom"}).status
+
+
+def send_scan(gateway, scan):
+    """Returns the status of its C-STORE."""
+    with gateway.open_association() as association:
+        return association.send_c_store(scan).Status
 
 
 def is_ready(gateway):

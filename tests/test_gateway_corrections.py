@@ -731,6 +731,9 @@ class RandomImage:
                     self.gateway.send_request(f"/v1/reports/{request['request_id']}/drop", b"")
                 else:
                     run_command(self.gateway, action, request_id=request["request_id"])
+            for patient_id in self.patient_ids if action == "erase" else []:
+                image = {"patient_id": patient_id, "sop_instance_uid": self.versions[0].SOPInstanceUID}
+                assert self.gateway.send_request("/v1/requests/lift", json.dumps(image)).status in (200, 404)
 
 
 def test_random_sequences_end_with_the_report_of_the_last_version(

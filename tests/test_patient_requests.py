@@ -42,7 +42,7 @@ def test_no_interface_returns_an_erased_patients_results(gateway, tmp_path):
 
     delivered, undelivered, held, running = (create_patient_scan(seed) for seed in range(4))
     other_scans = [create_scan(seed, PatientID="Müller") for seed in (4, 5)]
-    upload = write_dataset(create_patient_scan(6), tmp_path / "upload.dcm")
+    upload = write_dataset(uploaded := create_patient_scan(6), tmp_path / "upload.dcm")
     image = next(write_scans(tmp_path / "images", 1).iterdir())
     selector = ["--patient-id", "Müller%'1"]
     gateway.store_scans([delivered])
@@ -84,6 +84,8 @@ def test_no_interface_returns_an_erased_patients_results(gateway, tmp_path):
         gateway.pacs.wait_for_report(scan)
     wait_until(lambda: gateway.get_metric("undelivered_result_count") == 0)
     assert not any(map(gateway.pacs.find_reports, [undelivered, held, running]))
+    assert gateway.submit_scan(upload, key="key").status == 400
+    gateway.run_requests_command("lift", *selector, "--instance-uid", uploaded.SOPInstanceUID)
     resubmission = gateway.submit_scan(upload, key="key")
     assert resubmission.json["status"] == "pending"
     assert resubmission.json["request_id"] not in request_ids

@@ -221,6 +221,7 @@ def test_loss_of_the_last_commit_holds_the_reports(gateway, change):
     gateway.cluster.kill_node("gateway0")
     gateway.spool_file.write_bytes(old_contents)
     gateway.spool_file.with_name("spool.sqlite-wal").unlink()
+    gateway.tombstone_file.unlink()  # It would repeat the erasure and the drop.
     discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
     assert list_hold_causes(gateway) == ["restored_spool"]

@@ -12,8 +12,9 @@ import pytest
 from conftest import wait_until
 from harness.cluster import get_server_names
 from harness.postgres import query_database, start_postgres
-from mock_pacs import create_scan
+from mock_pacs import SUCCESS, create_scan
 from spool_operations import (
+    SKIPPED,
     deliver_reports,
     discard_witnesses,
     end_restore,
@@ -21,6 +22,7 @@ from spool_operations import (
     read_start_error,
     restart_with_library,
     run_spool_command,
+    send_scan,
     set_database_url,
     store_scan,
 )
@@ -86,20 +88,16 @@ def test_restored_spool_allows_for_the_deliveries_and_corrections_after_its_back
 
 
 def test_documented_steps_send_no_corrected_erased_or_cancelled_report(gateway):
-    def erase_and_cancel():
-        gateway.run_requests_command("erase", "--patient-id", "ERASED")
-        gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
-
     gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT"))
     backup_directory = back_up_spool(gateway)
     gateway.cluster.restart_node("gateway0")
     wrong = create_scan(PatientID="WRONG")
     correction = change_scan(wrong, PatientID="RIGHT")
     gateway.store_scans([wrong, correction])
-    erase_and_cancel()
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
     restore_spool(gateway, backup_directory)
     assert deliver_reports(gateway) == []
-    erase_and_cancel()
     gateway.store_scans([correction])
     gateway.send_request("/v1/reports/release", method="POST")
     assert deliver_reports(gateway) == ["KEPT", "RIGHT"]
@@ -112,12 +110,9 @@ def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway
     gateway.cluster.restart_node("gateway0")
     gateway.run_requests_command(command, "--patient-id", "PATIENT")
     restore_spool(gateway, backup_directory)
-    gateway.store_scans([first_scan, later_scan := create_scan(2, PatientID="PATIENT")])
-    for match in json.loads(gateway.run_requests_command("find", "--patient-id", "PATIENT", "--json").stdout)[
-        "requests"
-    ]:
-        if first_scan.SOPInstanceUID in json.dumps(match):
-            gateway.run_requests_command(command, "--request-id", match["request_id"])
+    if command == "erase":  # The steps send no cancelled image again.
+        assert send_scan(gateway, first_scan) == SKIPPED
+    gateway.store_scans([later_scan := create_scan(2, PatientID="PATIENT")])
     end_restore(gateway)
     deliver_reports(gateway)
     assert list_hold_causes(gateway) == []
@@ -148,9 +143,10 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     gateway.cluster.restart_node("gateway0")
 
     for scans in (history[:6], history[6:]):
-        gateway.store_scans(scans)
+        expected_statuses = [SKIPPED if scan.PatientID == "ERASED" else SUCCESS for scan in scans]
+        assert [send_scan(gateway, scan) for scan in scans] == expected_statuses
         assert deliver_reports(gateway) == []
-    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    assert gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).returncode == 1
     gateway.store_scans([history[2]])  # Its first resend may have preceded the witness.
     assert list_hold_causes(gateway) == [*["possible_replay"] * 4, "restored_spool"]
     assert gateway.send_request("/v1/reports/release?cause=lost_outcome", method="POST").status == 400
@@ -205,10 +201,7 @@ def set_access_log_file(gateway, path):
 
 
 @pytest.mark.parametrize("evidence", ["command", "witness", "move"])
-def test_restored_spool_repeats_the_erasures_cancellations_and_drops_of_the_access_log(
-    gateway, tmp_path, request, evidence
-):
-    set_access_log_file(gateway, tmp_path / "access.log")
+def test_restored_spool_repeats_the_erasures_cancellations_and_drops(gateway, request, evidence):
     gateway.store_scans(create_scan(PatientID=name) for name in ("ERASED", "CANCELLED", "KEPT", "DROPPED"))
     store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
     dropped_id = list_requests(gateway)[0]["request_id"]
@@ -237,7 +230,7 @@ UNKNOWN_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.
 
 @pytest.mark.parametrize("former_entry_index", [None, pytest.param(0, marks=UNKNOWN_STATE), 1])
 def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entry_index):
-    """The cancellation with `former_entry_index` gets the entry of release 0.2.0. Its index equals its ended_count."""
+    """The cancellation with `former_entry_index` has only release 0.2.0's log entry. Its index equals its ended_count."""
     set_access_log_file(gateway, log_file := tmp_path / "access.log")
     gateway.wait_for_result(submit_scan(gateway))
     gateway.cluster.kill_node("pair0-party0")
@@ -253,6 +246,7 @@ def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entr
     gateway.run_requests_command("cancel", "--patient-id", "ENDED")
     if former_entry_index is not None:
         log_file.write_text(re.sub(f'"ended_count": ?{former_entry_index},', "", log_file.read_text()))
+        gateway.tombstone_file.unlink()
     restore_spool(gateway, backup_directory)
     assert [request["status"] for request in list_requests(gateway)] == statuses
     assert list_hold_causes(gateway) == deliver_reports(gateway) == []
@@ -275,25 +269,25 @@ def test_mark_of_a_restore_reaches_a_spool_that_awaits_its_move(gateway, replica
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
-def test_entry_that_is_repeated_late_undoes_no_resend(gateway, tmp_path):
-    set_access_log_file(gateway, log_file := tmp_path / "access.log")
-    gateway.store_scans(scans := [create_scan(PatientID=name) for name in ("ERASED", "CANCELLED")])
+def test_tombstone_that_arrives_late_is_final_and_a_further_resend_gets_its_report(gateway, tmp_path):
+    gateway.store_scans([erased := create_scan(PatientID="ERASED"), cancelled := create_scan(1, PatientID="CANCELLED")])
     upload_id = gateway.wait_for_result(gateway.submit_scan(gateway.scan, key="key").json["request_id"])["request_id"]
     backup_directory = back_up_spool(gateway)
     gateway.cluster.restart_node("gateway0")
     gateway.run_requests_command("erase", "--patient-id", "ERASED")
     gateway.run_requests_command("erase", "--request-id", upload_id)
     gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
-    other_log_file = log_file.rename(tmp_path / "other.log")  # As if another gateway had it.
+    other_file = gateway.tombstone_file.rename(tmp_path / "other")  # As if another gateway had it.
     restore_spool(gateway, backup_directory)
-    gateway.store_scans(scans)
+    gateway.store_scans([erased, cancelled])
     assert gateway.submit_scan(gateway.scan, key="key").json["request_id"] == upload_id
     stop_gateway(gateway)
-    other_log_file.rename(log_file)
+    other_file.rename(gateway.tombstone_file)
     gateway.cluster.restart_node("gateway0")
-    assert end_restore(gateway) == 2
-    assert deliver_reports(gateway) == ["CANCELLED", "ERASED"]
-    assert gateway.send_request(f"/v1/requests/{upload_id}").status == 200
+    assert end_restore(gateway) == 0
+    assert gateway.send_request(f"/v1/requests/{upload_id}").status == 404
+    assert [send_scan(gateway, scan) for scan in (erased, cancelled)] == [SKIPPED, SUCCESS]
+    assert deliver_reports(gateway) == ["CANCELLED"]
 
 
 def restart_on_new_database(gateway, postgres):
@@ -304,9 +298,7 @@ def restart_on_new_database(gateway, postgres):
     gateway.cluster.restart_node("gateway0")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log does not say which part has taken effect")
-def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, tmp_path, replicated_postgres):
-    set_access_log_file(gateway, tmp_path / "access.log")
+def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, replicated_postgres):
     restart_on_new_database(gateway, replicated_postgres)
     gateway.store_scans([create_scan(PatientID="ERASED")])
     store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
@@ -314,28 +306,16 @@ def test_restored_spool_repeats_an_erasure_that_needed_two_commands(gateway, tmp
     query_database(
         url, "CREATE TABLE fault (id BYTEA REFERENCES exclusions); INSERT INTO fault SELECT id FROM exclusions"
     )
-    gateway.run_requests_command("erase", "--patient-id", "ERASED", check=False)
+    erasure = ["erase", "--patient-id", "ERASED"]
+    assert "takes effect once the spool works" in gateway.run_requests_command(*erasure, check=False).stderr
     query_database(url, "DROP TABLE fault")
-    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    assert "nothing matches" in gateway.run_requests_command(*erasure, check=False).stderr
     stop_gateway(gateway)
     restore_snapshot(includes_watermark=True)
     run_spool_command(gateway, "mark-restored")
     gateway.cluster.restart_node("gateway0")
     assert list_requests(gateway) == []
-
-
-def test_running_gateway_repeats_the_erasures_of_its_access_log(gateway, tmp_path, replicated_postgres):
-    set_access_log_file(gateway, tmp_path / "access.log")
-    restart_on_new_database(gateway, replicated_postgres)
-    gateway.store_scans([create_scan(PatientID="ERASED")])
-    path = f"/v1/requests/{list_requests(gateway)[0]['request_id']}"
-    restore_snapshot = take_snapshot(gateway)
-    gateway.run_requests_command("erase", "--patient-id", "ERASED")
-    gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
-    restore_snapshot(includes_watermark=False)
-    assert query_database(gateway.cluster.database_url, "SELECT count(*) FROM requests") == "1"
-    gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
-    wait_until(lambda: gateway.send_request(path).status == 404, 20)
+    assert "nothing matches" in gateway.run_requests_command("find", "--patient-id", "ERASED", check=False).stderr
 
 
 @pytest.mark.parametrize("command", ["recover", "move"])

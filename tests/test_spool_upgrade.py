@@ -156,6 +156,7 @@ def test_restored_spool_of_format_1_repeats_the_erasures_of_the_access_log(stopp
     gateway.cluster.kill_node("gateway0")
     shutil.rmtree(gateway.data_directory)
     backup_directory.rename(gateway.data_directory)
+    gateway.tombstone_file.unlink()
     gateway.cluster.restart_node("gateway0")
     assert gateway.send_request(f"/v1/requests/{request_id}").status == 404
 

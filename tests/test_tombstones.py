@@ -8,14 +8,17 @@ import pytest
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
+from harness.postgres import query_database
 from mock_pacs import create_scan
 from small_models import compile_linear_model
 from spool_operations import (
+    SKIPPED,
     deliver_reports,
     discard_witnesses,
     read_start_error,
     restart_with_library,
     run_spool_command,
+    send_scan,
     set_database_url,
     store_scan,
 )
@@ -25,13 +28,6 @@ from test_spool_restore import back_up_spool, restart_on_new_database, restore_s
 
 __all__ = ["gateway"]
 
-SKIPPED = 0xB006
-
-
-def send_scan(gateway, scan):
-    with gateway.open_association() as association:
-        return association.send_c_store(scan).Status
-
 
 def count_matches(gateway, patient_id):
     matches = gateway.send_request("/v1/requests/find", json.dumps({"patient_id": patient_id})).json
@@ -39,7 +35,7 @@ def count_matches(gateway, patient_id):
 
 
 def set_tombstone_file(gateway, path):
-    stop_gateway(gateway)
+    """For the next start."""
     gateway.config_file.write_text(f"tombstone_file = '{path}'\n{gateway.config_file.read_text()}")
 
 
@@ -148,6 +144,7 @@ def test_first_read_after_a_restore_under_a_running_gateway_lacks_the_erased_req
     for _ in range(2):
         gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
         restore_snapshot(includes_watermark=False)
+        assert query_database(gateway.cluster.database_url, "SELECT count(*) FROM requests") == "1"
         gateway.cluster.send_signal(["gateway0"], signal.SIGCONT)
         while (status := gateway.send_request(path).status) == 503:  # The pause may have ended its connection.
             pass
@@ -176,6 +173,7 @@ def test_unwritable_file_refuses_the_command_and_changes_nothing(gateway, tmp_pa
     (directory := tmp_path / "volume").mkdir()
     gateway.store_scans([create_scan(PatientID="PATIENT")])
     set_tombstone_file(gateway, directory / "tombstones")
+    stop_gateway(gateway)
     gateway.cluster.restart_node("gateway0")
     shutil.rmtree(directory)
     failure = gateway.run_requests_command("erase", "--patient-id", "PATIENT", check=False)
@@ -227,7 +225,6 @@ def test_new_file_imports_the_access_log_once(gateway, tmp_path):
         with log_file.open("a") as file:
             print(json.dumps(entry | {"outcome": outcome}), '{"action": "erase", "ti', sep="\n", file=file)
 
-    stop_gateway(gateway)
     log_erasure("ok")
     log_erasure("incomplete")
     gateway.tombstone_file.unlink()  # Release 0.2.1 has none.

@@ -1,12 +1,11 @@
-"""The five steps of "Restore a backup" deliver an erased or cancelled report, and leave erased patients in the spool.
+"""The steps of "Restore a backup" deliver no erased or cancelled report, and leave no erased patient in the spool.
 
 The backup has the undelivered reports of ERASED and CANCELLED, and an exclusion of EXCLUDED. LATER arrives after it.
-CANCELLED is then cancelled, and the others are erased. No image is corrected, so step 4 releases the held reports.
-Step 5 erases the access log's request ids. With --control, the gateway only restarts.
+CANCELLED is then cancelled, and the others are erased. After the restore, LATER is sent again, and the held reports are
+released. There is no access log. With --control, the gateway only restarts.
 """
 
 import contextlib
-import json
 
 from operations_support import create_scan, run_script
 from operator_support import back_up_spool, restore_or_stop, start_hospital, wait_for_reports
@@ -15,8 +14,7 @@ ERASED_PATIENT_IDS = ["ERASED", "EXCLUDED", "LATER"]
 
 
 def check_promise(directory, is_control):
-    access_log = directory / "access.log"
-    with start_hospital(directory, settings=[f"access_log_file={access_log}"]) as (cluster, gateway, pacs):
+    with start_hospital(directory) as (cluster, gateway, pacs):
         gateway.store_scans([create_scan(0, PatientID="ERASED"), create_scan(1, PatientID="CANCELLED")])
         with contextlib.suppress(AssertionError):  # The status is B006.
             gateway.store_scans([create_scan(2, PatientID="EXCLUDED", BodyPartExamined="HAND")])
@@ -32,19 +30,17 @@ def check_promise(directory, is_control):
         pacs.start_server()
         cluster.restart_node("gateway0")
         if not is_control:
-            gateway.store_scans([later_scan])
+            with contextlib.suppress(AssertionError):  # The status is B006.
+                gateway.store_scans([later_scan])
         gateway.send_request("/v1/reports/release", b"")
         wait_for_reports(gateway)
-        for entry in map(json.loads, access_log.read_text().splitlines()):
-            for request_id in entry["request_ids"] if entry["action"] == "erase" else []:
-                gateway.run_requests_command("erase", "--request-id", request_id)
         found_ids = [
             patient_id
             for patient_id in ERASED_PATIENT_IDS
             if gateway.run_requests_command("find", "--patient-id", patient_id).returncode == 0
         ]
         return not found_ids and not pacs.reports, (
-            f"the PACS has reports for {pacs.list_patient_ids()}; after step 5, `requests find` finds {found_ids}"
+            f"the PACS has reports for {pacs.list_patient_ids()}; `requests find` finds {found_ids}"
         )
 
 
