@@ -14,6 +14,8 @@ add_link_options(-fuse-ld=mold)
 if(CMAKE_UNITY_BUILD)
   # GCC treats each source of a unity build as a header.
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
+  # A unity source includes absolute paths. In __FILE__, they would prevent ccache hits across clones.
+  add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
 endif()
 if(TWINFER_SANITIZERS)
   add_compile_options(-fsanitize=${TWINFER_SANITIZERS} -fno-sanitize-recover=all -fno-omit-frame-pointer)

@@ -3,10 +3,6 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 
 python_environment=build/python
-# tests/conftest.py forms the groups.
-# shellcheck disable=SC2034 # The scripts use it.
-pytest_command=("$python_environment/bin/pytest" -ra --numprocesses "$((($(nproc) * 2 + 1) / 3))" --maxprocesses 12
-  --dist loadgroup --no-loadscope-reorder)
 
 run_apt_get() {
   local privileged=()
@@ -60,4 +56,25 @@ install_test_tools() {
   unpack_service_packages orthanc orthanc-webviewer postgresql-15 prometheus
   [[ -x $python_environment/bin/pip ]] || /usr/bin/python3 -m venv "$python_environment"
   "$python_environment/bin/pip" install --quiet --requirement tests/requirements.txt
+}
+
+# Runs the module $1 of scripts/jobs. Further arguments go to the module.
+run_job_module() {
+  cd scripts
+  exec /usr/bin/python3 -m "jobs.$1" "${@:2}"
+}
+
+# Writes the seeds of each fuzz target to a subdirectory of $1.
+write_fuzz_seeds() {
+  (cd build/fuzz && bin/fuzz --write-seeds="$1")
+  PYTHONPATH=tests "$python_environment/bin/python" tests/fuzz/generate_seeds.py "$1"
+}
+
+# Runs the fuzz target whose seeds are in the directory $1. Failing inputs go to build/fuzz/runs/TARGET.
+run_fuzz_target() {
+  local target=${1##*/}
+  mkdir -p "build/fuzz/runs/$target"
+  cd "build/fuzz/runs/$target"
+  ../../bin/fuzz --target="$target" -max_total_time="${FUZZ_SECONDS:-20}" -timeout=60 -seed=1 -rss_limit_mb=4096 \
+    -print_final_stats=1 "$1" 2>&1 | tee log | tail --lines=80
 }

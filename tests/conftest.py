@@ -26,22 +26,6 @@ os.environ["PATH"] = os.pathsep.join([*map(str, REPOSITORY.glob("build/services/
 os.environ["PYTHONPATH"] = str(REPOSITORY / "tests")
 
 
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    """Keeps each file on one worker, which then sets up its fixtures once, except slow files with cheap fixtures.
-
-    The slowest files move to the front, so that a parallel run does not end with one busy worker.
-    """
-    divided_files = re.compile("known_issues|faults|shared_spool|model_owners|random_graphs|runbook")
-    other_slow_files = re.compile(
-        "inference|compiler|promise_check|contract|mixed_builds|spool_restore|gateway_corrections"
-    )
-    for item in items:
-        if not divided_files.search(item.path.name):
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
-    items.sort(key=lambda item: [not files.search(item.path.name) for files in (other_slow_files, divided_files)])
-
-
 def edit_file(path, pattern, replacement):
     text, count = re.subn(pattern, replacement, path.read_text(), count=1)
     assert count == 1

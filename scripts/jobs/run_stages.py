@@ -1,0 +1,73 @@
+"""Builds what the given stages need, runs them, and prints each step's time. A failure ends no other job."""
+
+import argparse
+import os
+import sys
+
+from jobs.graph import REPOSITORY, Runner
+from jobs.report import report_run
+from jobs.stages import Stages
+
+# The preset and the description of each stage.
+STAGES = {
+    "unit": ("release", "the modules' C++ tests"),
+    "throughput": ("release", "the multi-process tests that need idle cores"),
+    "system": ("release", "the other multi-process tests"),
+    "simulation": ("release", "the simulator's tests and the mutants"),
+    "asan": ("asan", "the C++ tests and the gateway's tests under ASan and UBSan"),
+    "tsan": ("tsan", "the multi-threaded C++ tests under TSan"),
+    "fuzz": ("fuzz", "each fuzz target for FUZZ_SECONDS (default: 20)"),
+    "lint": ("incremental", "clang-format, clang-tidy, ruff, mypy and shellcheck"),
+}
+STAGE_GROUPS = {
+    "release": [stage for stage, (preset, _) in STAGES.items() if preset == "release"],
+    "all": list(STAGES),
+}
+
+
+def parse_arguments() -> argparse.Namespace:
+    lines = [f"  {stage:<12}{description}" for stage, (_, description) in STAGES.items()]
+    lines += [f"  {group:<12}{' '.join(stages)}" for group, stages in STAGE_GROUPS.items()]
+    parser = argparse.ArgumentParser(
+        "scripts/test",
+        description=__doc__,
+        epilog="\n".join(["stages:", *lines]),
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    parser.add_argument(
+        "stages",
+        nargs="*",
+        metavar="STAGE",
+        choices=[*STAGES, *STAGE_GROUPS],
+        default="release",
+        help="default: release",
+    )
+    parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)), help="default: all available cores")
+    parser.add_argument("--build-only", action="store_true", help="run no test")
+    arguments = parser.parse_args()
+    if arguments.cores < 1:
+        parser.error(f"--cores must be positive, but is {arguments.cores}")
+    names = [arguments.stages] if isinstance(arguments.stages, str) else arguments.stages
+    arguments.stages = list(dict.fromkeys(stage for name in names for stage in STAGE_GROUPS.get(name, [name])))
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    runner = Runner(REPOSITORY / "build/reports", arguments.cores)
+    factory = Stages(runner.report_directory, runner.core_count)
+    presets = list(dict.fromkeys(STAGES[stage][0] for stage in arguments.stages))
+    passed_jobs = runner.run_phase("build", factory.list_build_jobs(presets))
+    if not arguments.build_only:
+        # After a failed build, a preset's executables may be missing or outdated.
+        stages = [stage for stage in arguments.stages if f"build/{STAGES[stage][0]}" in passed_jobs]
+        # Even at the lowest priority, other jobs starve these tests on a virtual machine with a CPU time limit.
+        if "throughput" in stages:
+            stages.remove("throughput")
+            runner.run_phase("throughput", factory.list_test_jobs("throughput"))
+        runner.run_phase("tests", [job for stage in stages for job in factory.list_test_jobs(stage)])
+    return report_run(runner)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
