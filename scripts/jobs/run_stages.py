@@ -6,7 +6,7 @@ import sys
 
 from jobs.graph import REPOSITORY, Runner
 from jobs.report import report_run
-from jobs.stages import Stages
+from jobs.stages import Stages, create_configure_job
 
 # The preset and the description of each stage.
 STAGES = {
@@ -57,6 +57,8 @@ def main() -> int:
     runner = Runner(REPOSITORY / "build/reports", arguments.cores)
     factory = Stages(runner.report_directory, runner.core_count)
     presets = list(dict.fromkeys(STAGES[stage][0] for stage in arguments.stages))
+    passed_jobs = runner.run_phase("configure", [create_configure_job(preset) for preset in presets])
+    presets = [preset for preset in presets if f"configure/{preset}" in passed_jobs]
     passed_jobs = runner.run_phase("build", factory.list_build_jobs(presets))
     if not arguments.build_only:
         # After a failed build, a preset's executables may be missing or outdated.

@@ -2,6 +2,7 @@
 
 import json
 import math
+import re
 import subprocess
 import sys
 from collections.abc import Sequence
@@ -26,6 +27,8 @@ SINGLE_THREADED_TESTS = [
     "(simulation|memory_bound)_test",  # The simulator, likewise.
     "simulation_seeds",  # One independent simulation per thread.
 ]
+TSAN_EXCLUDED_TESTS = f"^({'|'.join(SINGLE_THREADED_TESTS)})(_[0-9]+)?$"
+ASAN_PYTEST_TARGETS = ["twinfer", "render_image", "write_test_model"]
 ASAN_PYTEST_FILES = [f"tests/test_{name}.py" for name in ("gateway_http", "gateway_dicom", "dicom_images")]
 # A throughput test runs up to eight generating servers, and expects them to keep up with a fixed load.
 CORES_PER_THROUGHPUT_WORKER = 10
@@ -47,8 +50,35 @@ def list_files(*patterns: str) -> list[str]:
     return [name for name in names if (REPOSITORY / name).is_file()]
 
 
+def read_test_targets(preset: str) -> dict[str, str]:
+    """Returns the executable target of each test of the configured `preset`. CTest lists it only after the build."""
+    text = "".join(path.read_text() for path in (REPOSITORY / "build" / preset).rglob("CTestTestfile.cmake"))
+    return dict(re.findall(r'^add_test\(\[=\[(.+?)\]=\] .*?/bin/(\w+)"', text, re.MULTILINE))
+
+
+def list_targets(preset: str) -> list[str]:
+    """Returns the targets that the stages of `preset` need."""
+    match preset:
+        case "release":
+            return ["all", "mutants"]
+        case "asan":
+            return sorted({*read_test_targets(preset).values(), *ASAN_PYTEST_TARGETS})
+        case "tsan":
+            test_targets = read_test_targets(preset).items()
+            return sorted({target for test, target in test_targets if not re.match(TSAN_EXCLUDED_TESTS, test)})
+        case "fuzz":
+            return ["fuzz"]
+        case "incremental":
+            return ["twinfer_proto"]  # clang-tidy reads the generated headers.
+    raise ValueError(f"unknown preset {preset!r}")
+
+
+def create_configure_job(preset: str) -> Job:
+    return Job(f"configure/{preset}", ["cmake", "--preset", preset])
+
+
 def create_build_job(preset: str, targets: Sequence[str], process_count: int, core_count: int) -> Job:
-    command = call_shell_function("build_preset", preset, "--target", *targets, "--", "-k", 0, "-j", process_count)
+    command = ["ninja", "-C", f"build/{preset}", "-k", 0, "-j", process_count, *targets]
     return Job(f"build/{preset}", command, core_count, memory_gib=2 * process_count)
 
 
@@ -57,7 +87,8 @@ def list_ctest_jobs(preset: str, *ctest_filter: str, stage: str = "") -> list[Jo
     command = ["ctest", "--test-dir", f"build/{preset}", "--show-only=json-v1", *ctest_filter]
     jobs = []
     for test in json.loads(subprocess.check_output(command, cwd=REPOSITORY))["tests"]:
-        properties = {"TIMEOUT": 1800} | {entry["name"]: entry["value"] for entry in test["properties"]}
+        properties = {entry["name"]: entry["value"] for entry in test["properties"]}
+        properties.setdefault("TIMEOUT", 1800)
         # CTest lists no command if the executable is missing. Such a job fails.
         test_command = test.get("command", [f"build/{preset}/bin/{test['name']}"])
         prefix = f"{stage or preset}/"
@@ -103,7 +134,6 @@ class Stages:
     core_count: int
 
     def list_build_jobs(self, presets: Sequence[str]) -> list[Job]:
-        targets = {"release": ["all", "mutants"], "fuzz": ["fuzz"], "incremental": ["twinfer_proto"]}
         # The builds overlap, with 1.5 compiler processes per core, so that no core idles while one build ends.
         build_count = max(1, len(set(presets) - {"incremental"}))
         process_count = min(self.core_count, math.ceil(1.5 * self.core_count / build_count))
@@ -111,7 +141,7 @@ class Stages:
         jobs = [Job("build/test_tools", call_shell_function("install_test_tools"))]
         for preset in presets:
             counts = (1, 1) if preset == "incremental" else (process_count, core_count)
-            jobs.append(create_build_job(preset, targets.get(preset, ["all"]), *counts))
+            jobs.append(create_build_job(preset, list_targets(preset), *counts))
         if "fuzz" in presets:
             command = [*SANITIZER_PREFIX, *call_shell_function("write_fuzz_seeds", FUZZ_CORPUS)]
             jobs.append(Job("build/fuzz_seeds", command, properties={"DEPENDS": ["build/test_tools", "build/fuzz"]}))
@@ -141,7 +171,7 @@ class Stages:
                 command = [*SANITIZER_PREFIX, f"TWINFER_BINARY={REPOSITORY}/build/asan/bin/twinfer", *job.command]
                 return [replace(job, command=command, memory_gib=4 * job.core_count), *list_sanitizer_jobs(stage)]
             case "tsan":
-                return list_sanitizer_jobs(stage, "--exclude-regex", f"^({'|'.join(SINGLE_THREADED_TESTS)})(_[0-9]+)?$")
+                return list_sanitizer_jobs(stage, "--exclude-regex", TSAN_EXCLUDED_TESTS)
             case "fuzz":
                 command = [*SANITIZER_PREFIX, *call_shell_function("run_fuzz_target")]
                 return [Job(f"fuzz/{path.name}", [*command, path], memory_gib=4) for path in FUZZ_CORPUS.glob("*")]
