@@ -286,15 +286,15 @@ def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_
             assert result.stdout.count(f"lacks the share of version {json.loads(output)['model_version']}") == 2
 
 
-def test_status_counts_a_pair_of_the_first_release_if_it_has_a_bundle(start_cluster, run_twinfer):
-    """Each mock answers as a server of release 0.1.0: with client protocol 5, and no field about models."""
+def test_status_counts_no_pair_that_its_own_release_cannot_use(start_cluster, run_twinfer):
+    """Each mock answers as a ready server with bundles, but with the client protocol of release 0.2.1."""
 
-    def answer_monitor(name, listener, bundle_count):
+    def answer_monitor(name, listener):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(*(cluster.directory / f"credentials/{name}.{suffix}" for suffix in ("crt", "key")))
-        context.set_alpn_protocols(["twinfer/5"])
+        context.set_alpn_protocols(["twinfer/9"])
         with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
-            connection.sendall(b"\1" + encode_message(encode_field(1, 1) + encode_field(10, bundle_count)))
+            connection.sendall(b"\1" + encode_message(encode_field(1, 1) + encode_field(10, 3)))
             connection.recv(1)
 
     with start_cluster(round_trip_ms=0) as cluster, contextlib.ExitStack() as stack:
@@ -303,12 +303,11 @@ def test_status_counts_a_pair_of_the_first_release_if_it_has_a_bundle(start_clus
         for party, listener in enumerate(listeners.values()):
             listener.settimeout(30)
             replace_text(cluster.file, pair[f"party{party}"]["address"], f"127.0.0.1:{listener.getsockname()[1]}")
-        for bundle_count, expected_exit_code in ((0, 1), (3, 0)):
-            with concurrent.futures.ThreadPoolExecutor() as executor:
-                for name, listener in listeners.items():
-                    executor.submit(answer_monitor, name, listener, bundle_count)
-                result = run_twinfer("status", "--cluster", cluster.file, "--min-serving-pairs", 1, check=False)
-            assert (result.returncode, result.stdout.count("ready")) == (expected_exit_code, 2)
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            for name, listener in listeners.items():
+                executor.submit(answer_monitor, name, listener)
+            result = run_twinfer("status", "--cluster", cluster.file, "--min-serving-pairs", 1, check=False)
+        assert (result.returncode, result.stdout.count("none of the protocol versions 10 to 10")) == (1, 2)
 
 
 def test_a_pair_serves_with_a_connection_limit_below_the_size_of_its_link(start_cluster, run_twinfer, tmp_path):

@@ -10,16 +10,13 @@ namespace twinfer::cli {
 namespace {
 
 constexpr size_t kMaxResponseBytes = size_t{8} << 20;
-// The NodeStatus of release 0.1.0 is compatible, and the upgrade procedure has to count its pairs.
-constexpr int kMinMonitorProtocolVersion = 5;
 
 // Adds `message` to `answer`. Returns whether it has sent a further request.
 Result<bool> handle_message(const transport::Message& message, wire::MonitorRequest request,
                             transport::Connection& connection, NodeAnswer& answer) {
   if (!answer.status.is_ok()) {
     TWINFER_ASSIGN_OR_RETURN(answer.status, message.parse_header<wire::NodeStatus>());
-    if (connection.get_peer().role != identity::Role::kServer ||
-        connection.get_protocol_version() < wire::kFleetMessagesVersion) {
+    if (connection.get_peer().role != identity::Role::kServer) {
       return false;
     }
   } else {
@@ -59,10 +56,8 @@ Result<std::vector<NodeAnswer>> query_nodes(const MonitorOptions& options, const
   std::vector<NodeAnswer> answers(nodes.size(), {timeout_error, {}, timeout_error});
   SystemEventLoop loop;
   transport::IoThreads io_threads(1);
-  transport::TlsOptions tls_options{timeout};
-  tls_options.protocol_versions.client.minimum = kMinMonitorProtocolVersion;
-  TWINFER_ASSIGN_OR_RETURN(const auto network, transport::create_tls_network(loop, io_threads, credentials,
-                                                                             cluster.trust_store, tls_options));
+  TWINFER_ASSIGN_OR_RETURN(
+      const auto network, transport::create_tls_network(loop, io_threads, credentials, cluster.trust_store, {timeout}));
   std::map<size_t, std::unique_ptr<transport::Connection>> open_queries;
   const auto finish_query = [&](size_t index, const Status& completion) {
     answers[index].completion = completion;

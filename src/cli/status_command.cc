@@ -91,10 +91,10 @@ void find_build_differences(const config::ClusterConfig& cluster, std::vector<No
   }
 }
 
-// A server that cannot reach the others does not know what it lacks. Those of release 0.1.0 list no versions.
+// A server that cannot reach the others does not know what it lacks.
 void find_missing_versions(std::vector<NodeQuery>& nodes) {
   const auto lists_versions = [](const NodeQuery& node) {
-    return node.endpoint.identity.role == Role::kServer && node.status.is_ok() && node.status->has_evaluation();
+    return node.endpoint.identity.role == Role::kServer && node.status.is_ok();
   };
   std::map<std::string, bool> is_active_by_version;
   for (const NodeQuery& node : nodes) {
@@ -255,12 +255,7 @@ Status check_serving_pairs(const StatusOptions& options, const config::ClusterCo
   };
   size_t serving_count = 0;
   for (size_t pair_index = 0; pair_index < cluster.pairs.size(); ++pair_index) {
-    const NodeQuery& leader = nodes[2 * pair_index];
-    // Release 0.1.0 names no models, so only a bundle shows that its pair serves one.
-    serving_count += is_serving(leader) && is_serving(nodes[2 * pair_index + 1]) &&
-                             (leader.status->has_evaluation() || leader.status->pool_bundle_count() > 0)
-                         ? 1
-                         : 0;
+    serving_count += is_serving(nodes[2 * pair_index]) && is_serving(nodes[2 * pair_index + 1]) ? 1 : 0;
   }
   if (serving_count < *options.min_serving_pair_count) {
     return make_error(ErrorCode::kUnavailable, "{} pairs serve every active model{}, expected at least {}",

@@ -12,18 +12,14 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "shares are little-endian on the wire");
 
 // The payloads by party. Each share alone is pseudorandom modulo 2^32.
-std::array<SharePayload, 2> split_input(std::span<const uint32_t> input, std::optional<Party> seed_party,
-                                        RandomSource& random) {
+std::array<SharePayload, 2> split_input(std::span<const uint32_t> input, Party seed_party, RandomSource& random) {
   const Seed seed = random.generate_seed();
   const RingArray mask = model::expand_input_share(seed, input.size());
   RingArray difference(input.size());
   std::ranges::transform(input, mask, difference.begin(), std::minus());
-  const auto copy_words = [](const RingArray& words) {
-    return Buffer::copy_from({reinterpret_cast<const uint8_t*>(words.data()), words.size() * sizeof(uint32_t)});
-  };
-  std::array payloads{
-      SharePayload{ring::compute_checksum(mask), seed_party ? Buffer::copy_from(seed.bytes) : copy_words(mask)},
-      SharePayload{ring::compute_checksum(difference), copy_words(difference)}};
+  const Bytes difference_bytes(reinterpret_cast<const uint8_t*>(difference.data()), input.size_bytes());
+  std::array payloads{SharePayload{ring::compute_checksum(mask), Buffer::copy_from(seed.bytes)},
+                      SharePayload{ring::compute_checksum(difference), Buffer::copy_from(difference_bytes)}};
   if (seed_party == Party::kFollower) {
     std::swap(payloads[0], payloads[1]);
   }
@@ -41,7 +37,7 @@ Attempt::Attempt(PairChannel& channel, RandomSource& random, const model::ModelV
   header.set_request_age_ms(static_cast<uint32_t>(attempt_class.age / std::chrono::milliseconds(1)));
   header.set_is_bulk(attempt_class.is_bulk);
   header.set_is_probe(attempt_class.is_probe);
-  const std::optional<Party> seed_party = channel.select_seed_party();
+  const Party seed_party = channel.select_seed_party();
   std::array<SharePayload, 2> shares = split_input(input, seed_party, random);
   upload_ = channel.get_upload_window().start_upload(shares[0].payload.size() + shares[1].payload.size());
   channel.open_attempt(header, std::move(shares), seed_party);
@@ -94,12 +90,14 @@ Status Attempt::add_output_share(Party party, const wire::OutputShare& header, B
   output_.bundle_id = bundle_id;
   RingArray& share = output_.shares[get_party_index(party)] = RingArray(element_count);
   std::memcpy(share.data(), payload.data(), payload.size());
+  output_.out_of_range_sums[get_party_index(party)] = header.out_of_range_sum();
   if (header.has_share_checksum()) {
     output_checksums_[get_party_index(party)] = header.share_checksum();
   }
   // Each comparison reads one share, whose sender knows the outcome. The earlier share has waited in memory.
   for (const size_t index : {0, 1}) {
-    if (output_checksums_[index] && output_checksums_[index] != ring::compute_checksum(output_.shares[index])) {
+    if (output_checksums_[index] &&
+        output_checksums_[index] != ring::compute_checksum(output_.shares[index]) + output_.out_of_range_sums[index]) {
       return make_error(ErrorCode::kUnavailable,
                         "the output share of party {} has changed in the memory of that server or of this client",
                         index);

@@ -19,6 +19,7 @@ struct AttemptResult {
 struct OutputShares {
   BundleId bundle_id;
   std::array<RingArray, 2> shares;  // By party.
+  std::array<uint64_t, 2> out_of_range_sums{};
 };
 
 // Adds the shares. No retry, choice of pair or further request may depend on the result (docs/security.md).

@@ -5,16 +5,10 @@
 namespace twinfer::client {
 namespace {
 
-void send_if_supported(PairChannel& channel, Party party, const wire::ClientRequest& request) {
-  if (channel.supports_fleet_messages(party)) {
-    channel.send_request(party, request);
-  }
-}
-
 void send_counter(PairChannel& channel, Party party, const wire::UsageCounter& counter) {
   wire::ClientRequest request;
   *request.mutable_usage_counter() = counter;
-  send_if_supported(channel, party, request);
+  channel.send_request(party, request);
 }
 
 }  // namespace
@@ -41,7 +35,7 @@ void FleetReporter::handle_cluster_change() {
 // The server may have crashed before it wrote the last counts, or may replace one that did.
 void FleetReporter::handle_connection(PairChannel& channel, Party party) const {
   if (owner_ != nullptr) {
-    send_if_supported(channel, party, description_);
+    channel.send_request(party, description_);
   }
   for (const auto& [key, counter] : counters_.get_counters()) {
     send_counter(channel, party, counter);
@@ -72,7 +66,7 @@ void FleetReporter::count_request(PairChannel& channel, const std::string& model
 void FleetReporter::broadcast_description() {
   for (PairChannel* channel : pool_.get_channels()) {
     for (const Party party : {Party::kLeader, Party::kFollower}) {
-      send_if_supported(*channel, party, description_);
+      channel->send_request(party, description_);
     }
   }
 }

@@ -102,48 +102,30 @@ bool PairChannel::has_loaded_version(ModelVersionId version_id) const {
 
 std::vector<ModelVersionId> PairChannel::list_servable_versions() const {
   std::vector<ModelVersionId> version_ids;
-  const auto add_version = [&](const std::string& id_bytes) {
+  if (!is_ready()) {
+    return version_ids;
+  }
+  for (const std::string& id_bytes : get_link(Party::kLeader).servable_versions.version_ids()) {
     const Result<ModelVersionId> version_id = ModelVersionId::parse_bytes(id_bytes);
     if (version_id.is_ok() &&
-        (!supports_fleet_messages(Party::kFollower) ||
-         std::ranges::count(get_link(Party::kFollower).servable_versions.version_ids(), id_bytes) > 0)) {
+        std::ranges::count(get_link(Party::kFollower).servable_versions.version_ids(), id_bytes) > 0) {
       version_ids.push_back(*version_id);
     }
-  };
-  if (is_ready() && supports_fleet_messages(Party::kLeader)) {
-    std::ranges::for_each(get_link(Party::kLeader).servable_versions.version_ids(), add_version);
-  } else if (is_ready()) {
-    std::ranges::for_each(get_link(Party::kLeader).load->versions(), add_version, &wire::VersionLoad::version_id);
   }
   return version_ids;
 }
 
-bool PairChannel::supports_fleet_messages(Party party) const {
-  const auto& connection = get_link(party).connection;
-  return connection && connection->get_protocol_version() >= wire::kFleetMessagesVersion;
-}
-
 void PairChannel::send_record(Party party, const wire::SignedRecord& record) {
-  constexpr size_t kFormerMaxHeaderBytes = size_t{8} << 10;
   wire::ClientRequest request;
   *request.mutable_lifecycle_record() = record;
-  const auto& connection = get_link(party).connection;
-  const bool has_former_limit = connection && connection->get_protocol_version() < wire::kLargeRecordVersion;
-  if (has_former_limit && request.ByteSizeLong() > kFormerMaxHeaderBytes) {
-    request.mutable_lifecycle_record()->clear_scope();  // Release 0.2.0 does not check it.
-    request.mutable_lifecycle_record()->clear_scope_signature();
-  }
-  if (request.ByteSizeLong() <= (has_former_limit ? kFormerMaxHeaderBytes : model::kMaxHospitalHeaderBytes)) {
+  if (request.ByteSizeLong() <= model::kMaxHospitalHeaderBytes) {
     send_request(party, request);
   }
 }
 
 bool PairChannel::awaits_witness() const {
-  return std::ranges::any_of(links_, [](const Link& link) {
-    return link.connection
-               ? link.connection->get_protocol_version() >= wire::kWitnessVersion && !link.has_returned_witness
-               : !link.last_error;
-  });
+  return std::ranges::any_of(
+      links_, [](const Link& link) { return link.connection ? !link.has_returned_witness : !link.last_error; });
 }
 
 void PairChannel::send_witness(const std::string& witness) {
@@ -159,7 +141,7 @@ void PairChannel::send_witness(const std::string& witness) {
 void PairChannel::send_demands(const admission::Demands& demands) {
   const bool is_due = demand_time_ ? demands.empty() || loop_.get_time() - *demand_time_ >= admission::kReportInterval
                                    : !demands.empty();
-  if (is_due && supports_fleet_messages(Party::kLeader)) {
+  if (is_due && get_link(Party::kLeader).connection) {
     wire::ClientRequest request;
     *request.mutable_demands() = encode_demands(demands);
     send_request(Party::kLeader, request);
@@ -167,14 +149,12 @@ void PairChannel::send_demands(const admission::Demands& demands) {
   }
 }
 
-std::optional<Party> PairChannel::select_seed_party() const {
+Party PairChannel::select_seed_party() const {
   // The follower wins a tie, because it must also announce its share to the leader.
-  const Party party = links_[0].handshake_duration > links_[1].handshake_duration ? Party::kLeader : Party::kFollower;
-  return supports_fleet_messages(party) ? std::optional(party) : std::nullopt;
+  return links_[0].handshake_duration > links_[1].handshake_duration ? Party::kLeader : Party::kFollower;
 }
 
-void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares,
-                               std::optional<Party> seed_party) {
+void PairChannel::open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares, Party seed_party) {
   ++attempt_count_;
   wire::ClientRequest request;
   *request.mutable_attempt() = attempt;

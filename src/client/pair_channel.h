@@ -76,7 +76,6 @@ class PairChannel {
   bool has_loaded_version(ModelVersionId version_id) const;
   // Those that both servers can serve. Empty unless the pair is ready, and the client has sent its description.
   std::vector<ModelVersionId> list_servable_versions() const;
-  bool supports_fleet_messages(Party party) const;
   // Does nothing if the record exceeds the server's limit.
   void send_record(Party party, const wire::SignedRecord& record);
   // A server that has not failed may still answer a gateway's description with a witness.
@@ -88,10 +87,10 @@ class PairChannel {
   void send_demands(const admission::Demands& demands);
 
   // The server that gets its share as a seed: the one with the longer handshake, which takes a fixed number of round
-  // trips. Empty if its protocol version has no seeds.
-  std::optional<Party> select_seed_party() const;
+  // trips.
+  Party select_seed_party() const;
   // Sends each server its share. Requires is_ready().
-  void open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares, std::optional<Party> seed_party);
+  void open_attempt(const wire::Attempt& attempt, std::array<SharePayload, 2> shares, Party seed_party);
   // Tells the servers to free the attempt's shares.
   void cancel_attempt(AttemptId attempt_id);
   // Called once per open attempt.

@@ -107,9 +107,9 @@ struct NodeEvaluator {
     TWINFER_RETURN_IF_ERROR(check_range(get_input(), get_allowed_range(requantize)));
     const auto minimum = static_cast<uint32_t>(requantize.minimum);
     const int32_t limit = 1 << requantize.activation_bits;
-    // A lower limit of 0 is a ReLU's.
-    const int32_t lowest_exact = minimum == 0 ? INT32_MIN : 0;
-    const int32_t highest_exact = requantize.is_clip ? INT32_MAX : limit;
+    const RangeChecks checks = get_range_checks(requantize);
+    const int32_t lowest_exact = checks.checks_lower ? 0 : INT32_MIN;
+    const int32_t highest_exact = checks.checks_upper ? limit - 1 : INT32_MAX;
     const uint32_t shift = requantize.shift;
     const Tensor input = get_input();
     uint32_t inexact_count = 0;

@@ -12,10 +12,27 @@
 
 namespace twinfer::model {
 
+// The limits of a Requantize that the float model lacks and that an input can reach.
+struct RangeChecks {
+  bool checks_lower = false;  // floor(x / 2^shift) < minimum
+  bool checks_upper = false;  // floor(x / 2^shift) >= minimum + 2^activation_bits
+};
+
+// A lower limit of 0 is a ReLU's.
+inline RangeChecks get_range_checks(const Requantize& requantize) {
+  const bool is_checked = !requantize.is_unclamped && !requantize.is_clip;
+  return {.checks_lower = is_checked && requantize.minimum != 0,
+          .checks_upper = is_checked && !requantize.has_narrow_input};
+}
+
 struct Evaluation {
   std::vector<int64_t> logits_fixed_point;
-  // The activations that exceed their calibrated range. Each is an error of unknown size against the float model.
+  // The elements of all Requantize nodes for which a condition of RangeChecks holds. Each can be an error of any size
+  // against the float model.
   size_t clamped_count = 0;
+
+  // The bit that the servers compute beside the logits. If it is set, no score may be shown.
+  bool is_out_of_range() const { return clamped_count > 0; }
 };
 
 // Immutable and thread-safe. Keeps no reference to its arguments. One evaluation runs on the calling thread.

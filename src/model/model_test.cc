@@ -69,14 +69,15 @@ TEST(BoundsTest, EnforcedInputRangeNeedsWiderRings) {
 
 TEST(EvaluatorTest, CountsOnlyClampsThatTheFloatModelLacks) {
   const auto count_clamps = [](Requantize requantize) {
-    const ring::Shape shape{1, 1, 5};
+    const ring::Shape shape{1, 1, 7};
     const Program program{{{"x", Input{-90, 90}, {}, shape}, {"gate", requantize, {0}, shape}}, {{1}}};
-    const std::array input{0U - 9, 0U - 8, 11U, 19U, 20U};
+    const std::array input{0U - 9, 0U - 8, 7U, 8U, 15U, 16U, 20U};
     return Evaluator::create(program, Parameters(2))->evaluate_with_clamp_count(input)->clamped_count;
   };
-  EXPECT_EQ(count_clamps({10, 2, 2, 0}), 1);
+  EXPECT_EQ(count_clamps({10, 2, 2, 0}), 2);
   EXPECT_EQ(count_clamps({10, 2, 2, 0, /*is_clip=*/true}), 0);
-  EXPECT_EQ(count_clamps({10, 2, 2, -2}), 3);
+  EXPECT_EQ(count_clamps({10, 2, 2, -2}), 5);
+  EXPECT_EQ(count_clamps({10, 2, 2, -2, /*is_clip=*/true}), 0);
 }
 
 TEST(ManifestTest, GrayProgramUndoesEachChannelsNormalisation) {

@@ -294,7 +294,7 @@ Status ClientService::store_witness(uint64_t client_id, const std::string& witne
 }
 
 void ClientService::send_witness(const Client& client) const {
-  if (client.description->gateway_name().empty() || client.connection->get_protocol_version() < wire::kWitnessVersion) {
+  if (client.description->gateway_name().empty()) {
     return;
   }
   wire::ClientResponse response;

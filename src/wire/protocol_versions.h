@@ -20,7 +20,7 @@ struct VersionRange {
 };
 
 struct ProtocolVersions {
-  VersionRange client{6, 9};
+  VersionRange client{10, 10};
   VersionRange peer{1, 2};
   VersionRange dealer{1, 2};
 
@@ -29,14 +29,8 @@ struct ProtocolVersions {
   }
 };
 
-// The first version of the client protocol with the messages of proto/fleet.proto.
-inline constexpr int kFleetMessagesVersion = 7;
-// The first version of the client protocol with a gateway's witness.
-inline constexpr int kWitnessVersion = 9;
 // Per hospital and server.
 inline constexpr int kMaxWitnessCount = 256;
-// Before this client version, a server takes no header above 8 KiB.
-inline constexpr int kLargeRecordVersion = 9;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.

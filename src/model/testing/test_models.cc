@@ -134,11 +134,20 @@ ring::Window make_window(uint32_t size, uint32_t stride, uint32_t padding) {
   return {{size, stride, 1, padding}, {size, stride, 1, padding}};
 }
 
+CompiledModel set_clips(CompiledModel model, bool is_clip) {
+  for (Node& node : model.manifest.program.nodes) {
+    if (auto* requantize = std::get_if<Requantize>(&node.operation)) {
+      requantize->is_clip = is_clip;
+    }
+  }
+  return model;
+}
+
 CompiledModel build_tiny_model(uint64_t seed) {
   ModelBuilder builder(seed, {8, 8, 1});
   const TensorIndex activation = builder.add_requantize(builder.add_convolution(0, 4, make_window(3, 1, 1)), 10);
   const TensorIndex logits = builder.add_fully_connected(activation, 3);
-  return std::move(builder).build_model("tiny", {logits});
+  return set_clips(std::move(builder).build_model("tiny", {logits}), true);
 }
 
 CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t channel_count,
@@ -157,7 +166,7 @@ CompiledModel build_residual_model(uint64_t seed, uint32_t image_size, uint32_t 
     tensor = builder.add_requantize(tensor, kActivationBits);
   }
   tensor = builder.add_fully_connected(builder.add_sum_pool(tensor, make_window(builder.get_shape(tensor).height)), 3);
-  return std::move(builder).build_model("residual", {tensor});
+  return set_clips(std::move(builder).build_model("residual", {tensor}), true);
 }
 
 RingArray generate_input(const Program& program, uint64_t seed) {

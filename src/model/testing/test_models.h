@@ -43,10 +43,13 @@ class ModelBuilder {
 // A square window.
 ring::Window make_window(uint32_t size, uint32_t stride = 1, uint32_t padding = 0);
 
-// "tiny": 8x8x1 input, convolution, ReLU, and a fully connected layer with 3 logits.
+// Sets is_clip in every Requantize. The test models clamp by design, so without it nearly every scan is out of range.
+CompiledModel set_clips(CompiledModel model, bool is_clip);
+
+// "tiny": 8x8x1 input, convolution, Clip, and a fully connected layer with 3 logits.
 CompiledModel build_tiny_model(uint64_t seed);
 
-// "residual": ResNet's stem with max pool, one block per stride, global pooling and 3 logits.
+// "residual": ResNet's stem with max pool, one block per stride, global pooling and 3 logits. Has Clips.
 CompiledModel build_residual_model(uint64_t seed, uint32_t image_size = 32, uint32_t channel_count = 8,
                                    const std::vector<uint32_t>& block_strides = {1, 2});
 

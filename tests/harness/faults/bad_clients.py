@@ -40,7 +40,7 @@ def connect_tls(cluster: FaultCluster, name: str, client_name: str | None) -> It
     context.verify_mode = ssl.CERT_NONE
     node_protocols = {"pair": "twinfer-peer", "dealer": "twinfer-dealer"}
     protocol = next((value for key, value in node_protocols.items() if (client_name or "").startswith(key)), "twinfer")
-    context.set_alpn_protocols([f"{protocol}/{version}" for version in range(1, 10)])
+    context.set_alpn_protocols([f"{protocol}/{version}" for version in range(1, 11)])
     if client_name is not None:
         prefix = cluster.directory / "credentials" / client_name
         context.load_cert_chain(f"{prefix}.crt", f"{prefix}.key")
