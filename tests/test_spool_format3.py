@@ -1,6 +1,6 @@
 """Spools that releases 0.2.0 and 0.2.1 wrote, on SQLite and PostgreSQL, for the cluster of data/release_0_1_0.
 
-Run as a program with such a release's binary as its argument, this file writes data/spool_format3 or data/spool_format4.
+Run as a program with such a release's binary as its argument, this file writes data/spool_formatN.
 """
 
 import contextlib

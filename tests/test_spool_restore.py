@@ -230,7 +230,7 @@ UNKNOWN_STATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.
 
 @pytest.mark.parametrize("former_entry_index", [None, pytest.param(0, marks=UNKNOWN_STATE), 1])
 def test_repeated_cancellation_changes_no_outcome(gateway, tmp_path, former_entry_index):
-    """The cancellation with `former_entry_index` has only release 0.2.0's log entry. Its index equals its ended_count."""
+    """The cancellation with `former_entry_index` has only 0.2.0's log entry. Its index equals its ended_count."""
     set_access_log_file(gateway, log_file := tmp_path / "access.log")
     gateway.wait_for_result(submit_scan(gateway))
     gateway.cluster.kill_node("pair0-party0")

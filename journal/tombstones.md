@@ -1,0 +1,64 @@
+# Tombstones
+
+## The problem
+
+A restored spool lacks the erasures, cancellations and drops since its backup. Release 0.2.1
+[repeated them from the access log](bug-restore-revives-erased-reports.md), and left the rest to a manual step. Two expected failures
+showed that this cannot be completed:
+
+- The log is optional and rotated, and each gateway has its own. An entry that ended with `incomplete` did not say which part had
+  taken effect.
+- The restore's own step 5 replays images, which brought the erased identifiers back.
+
+The repetition also ran only after a *recognised* restore. With a young snapshot and no witness, 0.2.1 delivered the erased, the cancelled
+and the dropped report (`test_unrecognised_restore_sends_no_cancelled_or_dropped_report`). Under a running gateway it served an erased request
+until its next periodic check.
+
+## The design
+
+**No gateway serves a request that its tombstone file has erased, or sends a report that it has cancelled or dropped.**
+
+Tombstones form a set that only grows, with the highest counter per kind and id, so copies merge in any order. A command syncs the file, and then
+applies and stores each batch of 32 requests in one transaction. One function applies a tombstone, for the command and after a restore.
+
+Every transaction starts by comparing one random mark in the spool's state with the last that this gateway saw. Equal marks cost no query. Otherwise it reads
+the new batches, or all of them if its last batch is gone, and applies and stores what the spool lacks, before any operation runs. A tombstone
+counts as stored only once a later transaction has read it, so a rollback needs no handling. A start applies all tombstones, since a recovery, a move or a
+conversion adds rows behind them.
+
+## Options
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| When to merge | In each transaction, by the mark | The design study had each start, each connection and a timer. A restore within one connection, as by `psql`, is then served until the timer |
+| Writing the file | Replace it atomically, with one SHA-256 | Appending, as in the study. A torn last record cannot be told from a damaged or truncated confirmed one, so a gateway would either lose an erasure silently or refuse to start after a power loss |
+| A damaged file | Refuse to start | Rebuilding it from the spool is right only if the spool is no backup, which nothing proves |
+| A request's id | In the clear. It is random, and the logs and the database have it | A keyed digest, as in the study. `spool move` changes the key, a restored spool of format 1 gets a new one, and applying a digest needs a scan of all requests |
+| An image's id | A keyed digest. A move stores the source's digest key in the target | An unkeyed digest confirms a guessed patient to whoever reads the file |
+| The image's patient | The Patient ID | With the issuer, which a PACS may add, a replay would pass. Without the patient, erasing a misfiled copy would refuse its correction |
+| An exclusion | Erased up to its last time | Its id alone would also erase the exclusion of a later image, or a later rejection note, at each start |
+| The default path | A second `StateDirectory` for the package, and otherwise beside `data_directory` | The package's unit cannot write beside its data directory. `$CACHE_DIRECTORY` is unset for `spool move`, and a cache may be deleted |
+
+A cancellation's tombstone says whether the request was pending, so that a restore [changes no outcome](bug-repeated-cancellation-fails-result.md). If the request ends
+between the search and the commit, a second tombstone overrides the first.
+
+## Costs
+
+Each new tombstone rewrites the whole file.
+
+## What it gives up
+
+- An erased image is refused until an administrator lifts that, one image at a time.
+- A tombstone is final. If only a stopped gateway has it during a restore, a resend can be confirmed as the restored request's duplicate, which that
+  gateway's start then erases or cancels. Release 0.2.1 [skipped such an entry](bug-logged-change-undoes-resend.md), and so undid the erasure. An erased image that was accepted as a new request
+  in that time stays. So the runbook starts every gateway first.
+- A cancellation or a drop concerns a request, not its image. A replay after a restore gets a report, as any resend does.
+- While a tombstone cannot be applied, as with a damaged page of PostgreSQL, every transaction of that gateway fails.
+- The import skips a stored request whose command had failed. Nothing shows that the administrator still means it.
+
+## Wrong guess
+
+I expected `incomplete` to need no successor. But the access log's entry precedes the tombstone, so a file that cannot be written needs an entry `failed`. Otherwise a
+later import would erase what the command never did.
+
+**Tests.** `tests/test_tombstones.py`, `tests/test_spool_restore.py`, `src/gateway/spool/tombstone_store_test.cc`.
