@@ -5,14 +5,16 @@
 
 namespace twinfer::lattice {
 
-BundleWriter::BundleWriter(const MaskWriter& mask, RandomSource& random)
+template <ring::RingWord Word>
+BasicBundleWriter<Word>::BasicBundleWriter(const BasicMaskWriter<Word>& mask, RandomSource& random)
     : mask_(mask), layout_(mask.get_scheme().layout), sampler_(random), secrets_(layout_.key_count) {
   for (const Opening& opening : layout_.openings) {
     input_masks_.emplace_back(opening.shape.get_element_count());
   }
 }
 
-void BundleWriter::run_task(size_t task_index, const MaskSink& sink, MutableBytes message) {
+template <ring::RingWord Word>
+void BasicBundleWriter<Word>::run_task(size_t task_index, const BasicMaskSink<Word>& sink, MutableBytes message) {
   const Schedule& schedule = mask_.get_scheme().bundle_schedule;
   TWINFER_CHECK(schedule.tasks[task_index].kind == TaskKind::kWrite);
   visit_steps(schedule, task_index, message, [&](const Step& step, MutableBytes part) {
@@ -26,7 +28,8 @@ void BundleWriter::run_task(size_t task_index, const MaskSink& sink, MutableByte
   });
 }
 
-void BundleWriter::write_keys(size_t batch_index, MutableBytes message) {
+template <ring::RingWord Word>
+void BasicBundleWriter<Word>::write_keys(size_t batch_index, MutableBytes message) {
   const SecretArray<int8_t> secrets =
       DigestSum(layout_.get_batch_size())
           .write_digests(mask_.get_polynomials().get_polynomial(0, 0), sampler_, batch_index, message,
@@ -37,15 +40,17 @@ void BundleWriter::write_keys(size_t batch_index, MutableBytes message) {
   checksum_.add_checksum(distribute_lanes(batch, select_batch({0, secrets_.size()}, batch_index), secrets_));
 }
 
-bool BundleWriter::has_intact_memory() const {
+template <ring::RingWord Word>
+bool BasicBundleWriter<Word>::has_intact_memory() const {
   uint64_t checksum = ring::compute_total_checksum(secrets_);
-  for (const RingArray& input_mask : input_masks_) {
+  for (const SecretArray<Word>& input_mask : input_masks_) {
     checksum += ring::compute_checksum(input_mask);
   }
   return checksum == checksum_.get_balance();
 }
 
-void BundleWriter::write_samples(const Step& step, MutableBytes message) {
+template <ring::RingWord Word>
+void BasicBundleWriter<Word>::write_samples(const Step& step, MutableBytes message) {
   const Opening& opening = layout_.openings[step.index];
   const size_t key_index = opening.first_key_index + step.part_index;
   const size_t batch_size = layout_.get_batch_size();
@@ -53,17 +58,17 @@ void BundleWriter::write_samples(const Step& step, MutableBytes message) {
   const unsigned fraction_bits = opening.precision.fraction_bits;
   FloatArray limbs(kLimbCount * batch_size);
   SecretArray<uint64_t> fractions(batch_size);
-  RingArray tile_masks(batch_size);
+  SecretArray<Word> tile_masks(batch_size);
   multiply_by_secret(mask_.get_polynomials().get_batch(1 + step.range.begin), secrets_[key_index], limbs);
   sampler_.sample_tile_errors(key_index, step.range.begin, fractions);
   split_samples(limbs, ring_bits, fraction_bits, fractions, tile_masks);
 
   BitWriter writer(message);
-  uint32_t* input_mask = input_masks_[step.index].data();
+  Word* input_mask = input_masks_[step.index].data();
   uint64_t checksum = 0;
   visit_samples(opening, step, [&](const TilePixel& pixel, size_t, ring::Range channels, size_t first_index) {
     const uint64_t* pixel_fractions = &fractions[first_index];
-    const uint32_t* pixel_masks = &tile_masks[first_index];
+    const Word* pixel_masks = &tile_masks[first_index];
     const size_t first_element = pixel.input_pixel_index * opening.shape.channel_count + channels.begin;
     for (size_t lane = 0; lane < channels.get_size(); ++lane) {
       writer.write_field(pixel_fractions[lane], fraction_bits);
@@ -77,5 +82,8 @@ void BundleWriter::write_samples(const Step& step, MutableBytes message) {
   });
   checksum_.add_checksum(checksum);
 }
+
+template class BasicBundleWriter<uint32_t>;
+template class BasicBundleWriter<uint64_t>;
 
 }  // namespace twinfer::lattice

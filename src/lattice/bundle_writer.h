@@ -11,41 +11,47 @@ namespace twinfer::lattice {
 
 // Takes the elements of an opening's A_i from `first_index` on, a multiple of ring::kBlockElementCount. Bits above the
 // opening's ring are arbitrary. Thread-safe.
-using MaskSink = std::function<void(size_t opening_index, size_t first_index, std::span<const uint32_t> mask)>;
+template <ring::RingWord Word>
+using BasicMaskSink = std::function<void(size_t opening_index, size_t first_index, std::span<const Word> mask)>;
+using MaskSink = BasicMaskSink<uint32_t>;
 
 // Holds each tile's s and A_i, which are wiped at destruction. Takes no value from the partner.
-class BundleWriter {
+template <ring::RingWord Word>
+class BasicBundleWriter {
  public:
   // `mask` has run all its tasks, and outlives this object.
-  BundleWriter(const MaskWriter& mask, RandomSource& random);
+  BasicBundleWriter(const BasicMaskWriter<Word>& mask, RandomSource& random);
 
   // Runs a kWrite task of the bundle's schedule, once.
-  void run_task(size_t task_index, const MaskSink& sink, MutableBytes message);
+  void run_task(size_t task_index, const BasicMaskSink<Word>& sink, MutableBytes message);
 
   // Requires that all tasks have run.
   bool has_intact_memory() const;
 
-  const MaskWriter& get_mask() const { return mask_; }
+  const BasicMaskWriter<Word>& get_mask() const { return mask_; }
   // The evaluations of s.
   std::span<const double> get_secret(size_t key_index) const { return secrets_[key_index]; }
-  std::span<const uint32_t> get_input_mask(size_t opening_index) const { return input_masks_[opening_index]; }
+  std::span<const Word> get_input_mask(size_t opening_index) const { return input_masks_[opening_index]; }
 
  private:
   void write_keys(size_t batch_index, MutableBytes message);
   void write_samples(const Step& step, MutableBytes message);
 
-  const MaskWriter& mask_;
+  const BasicMaskWriter<Word>& mask_;
   const Layout& layout_;
   Sampler sampler_;
   std::vector<FloatArray> secrets_;
-  std::vector<RingArray> input_masks_;
+  std::vector<SecretArray<Word>> input_masks_;
   ring::ChecksumBalance checksum_;  // Of `secrets_` and `input_masks_`.
 };
 
+using BundleWriter = BasicBundleWriter<uint32_t>;
+
 // Calls `visit` with each run of channels of a kExchangeSamples step, in the order of its message. The arguments are
 // the tile's pixel, its index in the tile, the channels, and the index of the first one's coefficient in the batch.
+// Inlined, so that the visitor's bit stream stays in registers.
 template <typename Visitor>
-void visit_samples(const Opening& opening, const Step& step, const Visitor& visit) {
+[[gnu::always_inline]] inline void visit_samples(const Opening& opening, const Step& step, const Visitor& visit) {
   const std::vector<TilePixel> pixels = opening.list_tile_pixels(step.part_index);
   const std::vector<ring::Range> channels = opening.list_batch_channels(step.range.begin);
   for (size_t pixel_index = 0; pixel_index < pixels.size(); ++pixel_index) {

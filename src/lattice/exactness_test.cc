@@ -8,20 +8,26 @@
 namespace twinfer::lattice::testing {
 namespace {
 
+size_t count_wrong_outputs(const Network& network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind,
+                           uint64_t seed) {
+  return scheme->layout.word_bits == 32 ? LocalPair(network, scheme, kind, seed).count_wrong_outputs()
+                                        : BasicLocalPair<uint64_t>(network, scheme, kind, seed).count_wrong_outputs();
+}
+
 size_t count_wrong_outputs(const Network& network, const Parameters& parameters, WeightKind kind = WeightKind::kExtreme,
                            uint64_t seed = 1) {
   const auto scheme = network.create_scheme(parameters);
   for (const double bound : bound_noise(scheme->layout)) {
     EXPECT_LT(bound, kMaxNoise);
   }
-  return LocalPair(network, scheme, kind, seed).count_wrong_outputs();
+  return count_wrong_outputs(network, scheme, kind, seed);
 }
 
 // Generates triples with a precision that `modify` has changed.
 size_t count_wrong_outputs_with_precision(const Network& network, const Parameters& parameters,
                                           const std::function<void(Precision&)>& modify) {
-  return LocalPair(network, modify_precision(*network.create_scheme(parameters), modify), WeightKind::kExtreme, 1)
-      .count_wrong_outputs();
+  return count_wrong_outputs(network, modify_precision(*network.create_scheme(parameters), modify),
+                             WeightKind::kExtreme, 1);
 }
 
 Network create_concatenation(size_t part_count, bool repeats_one_part) {
@@ -42,6 +48,9 @@ struct NamedNetwork {
 std::vector<NamedNetwork> list_networks() {
   Network two_widths = create_single_layer({14, 14, 40}, 20, create_window(3, 2, 1), 12);
   two_widths.add_layer({0}, 3, create_window(1, 2), 29);
+  Network wide_and_narrow = create_single_layer({14, 14, 40}, 20, create_window(3, 2, 1), 12);
+  wide_and_narrow.add_layer({0}, 3, create_window(1, 2), 36);
+  wide_and_narrow.add_layer({wide_and_narrow.add_opening({3, 3, 2})}, 3, {}, 5);
   return {{"Stem", create_single_layer({100, 90, 1}, 8, create_window(7, 2, 3), 25)},
           {"FullTile", create_single_layer({56, 56, 10}, 17, create_window(3, 1, 1), 28)},
           {"TwoWidths", two_widths},
@@ -52,7 +61,11 @@ std::vector<NamedNetwork> list_networks() {
           {"CoveringWindow", create_single_layer({72, 72, 2}, 3, create_window(72), 30)},
           {"Dilation36", create_single_layer({40, 40, 2}, 3, create_window(3, 1, 36, 36), 30)},
           {"OutputsInPadding", create_single_layer({2, 2, 3}, 2, create_window(1, 9, 20), 30)},
-          {"OneBitRing", create_single_layer({5, 5, 3}, 2, create_window(3), 1)}};
+          {"OneBitRing", create_single_layer({5, 5, 3}, 2, create_window(3), 1)},
+          {"WideAndNarrow", wide_and_narrow},
+          {"WidestRing", create_single_layer({7, 7, 3072}, 17, {}, kMaxRingBits)},
+          {"WideDepthwise", create_single_layer({30, 30, 20}, 20, create_window(7, 1, 3), kMaxRingBits, 20)},
+          {"WideTiles", create_single_layer({100, 90, 3}, 8, create_window(3, 2, 1), 33)}};
 }
 
 class LayerKindTest : public ::testing::TestWithParam<size_t> {};
@@ -76,6 +89,36 @@ TEST(ExactnessTest, RandomNetworksAreExact) {
   }
 }
 
+TEST(ExactnessTest, RandomWideNetworksAreExactOnEveryTarget) {
+  size_t wide_count = 0;
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const Network network = create_random_network(seed, kMaxRingBits);
+    const auto scheme =
+        network.create_scheme({.degree = size_t{16} << (seed % 3 * 2), .task_duration_ns = 1 + seed * 1000});
+    if (scheme->layout.word_bits == 32) {
+      continue;
+    }
+    const auto create_pair = [&] {
+      return BasicLocalPair<uint64_t>(network, scheme, seed % 2 == 0 ? WeightKind::kUniform : WeightKind::kExtreme,
+                                      seed);
+    };
+    ASSERT_EQ(create_pair().count_wrong_outputs(), 0U) << "seed " << seed;
+    if (++wide_count <= 5) {
+      const auto expected = create_pair().generate_triples();
+      ring::testing::for_each_target(
+          [&] { EXPECT_TRUE(create_pair().generate_triples() == expected) << "seed " << seed; });
+    }
+  }
+  EXPECT_GE(wide_count, 40);
+}
+
+TEST(ExactnessTest, ARingAboveTheLimitIsRefused) {
+  const Network network = create_single_layer({1, 1, 1}, 1, {}, kMaxRingBits + 1);
+  const auto scheme = create_triple_scheme(kStandardParameters, network.layers, network.openings);
+  ASSERT_FALSE(scheme.is_ok());
+  EXPECT_EQ(scheme.get_error().message, "a convolution has a ring of 39 bits, and the limit is 38");
+}
+
 TEST(ExactnessTest, OneMaskServesManyBundles) {
   const Network network = create_random_network(5);
   LocalPair pair(network, network.create_scheme(kSmallParameters), WeightKind::kUniform, 1);
@@ -96,11 +139,14 @@ TEST(ExactnessTest, EveryTargetGivesTheSameTriples) {
 }
 
 TEST(NoiseTest, FiveFewerFractionBitsGiveWrongOutputs) {
-  const Network network = create_single_layer({7, 7, 64}, 16, create_window(3, 1, 1), 32);
-  EXPECT_EQ(count_wrong_outputs_with_precision(network, kStandardParameters, [](Precision&) {}), 0U);
-  EXPECT_GT(count_wrong_outputs_with_precision(network, kStandardParameters,
-                                               [](Precision& precision) { precision.fraction_bits -= 5; }),
-            0U);
+  for (const unsigned ring_bits : {32U, kMaxRingBits}) {
+    const Network network = create_single_layer({7, 7, 64}, 16, create_window(3, 1, 1), ring_bits);
+    EXPECT_EQ(count_wrong_outputs_with_precision(network, kStandardParameters, [](Precision&) {}), 0U);
+    EXPECT_GT(count_wrong_outputs_with_precision(network, kStandardParameters,
+                                                 [](Precision& precision) { precision.fraction_bits -= 5; }),
+              0U)
+        << ring_bits << " bits";
+  }
 }
 
 TEST(NoiseTest, SixFewerKeyBitsGiveWrongOutputs) {

@@ -307,7 +307,12 @@ Result<Layout> create_layout(const Parameters& parameters, std::vector<Layer> la
                   sum.shape.output == layout.layers[index].shape.output);
   }
   for (const OpeningShape& opening : openings) {
-    TWINFER_CHECK(opening.ring_bits >= 1 && opening.ring_bits <= 32);
+    TWINFER_CHECK(opening.ring_bits >= 1);
+    if (opening.ring_bits > kMaxRingBits) {
+      return make_error(ErrorCode::kResourceExhausted, "a convolution has a ring of {} bits, and the limit is {}",
+                        opening.ring_bits, kMaxRingBits);
+    }
+    layout.word_bits = opening.ring_bits > 32 ? 64 : layout.word_bits;
     TWINFER_RETURN_IF_ERROR(append_opening(layout, opening));
   }
   for (uint32_t index = 0; index < layout.products.size(); ++index) {

@@ -16,6 +16,7 @@
 #include "lattice/parameters.h"
 #include "ring/range.h"
 #include "ring/shape.h"
+#include "ring/word.h"
 
 namespace twinfer::lattice {
 
@@ -65,6 +66,9 @@ struct Precision {
 
 inline constexpr unsigned kExactFractionBits = 14;
 inline constexpr size_t kMaxBlockTermCount = 256;
+
+// The fractional bits of the 64-bit fixed-point sums, in a layout with words of `word_bits` bits.
+constexpr unsigned get_fixed_point_bits(unsigned word_bits) { return word_bits == 32 ? 32 : 64 - kMaxRingBits; }
 
 // A pixel of a tile.
 struct TilePixel {
@@ -143,12 +147,19 @@ struct Layout {
   std::vector<Panel> panels;    // Ordered by layer, and then by first output channel.
   size_t polynomial_count = 0;  // The largest of any opening.
   size_t key_count = 0;
+  // Of masks, weights and shares: 64 if any ring has over 32 bits. Every opening is then split, and the exact bits of
+  // its fractions join the integer product, which has kMaxRingBits + kExactFractionBits bits.
+  unsigned word_bits = 32;
 
   const Product& get_product(const Panel& panel) const { return products[panel.product_index]; }
   const Opening& get_opening(const Panel& panel) const { return openings[get_product(panel).opening_index]; }
   // The layer whose output includes this layer's product.
   size_t get_sum_index(size_t layer_index) const { return layers[layer_index].sum_layer_index.value_or(layer_index); }
   size_t get_batch_size() const { return parameters.degree * kLaneCount; }
+  // The float64 products per fraction.
+  size_t count_float_parts(const Opening& opening) const {
+    return opening.precision.is_split && word_bits == 32 ? 2 : 1;
+  }
   LaneBitCounts get_dropped_key_bits(size_t batch_index) const;
   // The channels of the product's opening that `output_channels` read.
   ring::Range find_input_channels(const Product& product, ring::Range output_channels) const;

@@ -17,37 +17,42 @@ void run_tasks(const Schedule& schedule, Message transcript, const Runner& run) 
   TWINFER_CHECK(transcript.empty());
 }
 
-void store_elements(std::span<const uint32_t> values, size_t first_index, std::vector<uint32_t>& tensor) {
+template <typename Value, typename Word>
+void store_elements(std::span<const Value> values, size_t first_index, std::vector<Word>& tensor) {
   TWINFER_CHECK(tensor.size() == first_index);
   tensor.insert(tensor.end(), values.begin(), values.end());
 }
 
 }  // namespace
 
-LocalParty::LocalParty(const std::shared_ptr<const TripleScheme>& scheme, const PublicSeed& public_seed,
-                       RandomSource& random)
+template <ring::RingWord Word>
+BasicLocalParty<Word>::BasicLocalParty(const std::shared_ptr<const TripleScheme>& scheme, const PublicSeed& public_seed,
+                                       RandomSource& random)
     : mask_(scheme, public_seed, random), digests_(scheme) {}
 
-Transcript LocalParty::write_digests(const WeightSource& weight_source) {
+template <ring::RingWord Word>
+Transcript BasicLocalParty<Word>::write_digests(const BasicWeightSource<Word>& weight_source) {
   Transcript transcript(mask_.get_scheme().cost.mask_message_bytes);
   run_tasks(mask_.get_scheme().mask_schedule, MutableBytes(transcript),
             [&](size_t index, MutableBytes message) { mask_.run_task(index, weight_source, message); });
   return transcript;
 }
 
-void LocalParty::read_digests(Bytes transcript) {
+template <ring::RingWord Word>
+void BasicLocalParty<Word>::read_digests(Bytes transcript) {
   run_tasks(mask_.get_scheme().mask_schedule, transcript,
             [&](size_t index, Bytes received) { digests_.run_task(index, received); });
 }
 
-Transcript LocalParty::write_bundle(RandomSource& random) {
+template <ring::RingWord Word>
+Transcript BasicLocalParty<Word>::write_bundle(RandomSource& random) {
   const TripleScheme& scheme = mask_.get_scheme();
-  bundle_ = std::make_unique<BundleWriter>(mask_, random);
+  bundle_ = std::make_unique<BasicBundleWriter<Word>>(mask_, random);
   triples_ = {};
   triples_.masks.resize(scheme.layout.openings.size());
   triples_.shares.resize(scheme.layout.layers.size());
   triples_.guard_bits.resize(scheme.layout.layers.size());
-  const MaskSink sink = [&](size_t opening_index, size_t first_index, std::span<const uint32_t> mask) {
+  const BasicMaskSink<Word> sink = [&](size_t opening_index, size_t first_index, std::span<const Word> mask) {
     store_elements(mask, first_index, triples_.masks[opening_index]);
   };
   Transcript transcript(scheme.cost.bundle_message_bytes);
@@ -56,10 +61,11 @@ Transcript LocalParty::write_bundle(RandomSource& random) {
   return transcript;
 }
 
-LocalTriples LocalParty::read_bundle(Bytes transcript, bool rounds_up) {
-  TripleReader reader(*bundle_, digests_, rounds_up);
-  const ProductSink sink = [&](size_t layer_index, size_t first_index, std::span<const uint32_t> shares,
-                               std::span<const uint32_t> guard_bits) {
+template <ring::RingWord Word>
+BasicLocalTriples<Word> BasicLocalParty<Word>::read_bundle(Bytes transcript, bool rounds_up) {
+  BasicTripleReader<Word> reader(*bundle_, digests_, rounds_up);
+  const BasicProductSink<Word> sink = [&](size_t layer_index, size_t first_index, std::span<const Word> shares,
+                                          std::span<const uint32_t> guard_bits) {
     store_elements(shares, first_index, triples_.shares[layer_index]);
     store_elements(guard_bits, first_index, triples_.guard_bits[layer_index]);
   };
@@ -67,5 +73,8 @@ LocalTriples LocalParty::read_bundle(Bytes transcript, bool rounds_up) {
             [&](size_t index, Bytes received) { reader.run_task(index, received, sink); });
   return std::move(triples_);
 }
+
+template class BasicLocalParty<uint32_t>;
+template class BasicLocalParty<uint64_t>;
 
 }  // namespace twinfer::lattice

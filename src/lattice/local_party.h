@@ -11,32 +11,39 @@ namespace twinfer::lattice {
 using Transcript = std::vector<uint8_t>;
 
 // One party's triples. Not wiped, so only for public test vectors.
-struct LocalTriples {
-  std::vector<std::vector<uint32_t>> masks;  // By opening.
-  std::vector<std::vector<uint32_t>> shares;
-  std::vector<std::vector<uint32_t>> guard_bits;
+template <ring::RingWord Word>
+struct BasicLocalTriples {
+  std::vector<std::vector<Word>> masks;  // By opening.
+  std::vector<std::vector<Word>> shares;
+  std::vector<std::vector<Word>> guard_bits;
 
-  bool operator==(const LocalTriples&) const = default;
+  bool operator==(const BasicLocalTriples&) const = default;
 };
 
-class LocalParty {
- public:
-  LocalParty(const std::shared_ptr<const TripleScheme>& scheme, const PublicSeed& public_seed, RandomSource& random);
+using LocalTriples = BasicLocalTriples<uint32_t>;
 
-  Transcript write_digests(const WeightSource& weight_source);
+template <ring::RingWord Word>
+class BasicLocalParty {
+ public:
+  BasicLocalParty(const std::shared_ptr<const TripleScheme>& scheme, const PublicSeed& public_seed,
+                  RandomSource& random);
+
+  Transcript write_digests(const BasicWeightSource<Word>& weight_source);
   void read_digests(Bytes transcript);
   // Starts a bundle, and finishes it.
   Transcript write_bundle(RandomSource& random);
-  LocalTriples read_bundle(Bytes transcript, bool rounds_up);
+  BasicLocalTriples<Word> read_bundle(Bytes transcript, bool rounds_up);
 
-  const MaskWriter& get_mask() const { return mask_; }
-  const BundleWriter& get_bundle() const { return *bundle_; }
+  const BasicMaskWriter<Word>& get_mask() const { return mask_; }
+  const BasicBundleWriter<Word>& get_bundle() const { return *bundle_; }
 
  private:
-  MaskWriter mask_;
+  BasicMaskWriter<Word> mask_;
   PartnerDigests digests_;
-  std::unique_ptr<BundleWriter> bundle_;
-  LocalTriples triples_;
+  std::unique_ptr<BasicBundleWriter<Word>> bundle_;
+  BasicLocalTriples<Word> triples_;
 };
+
+using LocalParty = BasicLocalParty<uint32_t>;
 
 }  // namespace twinfer::lattice

@@ -9,13 +9,19 @@ namespace twinfer::lattice {
 
 using ring::Range;
 
-MaskWriter::MaskWriter(std::shared_ptr<const TripleScheme> scheme, const PublicSeed& public_seed, RandomSource& random)
+template <ring::RingWord Word>
+BasicMaskWriter<Word>::BasicMaskWriter(std::shared_ptr<const TripleScheme> scheme, const PublicSeed& public_seed,
+                                       RandomSource& random)
     : scheme_(std::move(scheme)),
       polynomials_(scheme_->layout, public_seed),
       sampler_(random),
-      panels_(scheme_->layout.panels.size()) {}
+      panels_(scheme_->layout.panels.size()) {
+  TWINFER_CHECK(scheme_->layout.word_bits == ring::kWordBits<Word>);
+}
 
-void MaskWriter::run_task(size_t task_index, const WeightSource& weight_source, MutableBytes message) {
+template <ring::RingWord Word>
+void BasicMaskWriter<Word>::run_task(size_t task_index, const BasicWeightSource<Word>& weight_source,
+                                     MutableBytes message) {
   TWINFER_CHECK(scheme_->mask_schedule.tasks[task_index].kind == TaskKind::kWrite);
   visit_steps(scheme_->mask_schedule, task_index, message, [&](const Step& step, MutableBytes part) {
     if (step.kind == StepKind::kExpandPolynomials) {
@@ -30,7 +36,8 @@ void MaskWriter::run_task(size_t task_index, const WeightSource& weight_source, 
   });
 }
 
-void MaskWriter::load_weights(size_t panel_index, const WeightSource& weight_source) {
+template <ring::RingWord Word>
+void BasicMaskWriter<Word>::load_weights(size_t panel_index, const BasicWeightSource<Word>& weight_source) {
   constexpr size_t kSourceAlignment = 16;
   const Panel& panel = scheme_->layout.panels[panel_index];
   const Product& product = scheme_->layout.get_product(panel);
@@ -38,13 +45,12 @@ void MaskWriter::load_weights(size_t panel_index, const WeightSource& weight_sou
   const ring::ConvolutionShape& shape = layer.shape;
   const size_t group_input_count = shape.input.channel_count / shape.group_count;
   const size_t group_output_count = shape.output.channel_count / shape.group_count;
-  const unsigned unused_bits = 32 - layer.ring_bits;
+  const unsigned unused_bits = ring::kWordBits<Word> - layer.ring_bits;
 
-  SecretArray<int32_t>& weights = panels_[panel_index].weights;
-  weights =
-      SecretArray<int32_t>::create_zeroed(product.get_tap_count() * panel.input_channels.get_size() * kPanelWidth);
-  int32_t* term_weights = weights.data();
-  RingArray words(kPanelWidth + kSourceAlignment);
+  SecretArray<Weight>& weights = panels_[panel_index].weights;
+  weights = SecretArray<Weight>::create_zeroed(product.get_tap_count() * panel.input_channels.get_size() * kPanelWidth);
+  Weight* term_weights = weights.data();
+  SecretArray<Word> words(kPanelWidth + kSourceAlignment);
   const auto load_term = [&](size_t tap, size_t input_channel) {
     const size_t group_index = input_channel / group_input_count;
     const Range channels{std::max(panel.output_channels.begin, group_index * group_output_count),
@@ -56,7 +62,7 @@ void MaskWriter::load_weights(size_t panel_index, const WeightSource& weight_sou
     weight_source(product.use.layer_index, first_index - skipped_count, std::span(words).first(word_count));
     std::transform(&words[skipped_count], &words[skipped_count] + channels.get_size(),
                    term_weights + (channels.begin - panel.output_channels.begin),
-                   [=](uint32_t word) { return static_cast<int32_t>(word << unused_bits) >> unused_bits; });
+                   [=](Word word) { return static_cast<Weight>(word << unused_bits) >> unused_bits; });
     term_weights += kPanelWidth;
   };
   for (size_t row = product.axes[0].taps.begin; row < product.axes[0].taps.end; ++row) {
@@ -69,7 +75,8 @@ void MaskWriter::load_weights(size_t panel_index, const WeightSource& weight_sou
   std::atomic_ref(checksum_) += ring::compute_array_checksum(weights);
 }
 
-bool MaskWriter::has_intact_memory() const {
+template <ring::RingWord Word>
+bool BasicMaskWriter<Word>::has_intact_memory() const {
   uint64_t checksum = 0;
   for (const PanelState& panel : panels_) {
     checksum += ring::compute_array_checksum(panel.weights);
@@ -80,19 +87,21 @@ bool MaskWriter::has_intact_memory() const {
   return checksum == checksum_ && polynomials_.has_intact_batches();
 }
 
-DigestSum& MaskWriter::get_sum(size_t panel_index) {
+template <ring::RingWord Word>
+DigestSum& BasicMaskWriter<Word>::get_sum(size_t panel_index) {
   std::optional<DigestSum>& sum = panels_[panel_index].sum;
   std::atomic_ref(checksum_) -= sum ? sum->compute_checksum() : 0;
   return sum ? *sum : sum.emplace(scheme_->layout.get_batch_size());
 }
 
-void MaskWriter::accumulate_digests(const Step& step) {
+template <ring::RingWord Word>
+void BasicMaskWriter<Word>::accumulate_digests(const Step& step) {
   const Layout& layout = scheme_->layout;
   const Panel& panel = layout.panels[step.index];
   const Opening& opening = layout.get_opening(panel);
   const size_t degree = layout.parameters.degree;
   const std::vector<uint32_t> tap_offsets = layout.list_tap_offsets(layout.get_product(panel));
-  const int32_t* weights = panels_[step.index].weights.data() + step.part_index * kLaneCount;
+  const Weight* weights = panels_[step.index].weights.data() + step.part_index * kLaneCount;
   DigestSum& sum = get_sum(step.index);
   for (size_t first_channel = step.range.begin; first_channel < step.range.end; ++first_channel) {
     const size_t polynomial_index = first_channel % opening.polynomial_count;
@@ -104,10 +113,10 @@ void MaskWriter::accumulate_digests(const Step& step) {
           // X^-n = -X^(degree - n).
           const size_t offset = tap_offsets[tap] * opening.pixel_stride + channel_offset;
           const double sign = offset == 0 ? 1 : -1;
-          const int32_t* term =
+          const Weight* term =
               weights + (tap * panel.input_channels.get_size() + channel - panel.input_channels.begin) * kPanelWidth;
           std::transform(term, term + kLaneCount, &batch[((degree - offset) & (degree - 1)) * kLaneCount],
-                         [=](int32_t weight) { return sign * weight; });
+                         [=](Weight weight) { return sign * static_cast<double>(weight); });
         }
       }
     };
@@ -117,7 +126,8 @@ void MaskWriter::accumulate_digests(const Step& step) {
   std::atomic_ref(checksum_) += sum.compute_checksum();
 }
 
-void MaskWriter::write_digests(const Step& step, MutableBytes message) {
+template <ring::RingWord Word>
+void BasicMaskWriter<Word>::write_digests(const Step& step, MutableBytes message) {
   PanelState& panel = panels_[step.index];
   // A second digest with the same u would reveal the difference of their weights.
   TWINFER_CHECK(panel.blinding_secrets[step.part_index].empty());
@@ -127,5 +137,8 @@ void MaskWriter::write_digests(const Step& step, MutableBytes message) {
   std::atomic_ref(checksum_) += ring::compute_array_checksum(panel.blinding_secrets[step.part_index]);
   panel.sum.reset();
 }
+
+template class BasicMaskWriter<uint32_t>;
+template class BasicMaskWriter<uint64_t>;
 
 }  // namespace twinfer::lattice

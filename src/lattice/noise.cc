@@ -20,6 +20,10 @@ constexpr std::array<Precision, 4> kSumMethods = {{{0, kMaxBlockTermCount, false
                                                    {0, kMaxBlockTermCount, true},
                                                    {0, kMaxBlockTermCount / 16, true}}};
 
+size_t get_first_method_index(const Layout& layout) {
+  return layout.word_bits == 64 ? std::ranges::find(kSumMethods, true, &Precision::is_split) - kSumMethods.begin() : 0;
+}
+
 // What one opening adds to one output.
 struct Contribution {
   double term_count = 0;
@@ -58,6 +62,7 @@ template <typename PrecisionGetter>
 Noise compute_noise(const Layout& layout, size_t layer_index, const Contributions& contributions,
                     const PrecisionGetter& get_precision) {
   const double max_weight = std::ldexp(0.5, static_cast<int>(layout.layers[layer_index].ring_bits));
+  const double fixed_point_error = std::ldexp(0.5, -static_cast<int>(get_fixed_point_bits(layout.word_bits)));
   Noise noise;
   for (const auto& [opening_index, contribution] : contributions) {
     const Opening& opening = layout.openings[opening_index];
@@ -76,11 +81,11 @@ Noise compute_noise(const Layout& layout, size_t layer_index, const Contribution
     noise.variance += 2 * contribution.product_count * static_cast<double>(layout.parameters.degree) / 6 *
                       (std::pow(digest_unit, 2) + std::pow(key_unit, 2));
     // Partial sum i is at most i * max_weight * max_input, and is rounded by 2^-53 of that. A block is then rounded to
-    // 32 fractional bits.
+    // fixed point.
     const double max_input = precision.is_split ? std::ldexp(1, -static_cast<int>(kExactFractionBits)) : 0.5;
     const double term_error = static_cast<double>(precision.block_term_count + 2) * max_weight * max_input * 0x1p-54;
-    noise.sum_error += 2 * contribution.term_count * (term_error + 0x1p-33);
-    noise.scaling_error += 2 * contribution.product_count * (std::ldexp(1, ring_bits - 52) + 0x1p-33);
+    noise.sum_error += 2 * contribution.term_count * (term_error + fixed_point_error);
+    noise.scaling_error += 2 * contribution.product_count * (std::ldexp(1, ring_bits - 52) + fixed_point_error);
   }
   return noise;
 }
@@ -99,7 +104,7 @@ Precision drop_key_bits(const Layout& layout, size_t layer_index, const Contribu
 
 Result<Precision> select_layer_precision(const Layout& layout, size_t layer_index, const Contributions& contributions,
                                          size_t& method_index) {
-  for (method_index = 0; method_index < kSumMethods.size(); ++method_index) {
+  for (method_index = get_first_method_index(layout); method_index < kSumMethods.size(); ++method_index) {
     Precision precision = kSumMethods[method_index];
     for (precision.fraction_bits = layout.layers[layer_index].ring_bits; precision.fraction_bits <= kMaxFractionBits;
          ++precision.fraction_bits) {
@@ -130,8 +135,9 @@ std::vector<double> bound_noise(const Layout& layout) {
 
 Status select_precisions(Layout& layout) {
   const std::vector<Contributions> layers = list_contributions(layout);
-  std::vector<size_t> method_indices(layout.openings.size(), 0);
-  std::vector<unsigned> fraction_bits(layout.openings.size(), 1);
+  const bool is_wide = layout.word_bits == 64;
+  std::vector<size_t> method_indices(layout.openings.size(), get_first_method_index(layout));
+  std::vector<unsigned> fraction_bits(layout.openings.size(), is_wide ? kExactFractionBits : 1);
   std::vector<unsigned> dropped_key_bits(layout.openings.size(), kPrimeBits - 1);
   for (size_t layer_index = 0; layer_index < layers.size(); ++layer_index) {
     size_t method_index = 0;

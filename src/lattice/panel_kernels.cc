@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <tuple>
 
 #include "lattice/layout.h"
 
@@ -12,6 +13,23 @@
 #include <hwy/highway.h>
 
 #include "lattice/float_operations-inl.h"
+#include "ring/word_product-inl.h"
+
+#ifndef TWINFER_LATTICE_PANEL_KERNELS_ONCE
+#define TWINFER_LATTICE_PANEL_KERNELS_ONCE
+namespace twinfer::lattice {
+
+// Highway 1.0 dispatches no template, so each target returns its instantiations.
+template <typename Word>
+struct PanelKernels {
+  void (*convolve_fractions)(const PanelProduct<Word>&, const double*, uint64_t*);
+  void (*convolve_integers)(const PanelProduct<Word>&, const Word*, uint64_t*);
+  void (*add_scaled_batch)(const PanelProduct<Word>&, const double*, double, uint64_t*);
+};
+using AllPanelKernels = std::tuple<const PanelKernels<uint32_t>*, const PanelKernels<uint64_t>*>;
+
+}  // namespace twinfer::lattice
+#endif
 
 HWY_BEFORE_NAMESPACE();
 namespace twinfer::lattice::HWY_NAMESPACE {
@@ -23,7 +41,9 @@ HWY_INLINE void add_words(Words values, uint64_t* sums) {
   hn::StoreU(hn::LoadU(WordTag(), sums) + values, WordTag(), sums);
 }
 
+template <typename Word>
 struct FractionArithmetic {
+  static constexpr unsigned kFixedPointBits = get_fixed_point_bits(ring::kWordBits<Word>);
   using Value = double;
   using Tag = FloatTag;
 
@@ -36,17 +56,23 @@ struct FractionArithmetic {
   }
 };
 
+template <typename Word>
 struct IntegerArithmetic {
-  using Value = uint32_t;
-  using Tag = hn::CappedTag<uint32_t, kPanelWidth>;
+  static constexpr unsigned kInputFractionBits = ring::kWordBits<Word> == 32 ? 0 : kExactFractionBits;
+  // A product's higher bits are shifted out.
+  static constexpr unsigned kShift = get_fixed_point_bits(ring::kWordBits<Word>) - kInputFractionBits;
+  using Value = Word;
+  using Tag = hn::CappedTag<Word, kPanelWidth>;
   using Vector = hn::Vec<Tag>;
 
-  static HWY_INLINE Vector add_product(Vector left, Vector right, Vector sum) { return sum + left * right; }
+  static HWY_INLINE Vector add_product(Vector left, Vector right, Vector sum) {
+    return ring::HWY_NAMESPACE::multiply_add_words<64 - kShift>(left, right, sum);
+  }
   static HWY_INLINE void add_to_sums(Vector values, uint64_t* sums) {
-    std::array<uint32_t, hn::MaxLanes(Tag())> lanes;
+    std::array<Word, hn::MaxLanes(Tag())> lanes;
     hn::StoreU(values, Tag(), lanes.data());
     for (size_t lane = 0; lane < lanes.size(); ++lane) {
-      sums[lane] += uint64_t{lanes[lane]} << kFixedPointBits;
+      sums[lane] += uint64_t{lanes[lane]} << kShift;
     }
   }
 };
@@ -60,9 +86,9 @@ struct TermBlock {
 };
 
 // Computes the outputs from `first_index` on. Where fewer than kPixelCount remain, it repeats the last.
-template <typename Arithmetic, size_t kPixelCount, typename Value>
-HWY_NOINLINE void accumulate_pixels(const PanelProduct& product, const TermBlock<Value>& block, size_t first_index,
-                                    const Value* input, uint64_t* sums) {
+template <typename Arithmetic, size_t kPixelCount, typename Word, typename Value>
+HWY_NOINLINE void accumulate_pixels(const PanelProduct<Word>& product, const TermBlock<Value>& block,
+                                    size_t first_index, const Value* input, uint64_t* sums) {
   const typename Arithmetic::Tag tag;
   using Vector = hn::Vec<decltype(tag)>;
   constexpr size_t kSize = hn::MaxLanes(decltype(tag)());
@@ -100,8 +126,8 @@ HWY_NOINLINE void accumulate_pixels(const PanelProduct& product, const TermBlock
   }
 }
 
-template <typename Arithmetic, typename Value>
-void convolve_panel(const PanelProduct& product, const Value* input, uint64_t* sums) {
+template <typename Arithmetic, typename Word, typename Value>
+void convolve_panel(const PanelProduct<Word>& product, const Value* input, uint64_t* sums) {
   const size_t term_count = product.tap_offsets.size() * product.channel_count;
   TermBlock<Value> block;
   size_t tap = 0;
@@ -115,7 +141,7 @@ void convolve_panel(const PanelProduct& product, const Value* input, uint64_t* s
         ++tap;
       }
     }
-    const int32_t* weights = product.weights + first_term * kPanelWidth;
+    const auto* weights = product.weights + first_term * kPanelWidth;
     for (size_t index = 0; index < block.term_count * kPanelWidth; ++index) {
       block.weights[index] = static_cast<Value>(weights[index]);
     }
@@ -130,23 +156,22 @@ void convolve_panel(const PanelProduct& product, const Value* input, uint64_t* s
   explicit_bzero(block.weights.data(), std::min(term_count, kMaxBlockTermCount) * kPanelWidth * sizeof(Value));
 }
 
-void convolve_fractions_on_target(const PanelProduct& product, const double* input, uint64_t* sums) {
-  convolve_panel<FractionArithmetic>(product, input, sums);
-}
-
-void convolve_integers_on_target(const PanelProduct& product, const uint32_t* input, uint64_t* sums) {
-  convolve_panel<IntegerArithmetic>(product, input, sums);
-}
-
-void add_scaled_batch_on_target(const PanelProduct& product, const double* batch, double scale, uint64_t* sums) {
+template <typename Word>
+void add_scaled_batch_of_word(const PanelProduct<Word>& product, const double* batch, double scale, uint64_t* sums) {
   for (size_t index = 0; index < product.window_origins.size(); ++index) {
     for (size_t lane = 0; lane < kLaneCount; lane += kVectorSize) {
-      FractionArithmetic::add_to_sums(
+      FractionArithmetic<Word>::add_to_sums(
           load_floats(batch + product.window_origins[index] * kLaneCount + lane) * broadcast_float(scale),
           sums + product.output_pixels[index] * kPanelWidth + lane);
     }
   }
 }
+
+template <typename Word>
+constexpr PanelKernels<Word> kKernels = {convolve_panel<FractionArithmetic<Word>>,
+                                         convolve_panel<IntegerArithmetic<Word>>, add_scaled_batch_of_word<Word>};
+
+AllPanelKernels list_panel_kernels() { return {&kKernels<uint32_t>, &kKernels<uint64_t>}; }
 
 }  // namespace twinfer::lattice::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();
@@ -154,21 +179,38 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace twinfer::lattice {
 
-HWY_EXPORT(convolve_fractions_on_target);
-HWY_EXPORT(convolve_integers_on_target);
-HWY_EXPORT(add_scaled_batch_on_target);
+HWY_EXPORT(list_panel_kernels);
 
-void convolve_fractions(const PanelProduct& product, const double* input, uint64_t* sums) {
-  HWY_DYNAMIC_DISPATCH(convolve_fractions_on_target)(product, input, sums);
+namespace {
+
+template <typename Word>
+const PanelKernels<Word>& get_kernels() {
+  return *std::get<const PanelKernels<Word>*>(HWY_DYNAMIC_DISPATCH(list_panel_kernels)());
 }
 
-void convolve_integers(const PanelProduct& product, const uint32_t* input, uint64_t* sums) {
-  HWY_DYNAMIC_DISPATCH(convolve_integers_on_target)(product, input, sums);
+}  // namespace
+
+template <ring::RingWord Word>
+void convolve_fractions(const PanelProduct<Word>& product, const double* input, uint64_t* sums) {
+  get_kernels<Word>().convolve_fractions(product, input, sums);
 }
 
-void add_scaled_batch(const PanelProduct& product, const double* batch, double scale, uint64_t* sums) {
-  HWY_DYNAMIC_DISPATCH(add_scaled_batch_on_target)(product, batch, scale, sums);
+template <ring::RingWord Word>
+void convolve_integers(const PanelProduct<Word>& product, const Word* input, uint64_t* sums) {
+  get_kernels<Word>().convolve_integers(product, input, sums);
 }
+
+template <ring::RingWord Word>
+void add_scaled_batch(const PanelProduct<Word>& product, const double* batch, double scale, uint64_t* sums) {
+  get_kernels<Word>().add_scaled_batch(product, batch, scale, sums);
+}
+
+template void convolve_fractions(const PanelProduct<uint32_t>&, const double*, uint64_t*);
+template void convolve_integers(const PanelProduct<uint32_t>&, const uint32_t*, uint64_t*);
+template void add_scaled_batch(const PanelProduct<uint32_t>&, const double*, double, uint64_t*);
+template void convolve_fractions(const PanelProduct<uint64_t>&, const double*, uint64_t*);
+template void convolve_integers(const PanelProduct<uint64_t>&, const uint64_t*, uint64_t*);
+template void add_scaled_batch(const PanelProduct<uint64_t>&, const double*, double, uint64_t*);
 
 }  // namespace twinfer::lattice
 #endif

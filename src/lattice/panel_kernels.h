@@ -1,4 +1,4 @@
-// Products of a tile and a panel of weights. They are added to fixed-point sums modulo 2^32 with 32 fractional bits,
+// Products of a tile and a panel of weights. They are added to 64-bit sums with get_fixed_point_bits() fractional bits,
 // indexed by output pixel and then by the panel's kPanelWidth channels. The order of each sum is the same on every
 // instruction set, and no branch or address depends on a value.
 #pragma once
@@ -6,14 +6,15 @@
 #include <cstdint>
 #include <span>
 
-namespace twinfer::lattice {
+#include "ring/word.h"
 
-inline constexpr unsigned kFixedPointBits = 32;
+namespace twinfer::lattice {
 
 // Output pixel output_pixels[i] gets the sum over t and c of
 // weights[t * channel_count + c] * input[(window_origins[i] + tap_offsets[t]) * input_pixel_size + c].
+template <ring::RingWord Word>
 struct PanelProduct {
-  const int32_t* weights = nullptr;  // kPanelWidth for each term.
+  const std::make_signed_t<Word>* weights = nullptr;  // kPanelWidth for each term.
   std::span<const uint32_t> tap_offsets;
   size_t channel_count = 0;
   size_t input_pixel_size = 0;
@@ -23,10 +24,14 @@ struct PanelProduct {
 };
 
 // Requires inputs of magnitude at most 1/2.
-void convolve_fractions(const PanelProduct& product, const double* input, uint64_t* sums);
-void convolve_integers(const PanelProduct& product, const uint32_t* input, uint64_t* sums);
+template <ring::RingWord Word>
+void convolve_fractions(const PanelProduct<Word>& product, const double* input, uint64_t* sums);
+// A 64-bit input has kExactFractionBits fractional bits.
+template <ring::RingWord Word>
+void convolve_integers(const PanelProduct<Word>& product, const Word* input, uint64_t* sums);
 
 // Adds scale * batch[window_origins[i] * kLaneCount + lane] to sums[output_pixels[i] * kPanelWidth + lane].
-void add_scaled_batch(const PanelProduct& product, const double* batch, double scale, uint64_t* sums);
+template <ring::RingWord Word>
+void add_scaled_batch(const PanelProduct<Word>& product, const double* batch, double scale, uint64_t* sums);
 
 }  // namespace twinfer::lattice

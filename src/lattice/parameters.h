@@ -18,6 +18,8 @@ inline constexpr unsigned kPrimeBits = 50;
 // A public polynomial is split into limbs whose integer products with a ternary secret fit in one prime.
 inline constexpr unsigned kLimbBits = 34;
 inline constexpr size_t kLimbCount = 3;
+// With one more bit, the rounding of the digests alone exceeds the noise budget.
+inline constexpr unsigned kMaxRingBits = 38;
 // An error is the number of ones in 2 * kMaxError random bits, minus kMaxError.
 inline constexpr unsigned kMaxError = 21;
 

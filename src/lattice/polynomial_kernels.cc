@@ -208,7 +208,8 @@ void round_sums_on_target(std::span<double> sums, std::span<uint64_t> words) {
     Words sum = sample_errors(&words[index]);
     std::array<Words, kLimbCount> digits;
     for (size_t limb = 0; limb < kLimbCount; ++limb) {
-      // The limb is low + high * p. A sum of 2^28 terms has a magnitude below 2^94, so that is its exact value.
+      // The limb is low + high * p. That is its exact value, since its magnitude is below 2^95: a sum has at most 2^28
+      // terms of 32-bit weights, and the noise budget allows at most 2^(96 - 2 * ring_bits) terms of wider ones.
       const Floats low = low_modulus.reduce_values(load_floats(&sums[limb * size + index]));
       const Words high = round_to_words(high_modulus.reduce_values(
           high_modulus.multiply_values(load_floats(&sums[(kLimbCount + limb) * size + index]) - low, inverse_prime)));
@@ -239,8 +240,9 @@ void multiply_by_secret_on_target(const double* factors, std::span<const double>
   }
 }
 
-void split_samples_on_target(const double* limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
-                             uint32_t* masks) {
+template <typename Word>
+HWY_INLINE void split_samples_to_words(const double* limbs, unsigned ring_bits, unsigned fraction_bits,
+                                       std::span<uint64_t> words, Word* masks) {
   // Adding 1/2 centres the fraction, and adding half of its last bit rounds it.
   std::array<uint64_t, kLimbCount> offsets{};
   for (const unsigned bit : {kModulusBits - ring_bits - 1, kModulusBits - ring_bits - fraction_bits - 1}) {
@@ -248,7 +250,7 @@ void split_samples_on_target(const double* limbs, unsigned ring_bits, unsigned f
   }
   const Modulus modulus(0);
   const auto ring_shift = static_cast<int>(ring_bits);
-  const hn::Rebind<uint32_t, FloatTag> mask_tag;
+  const hn::Rebind<Word, FloatTag> mask_tag;
   for (size_t index = 0; index < words.size(); index += kVectorSize) {
     Words sum = sample_errors(&words[index]);
     std::array<Words, kLimbCount> digits;
@@ -262,8 +264,22 @@ void split_samples_on_target(const double* limbs, unsigned ring_bits, unsigned f
     const Words fraction = hn::ShiftLeftSame(first_word, ring_shift) | hn::ShiftRightSame(second_word, 64 - ring_shift);
     hn::StoreU(hn::ShiftRightSame(fraction, 64 - static_cast<int>(fraction_bits)), WordTag(), &words[index]);
     const Words mask = hn::Zero(WordTag()) - hn::ShiftRightSame(first_word, 64 - ring_shift);
-    hn::StoreU(hn::TruncateTo(mask_tag, mask), mask_tag, masks + index);
+    if constexpr (sizeof(Word) == sizeof(uint64_t)) {
+      hn::StoreU(mask, mask_tag, masks + index);
+    } else {
+      hn::StoreU(hn::TruncateTo(mask_tag, mask), mask_tag, masks + index);
+    }
   }
+}
+
+void split_narrow_samples(const double* limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
+                          uint32_t* masks) {
+  split_samples_to_words(limbs, ring_bits, fraction_bits, words, masks);
+}
+
+void split_wide_samples(const double* limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
+                        uint64_t* masks) {
+  split_samples_to_words(limbs, ring_bits, fraction_bits, words, masks);
 }
 
 void subtract_products_on_target(const ProductOperands& operands, size_t stride, std::span<double> batch) {
@@ -304,7 +320,8 @@ HWY_EXPORT(accumulate_products_on_target);
 HWY_EXPORT(reduce_sums_on_target);
 HWY_EXPORT(round_sums_on_target);
 HWY_EXPORT(multiply_by_secret_on_target);
-HWY_EXPORT(split_samples_on_target);
+HWY_EXPORT(split_narrow_samples);
+HWY_EXPORT(split_wide_samples);
 HWY_EXPORT(subtract_products_on_target);
 
 void transform_batch(size_t prime_index, Scaling scaling, std::span<double> batch) {
@@ -335,7 +352,13 @@ void multiply_by_secret(std::span<const double> factors, std::span<const double>
 void split_samples(std::span<const double> limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
                    std::span<uint32_t> masks) {
   TWINFER_CHECK(limbs.size() == kLimbCount * words.size() && masks.size() == words.size());
-  HWY_DYNAMIC_DISPATCH(split_samples_on_target)(limbs.data(), ring_bits, fraction_bits, words, masks.data());
+  HWY_DYNAMIC_DISPATCH(split_narrow_samples)(limbs.data(), ring_bits, fraction_bits, words, masks.data());
+}
+
+void split_samples(std::span<const double> limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
+                   std::span<uint64_t> masks) {
+  TWINFER_CHECK(limbs.size() == kLimbCount * words.size() && masks.size() == words.size());
+  HWY_DYNAMIC_DISPATCH(split_wide_samples)(limbs.data(), ring_bits, fraction_bits, words, masks.data());
 }
 
 void subtract_products(const ProductOperands& operands, size_t stride, std::span<double> batch) {

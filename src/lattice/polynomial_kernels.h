@@ -41,6 +41,8 @@ void multiply_by_secret(std::span<const double> factors, std::span<const double>
 // by (fraction + 1/2) 2^fraction_bits.
 void split_samples(std::span<const double> limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
                    std::span<uint32_t> masks);
+void split_samples(std::span<const double> limbs, unsigned ring_bits, unsigned fraction_bits, std::span<uint64_t> words,
+                   std::span<uint64_t> masks);
 
 struct ProductOperands {
   std::span<const double> key;      // The scaled evaluations of the partner's c_0.

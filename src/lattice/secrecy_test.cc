@@ -359,6 +359,20 @@ TEST(SecrecyTest, AUniformSampleGivesAnExactlyUniformMaskAndFraction) {
   });
 }
 
+TEST(SecrecyTest, EveryBitOfAWideMaskIsBalanced) {
+  const Network network = create_single_layer({16, 16, 16}, 1, create_window(3, 1, 1), kMaxRingBits);
+  twinfer::testing::SeededRandom random(1);
+  BasicLocalParty<uint64_t> party(network.create_scheme(kSmallParameters), {}, random);
+  party.write_digests([](size_t, size_t, std::span<uint64_t> words) { std::ranges::fill(words, 0); });
+  party.write_bundle(random);
+  const std::span<const uint64_t> mask = party.get_bundle().get_input_mask(0);
+  for (unsigned bit = 0; bit < kMaxRingBits; ++bit) {
+    // Six deviations of 4,096 fair bits.
+    const auto one_count = std::ranges::count_if(mask, [&](uint64_t word) { return (word >> bit & 1) != 0; });
+    EXPECT_NEAR(static_cast<double>(one_count), 2048, 192) << "bit " << bit;
+  }
+}
+
 TEST(SecrecyTest, EveryMaskBitVariesAlsoWhereNoWindowReadsIt) {
   Network network = create_single_layer({20, 14, 3}, 1, create_window(1, 2), 16);
   network.add_layer({network.add_opening({11, 11, 9})}, 1, create_window(2, 7), 16);

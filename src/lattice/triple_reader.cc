@@ -11,6 +11,12 @@
 #include "ring/elementwise.h"
 
 namespace twinfer::lattice {
+namespace {
+
+template <typename Word>
+constexpr bool kIsWide = ring::kWordBits<Word> == 64;
+
+}  // namespace
 
 PartnerDigests::PartnerDigests(std::shared_ptr<const TripleScheme> scheme)
     : scheme_(std::move(scheme)), panels_(scheme_->layout.panels.size()) {}
@@ -35,7 +41,9 @@ bool PartnerDigests::has_intact_memory() const {
   return checksum == checksum_;
 }
 
-TripleReader::TripleReader(const BundleWriter& writer, const PartnerDigests& digests, bool rounds_up)
+template <ring::RingWord Word>
+BasicTripleReader<Word>::BasicTripleReader(const BasicBundleWriter<Word>& writer, const PartnerDigests& digests,
+                                           bool rounds_up)
     : writer_(writer),
       digests_(digests),
       layout_(writer.get_mask().get_scheme().layout),
@@ -43,14 +51,16 @@ TripleReader::TripleReader(const BundleWriter& writer, const PartnerDigests& dig
       keys_(layout_.key_count) {
   for (const Opening& opening : layout_.openings) {
     const size_t size = opening.get_tile_count() * opening.get_tile_pixel_count() * opening.shape.channel_count;
-    tiles_.push_back({FloatArray(size), FloatArray(opening.precision.is_split ? size : 0), RingArray(size)});
+    tiles_.push_back({FloatArray(kIsWide<Word> ? 0 : size), FloatArray(opening.precision.is_split ? size : 0),
+                      SecretArray<Word>(size)});
   }
   for (const Layer& layer : layout_.layers) {
     sums_.emplace_back(ring::divide_rounding_up(layer.shape.output.channel_count, kPanelWidth));
   }
 }
 
-void TripleReader::run_task(size_t task_index, Bytes received, const ProductSink& sink) {
+template <ring::RingWord Word>
+void BasicTripleReader<Word>::run_task(size_t task_index, Bytes received, const BasicProductSink<Word>& sink) {
   const Schedule& schedule = writer_.get_mask().get_scheme().bundle_schedule;
   TWINFER_CHECK(schedule.tasks[task_index].kind != TaskKind::kWrite);
   visit_steps(schedule, task_index, received, [&](const Step& step, Bytes part) {
@@ -92,12 +102,14 @@ void TripleReader::run_task(size_t task_index, Bytes received, const ProductSink
   });
 }
 
-uint64_t TripleReader::Tiles::compute_checksum() const {
+template <ring::RingWord Word>
+uint64_t BasicTripleReader<Word>::Tiles::compute_checksum() const {
   return ring::compute_array_checksum(fractions) + ring::compute_array_checksum(low_fractions) +
          ring::compute_checksum(integers);
 }
 
-bool TripleReader::has_intact_memory() const {
+template <ring::RingWord Word>
+bool BasicTripleReader<Word>::has_intact_memory() const {
   uint64_t checksum = ring::compute_total_checksum(keys_);
   for (const Tiles& tiles : tiles_) {
     checksum += tiles.compute_checksum();
@@ -105,7 +117,8 @@ bool TripleReader::has_intact_memory() const {
   return checksum == checksum_.get_balance();
 }
 
-void TripleReader::read_samples(const Step& step, Bytes received) {
+template <ring::RingWord Word>
+void BasicTripleReader<Word>::read_samples(const Step& step, Bytes received) {
   const Opening& opening = layout_.openings[step.index];
   const size_t channel_count = opening.shape.channel_count;
   const unsigned ring_bits = opening.ring_bits;
@@ -114,7 +127,7 @@ void TripleReader::read_samples(const Step& step, Bytes received) {
   const double unit = std::ldexp(1, -static_cast<int>(fraction_bits));
   const uint64_t low_mask = is_split ? ((uint64_t{1} << fraction_bits) - 1) >> kExactFractionBits : 0;
   const size_t first_pixel_index = step.part_index * opening.get_tile_pixel_count();
-  const uint32_t* input_mask = writer_.get_input_mask(step.index).data();
+  const Word* input_mask = writer_.get_input_mask(step.index).data();
   Tiles& tiles = tiles_[step.index];
   BitReader reader(received);
   uint64_t checksum = 0;
@@ -122,26 +135,35 @@ void TripleReader::read_samples(const Step& step, Bytes received) {
     for (size_t channel = channels.begin; channel < channels.end; ++channel) {
       const size_t index = (first_pixel_index + pixel_index) * channel_count + channel;
       const uint64_t fraction = reader.read_field(fraction_bits);
-      tiles.fractions[index] = static_cast<double>(static_cast<int64_t>(fraction & ~low_mask)) * unit - 0.5;
       if (is_split) {
         tiles.low_fractions[index] = static_cast<double>(static_cast<int64_t>(fraction & low_mask)) * unit;
         checksum += std::bit_cast<uint64_t>(tiles.low_fractions[index]);
       }
       // C is the sum of the cross terms minus each B_i * A_i, so one integer convolution serves both.
-      tiles.integers[index] = (pixel.is_owned ? 0 : static_cast<uint32_t>(reader.read_field(ring_bits))) -
-                              (pixel.is_inside ? input_mask[pixel.input_pixel_index * channel_count + channel] : 0);
-      checksum += std::bit_cast<uint64_t>(tiles.fractions[index]) + tiles.integers[index];
+      Word integer = (pixel.is_owned ? 0 : static_cast<Word>(reader.read_field(ring_bits))) -
+                     (pixel.is_inside ? input_mask[pixel.input_pixel_index * channel_count + channel] : 0);
+      if constexpr (kIsWide<Word>) {
+        constexpr Word kHalf = Word{1} << (kExactFractionBits - 1);
+        integer = (integer << kExactFractionBits) + (fraction >> (fraction_bits - kExactFractionBits)) - kHalf;
+      } else {
+        tiles.fractions[index] = static_cast<double>(static_cast<int64_t>(fraction & ~low_mask)) * unit - 0.5;
+        checksum += std::bit_cast<uint64_t>(tiles.fractions[index]);
+      }
+      tiles.integers[index] = integer;
+      checksum += integer;
     }
   });
   checksum_.add_checksum(checksum);
 }
 
-uint64_t* TripleReader::get_sums(const Panel& panel) {
+template <ring::RingWord Word>
+uint64_t* BasicTripleReader<Word>::get_sums(const Panel& panel) {
   const size_t sum_index = layout_.get_sum_index(layout_.get_product(panel).use.layer_index);
   return sums_[sum_index][panel.output_channels.begin / kPanelWidth].data();
 }
 
-uint64_t TripleReader::compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels) {
+template <ring::RingWord Word>
+uint64_t BasicTripleReader<Word>::compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels) {
   const uint64_t* sums = get_sums(panel);
   uint64_t checksum = 0;
   for (const size_t pixel : output_pixels) {
@@ -150,7 +172,8 @@ uint64_t TripleReader::compute_sums_checksum(const Panel& panel, std::span<const
   return checksum;
 }
 
-void TripleReader::multiply_polynomials(const Step& step) {
+template <ring::RingWord Word>
+void BasicTripleReader<Word>::multiply_polynomials(const Step& step) {
   const Panel& panel = layout_.panels[step.index];
   const Opening& opening = layout_.get_opening(panel);
   const size_t key_index = opening.first_key_index + step.part_index;
@@ -162,19 +185,21 @@ void TripleReader::multiply_polynomials(const Step& step) {
     std::ranges::copy(writer_.get_mask().get_blinding_secrets(step.index, index), batch.begin());
     subtract_products({keys_[key_index], digests_.get_batch(step.index, index), writer_.get_secret(key_index)},
                       opening.pixel_stride, batch);
-    add_scaled_batch({.window_origins = outputs.window_origins, .output_pixels = outputs.output_pixels}, batch.data(),
-                     scale, get_sums(panel) + index * kLaneCount);
+    add_scaled_batch(
+        PanelProduct<Word>{.window_origins = outputs.window_origins, .output_pixels = outputs.output_pixels},
+        batch.data(), scale, get_sums(panel) + index * kLaneCount);
   }
   checksum_.add_checksum(compute_sums_checksum(panel, outputs.output_pixels));
 }
 
-void TripleReader::convolve_tile(const Step& step) {
+template <ring::RingWord Word>
+void BasicTripleReader<Word>::convolve_tile(const Step& step) {
   const Panel& panel = layout_.panels[step.index];
   const Product& product = layout_.get_product(panel);
   const Opening& opening = layout_.get_opening(panel);
   const TileOutputs outputs = layout_.list_tile_outputs(product, step.part_index);
   const std::vector<uint32_t> tap_offsets = layout_.list_tap_offsets(product);
-  const PanelProduct operands{
+  const PanelProduct<Word> operands{
       .weights = writer_.get_mask().get_weights(step.index).data(),
       .tap_offsets = tap_offsets,
       .channel_count = panel.input_channels.get_size(),
@@ -186,7 +211,9 @@ void TripleReader::convolve_tile(const Step& step) {
   const size_t first_index =
       step.part_index * opening.get_tile_pixel_count() * opening.shape.channel_count + panel.input_channels.begin;
   checksum_.subtract_checksum(compute_sums_checksum(panel, operands.output_pixels));
-  convolve_fractions(operands, &tiles.fractions[first_index], get_sums(panel));
+  if constexpr (!kIsWide<Word>) {
+    convolve_fractions(operands, &tiles.fractions[first_index], get_sums(panel));
+  }
   if (opening.precision.is_split) {
     convolve_fractions(operands, &tiles.low_fractions[first_index], get_sums(panel));
   }
@@ -194,12 +221,14 @@ void TripleReader::convolve_tile(const Step& step) {
   checksum_.add_checksum(compute_sums_checksum(panel, operands.output_pixels));
 }
 
-void TripleReader::emit_product(const Step& step, const ProductSink& sink) const {
+template <ring::RingWord Word>
+void BasicTripleReader<Word>::emit_product(const Step& step, const BasicProductSink<Word>& sink) const {
+  constexpr unsigned kFixedPointBits = get_fixed_point_bits(ring::kWordBits<Word>);
   // With the 3/4, the two sums add up to between C + 1/2 and C + 1. Each party drops less than 1/2, so the halves that
   // remain add up to C or C + 1/2.
   const uint64_t addend = rounds_up_ ? uint64_t{3} << (kFixedPointBits - 2) : 0;
   const size_t channel_count = layout_.layers[step.index].shape.output.channel_count;
-  RingArray shares(step.range.get_size());
+  SecretArray<Word> shares(step.range.get_size());
   RingArray guard_bits(shares.size());
   size_t pixel = step.range.begin / channel_count;
   size_t channel = step.range.begin % channel_count;
@@ -208,7 +237,7 @@ void TripleReader::emit_product(const Step& step, const ProductSink& sink) const
     const size_t count = std::min({kPanelWidth - lane, channel_count - channel, shares.size() - index});
     const uint64_t* sums = &sums_[step.index][channel / kPanelWidth][pixel * kPanelWidth + lane];
     for (size_t offset = 0; offset < count; ++offset, ++index) {
-      shares[index] = static_cast<uint32_t>((sums[offset] + addend) >> kFixedPointBits);
+      shares[index] = static_cast<Word>((sums[offset] + addend) >> kFixedPointBits);
       guard_bits[index] = static_cast<uint32_t>((sums[offset] + addend) >> (kFixedPointBits - 1)) & 1;
     }
     if ((channel += count) == channel_count) {
@@ -218,5 +247,8 @@ void TripleReader::emit_product(const Step& step, const ProductSink& sink) const
   }
   sink(step.index, step.range.begin, shares, guard_bits);
 }
+
+template class BasicTripleReader<uint32_t>;
+template class BasicTripleReader<uint64_t>;
 
 }  // namespace twinfer::lattice

@@ -33,26 +33,29 @@ class PartnerDigests {
 
 // Takes the elements of a layer's output from `first_index` on, a multiple of ring::kBlockElementCount. In the layer's
 // ring, C = share_0 + share_1 + guard_bit_0 * guard_bit_1. See Layer::sum_layer_index. Thread-safe.
-using ProductSink = std::function<void(size_t layer_index, size_t first_index, std::span<const uint32_t> shares,
-                                       std::span<const uint32_t> guard_bits)>;
+template <ring::RingWord Word>
+using BasicProductSink = std::function<void(size_t layer_index, size_t first_index, std::span<const Word> shares,
+                                            std::span<const uint32_t> guard_bits)>;
+using ProductSink = BasicProductSink<uint32_t>;
 
 // Computes one party's shares of C for one bundle.
-class TripleReader {
+template <ring::RingWord Word>
+class BasicTripleReader {
  public:
   // `writer` and `digests` outlive this object. Exactly one party has `rounds_up`.
-  TripleReader(const BundleWriter& writer, const PartnerDigests& digests, bool rounds_up);
+  BasicTripleReader(const BasicBundleWriter<Word>& writer, const PartnerDigests& digests, bool rounds_up);
 
   // Runs a kRead or kMultiply task of the bundle's schedule, once.
-  void run_task(size_t task_index, Bytes received, const ProductSink& sink);
+  void run_task(size_t task_index, Bytes received, const BasicProductSink<Word>& sink);
   // Requires that all tasks have run. The result depends on no value.
   bool has_intact_memory() const;
 
  private:
   // Indexed by tile, pixel and channel.
   struct Tiles {
-    FloatArray fractions;
-    FloatArray low_fractions;  // If Precision::is_split.
-    RingArray integers;        // The partner's corrections, minus A_i.
+    FloatArray fractions;        // Empty with 64-bit words, whose `integers` include the exact bits.
+    FloatArray low_fractions;    // If Precision::is_split.
+    SecretArray<Word> integers;  // The partner's corrections, minus A_i.
 
     uint64_t compute_checksum() const;
   };
@@ -62,9 +65,9 @@ class TripleReader {
   uint64_t compute_sums_checksum(const Panel& panel, std::span<const uint32_t> output_pixels);
   void multiply_polynomials(const Step& step);
   void convolve_tile(const Step& step);
-  void emit_product(const Step& step, const ProductSink& sink) const;
+  void emit_product(const Step& step, const BasicProductSink<Word>& sink) const;
 
-  const BundleWriter& writer_;
+  const BasicBundleWriter<Word>& writer_;
   const PartnerDigests& digests_;
   const Layout& layout_;
   bool rounds_up_;
@@ -73,5 +76,7 @@ class TripleReader {
   std::vector<std::vector<SecretArray<uint64_t>>> sums_;  // By layer and kPanelWidth output channels.
   ring::ChecksumBalance checksum_;                        // Of `keys_`, `tiles_` and `sums_`.
 };
+
+using TripleReader = BasicTripleReader<uint32_t>;
 
 }  // namespace twinfer::lattice

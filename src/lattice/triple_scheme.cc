@@ -12,7 +12,8 @@ size_t count_mask_bytes(const Layout& layout) {
   for (const Panel& panel : layout.panels) {
     // B_i, then u and the partner's digests.
     byte_count +=
-        layout.get_product(panel).get_tap_count() * panel.input_channels.get_size() * kPanelWidth * sizeof(int32_t) +
+        layout.get_product(panel).get_tap_count() * panel.input_channels.get_size() * kPanelWidth *
+            (layout.word_bits / 8) +
         ring::divide_rounding_up(panel.output_channels.get_size(), kLaneCount) * batch_size * (1 + sizeof(double));
   }
   return byte_count;
@@ -22,10 +23,11 @@ size_t count_bundle_bytes(const Layout& layout) {
   // Each tile's s and the partner's key.
   size_t byte_count = 2 * layout.key_count * layout.parameters.degree * sizeof(double);
   for (const Opening& opening : layout.openings) {
-    const size_t tile_element_bytes = sizeof(uint32_t) + (opening.precision.is_split ? 2 : 1) * sizeof(double);
-    byte_count +=
-        opening.shape.get_element_count() * sizeof(uint32_t) +
-        opening.get_tile_count() * opening.get_tile_pixel_count() * opening.shape.channel_count * tile_element_bytes;
+    const size_t word_bytes = layout.word_bits / 8;
+    const size_t tile_element_bytes = word_bytes + layout.count_float_parts(opening) * sizeof(double);
+    byte_count += opening.shape.get_element_count() * word_bytes + opening.get_tile_count() *
+                                                                       opening.get_tile_pixel_count() *
+                                                                       opening.shape.channel_count * tile_element_bytes;
   }
   for (const Layer& layer : layout.layers) {
     const ring::Shape& shape = layer.shape.output;

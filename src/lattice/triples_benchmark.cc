@@ -58,11 +58,12 @@ class TaskTimer {
   std::map<TaskKind, double> total_durations_ms_;
 };
 
+template <typename Word = uint32_t>
 struct Mask {
   Mask(const std::shared_ptr<const TripleScheme>& scheme, TaskTimer& timer)
       : writer(scheme, {}, get_system_random()), digests(scheme) {
     const ring::Prg prg(get_system_random().generate_seed());
-    const WeightSource source = [&](size_t layer_index, size_t first_index, std::span<uint32_t> words) {
+    const BasicWeightSource<Word> source = [&](size_t layer_index, size_t first_index, std::span<Word> words) {
       prg.fill_words({static_cast<uint32_t>(layer_index)}, first_index, words);
     };
     timer.run_schedule(
@@ -70,7 +71,7 @@ struct Mask {
         [&](size_t index, Bytes received) { digests.run_task(index, received); });
   }
 
-  MaskWriter writer;
+  BasicMaskWriter<Word> writer;
   PartnerDigests digests;
 };
 
@@ -78,20 +79,21 @@ void measure_mask(benchmark::State& state, const Network& network, const Paramet
   const auto scheme = network.create_scheme(parameters);
   TaskTimer timer(state);
   while (state.KeepRunning()) {
-    const Mask mask(scheme, timer);
+    const Mask<> mask(scheme, timer);
   }
   state.counters["sent_MB"] = static_cast<double>(scheme->cost.mask_message_bytes) / 1e6;
   state.counters["memory_MB"] = static_cast<double>(scheme->cost.mask_memory_bytes) / 1e6;
 }
 
-void measure_bundle(benchmark::State& state, const Network& network, const Parameters& parameters) {
+template <typename Word>
+void measure_bundle_in_words(benchmark::State& state, const Network& network, const Parameters& parameters) {
   const auto scheme = network.create_scheme(parameters);
   TaskTimer timer(state);
-  const Mask mask(scheme, timer);
+  const Mask<Word> mask(scheme, timer);
   timer.discard_durations();
   while (state.KeepRunning()) {
-    BundleWriter writer(mask.writer, get_system_random());
-    TripleReader reader(writer, mask.digests, true);
+    BasicBundleWriter<Word> writer(mask.writer, get_system_random());
+    BasicTripleReader<Word> reader(writer, mask.digests, true);
     const auto ignore_output = [](auto...) {};
     timer.run_schedule(
         scheme->bundle_schedule,
@@ -100,6 +102,11 @@ void measure_bundle(benchmark::State& state, const Network& network, const Param
   }
   state.counters["sent_MB"] = static_cast<double>(scheme->cost.bundle_message_bytes) / 1e6;
   state.counters["memory_MB"] = static_cast<double>(scheme->cost.bundle_memory_bytes) / 1e6;
+}
+
+void measure_bundle(benchmark::State& state, const Network& network, const Parameters& parameters) {
+  const bool is_wide = network.create_scheme(parameters)->layout.word_bits == 64;
+  (is_wide ? measure_bundle_in_words<uint64_t> : measure_bundle_in_words<uint32_t>)(state, network, parameters);
 }
 
 void measure_planning(benchmark::State& state) {
@@ -119,6 +126,12 @@ Network create_tiny_network() {
 BENCHMARK_CAPTURE(measure_mask, resnet18, create_resnet18(kRingBits), kStandardParameters)
     ->Unit(benchmark::kMillisecond);
 BENCHMARK_CAPTURE(measure_bundle, resnet18, create_resnet18(kRingBits), kStandardParameters)
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(10);
+BENCHMARK_CAPTURE(measure_bundle, resnet18_32_bits, create_resnet18(32), kStandardParameters)
+    ->Unit(benchmark::kMillisecond)
+    ->Iterations(10);
+BENCHMARK_CAPTURE(measure_bundle, resnet18_36_bits, create_resnet18(36), kStandardParameters)
     ->Unit(benchmark::kMillisecond)
     ->Iterations(10);
 BENCHMARK_CAPTURE(measure_mask, tiny, create_tiny_network(), kSmallParameters)->Unit(benchmark::kMicrosecond);

@@ -38,7 +38,8 @@ add_test_mutant(uncovered_pixels lattice EveryMaskBitVaries lattice/layout.cc
 add_test_mutant(narrow_scale lattice RandomNetworksAreExact lattice/triple_reader.cc
                 "static_cast<int>(opening.ring_bits)"
                 "layout_.layers[layout_.get_product(panel).use.layer_index].ring_bits")
-add_test_mutant(no_sign_extension lattice RandomNetworksAreExact lattice/mask_writer.cc "32 - layer.ring_bits" "0")
+add_test_mutant(no_sign_extension lattice RandomNetworksAreExact lattice/mask_writer.cc
+                "ring::kWordBits<Word> - layer.ring_bits" "0")
 add_test_mutant(noise_of_one_part lattice ConcatenatedPartsShare lattice/noise.cc "noise.variance += 2 * static_cast"
                 "noise.variance = 2 * static_cast")
 add_test_mutant(independent_repeated_parts lattice ConcatenatedPartsShare lattice/noise.cc

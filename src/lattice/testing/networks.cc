@@ -12,10 +12,11 @@ uint32_t count_outputs(uint32_t input_size, const ring::WindowAxis& axis) {
 }
 
 // A_1 - A_0 of a layer's concatenated input.
-std::vector<uint32_t> subtract_masks(const Network& network, size_t layer_index,
-                                     const std::array<LocalTriples, 2>& triples) {
+template <typename Word>
+std::vector<Word> subtract_masks(const Network& network, size_t layer_index,
+                                 const std::array<BasicLocalTriples<Word>, 2>& triples) {
   const ring::Shape& shape = network.layers[layer_index].shape.input;
-  std::vector<uint32_t> input(shape.get_element_count());
+  std::vector<Word> input(shape.get_element_count());
   for (size_t opening_index = 0; opening_index < network.openings.size(); ++opening_index) {
     const OpeningShape& opening = network.openings[opening_index];
     const size_t channel_count = opening.shape.channel_count;
@@ -66,7 +67,7 @@ Network create_single_layer(ring::Shape input, uint32_t channel_count, ring::Win
   return network;
 }
 
-Network create_random_network(uint64_t seed) {
+Network create_random_network(uint64_t seed, unsigned max_ring_bits) {
   std::mt19937_64 generator(seed);
   const auto draw = [&](uint32_t minimum, uint32_t maximum) {
     return minimum + static_cast<uint32_t>(generator() % (maximum - minimum + 1));
@@ -96,7 +97,7 @@ Network create_random_network(uint64_t seed) {
     const uint32_t group_count = std::gcd(input_count, draw(1, input_count));
     const uint32_t channel_count = group_count * draw(1, std::max(1U, 36 / group_count));
     const ring::Window window{draw_axis(height), draw_axis(width)};
-    network.add_layer(parts, channel_count, window, std::min(32U, draw(1, 40)), group_count);
+    network.add_layer(parts, channel_count, window, std::min(max_ring_bits, draw(1, max_ring_bits + 8)), group_count);
   }
   return network;
 }
@@ -127,64 +128,80 @@ std::shared_ptr<const TripleScheme> modify_precision(TripleScheme scheme,
   return std::make_shared<const TripleScheme>(std::move(scheme));
 }
 
-Tensors generate_weights(const Network& network, WeightKind kind, RandomSource& random) {
-  Tensors weights;
+template <typename Word>
+BasicTensors<Word> generate_weights(const Network& network, WeightKind kind, RandomSource& random) {
+  BasicTensors<Word> weights;
   for (const Layer& layer : network.layers) {
-    std::vector<uint32_t>& words = weights.emplace_back(layer.shape.get_weight_count() + 32);
-    random.fill_bytes({reinterpret_cast<uint8_t*>(words.data()), words.size() * sizeof(uint32_t)});
-    const uint32_t sign_bit = uint32_t{1} << (layer.ring_bits - 1);
-    for (uint32_t& word : words) {
+    std::vector<Word>& words = weights.emplace_back(layer.shape.get_weight_count() + 32);
+    random.fill_bytes({reinterpret_cast<uint8_t*>(words.data()), words.size() * sizeof(Word)});
+    const Word sign_bit = Word{1} << (layer.ring_bits - 1);
+    for (Word& word : words) {
       word = kind == WeightKind::kExtreme ? ((word & ~(2 * sign_bit - 1)) | (sign_bit - (word & 1))) : word;
     }
   }
   return weights;
 }
 
-WeightSource create_weight_source(const Tensors& weights) {
-  return [&weights](size_t layer_index, size_t first_index, std::span<uint32_t> words) {
+template <typename Word>
+BasicWeightSource<Word> create_weight_source(const BasicTensors<Word>& weights) {
+  return [&weights](size_t layer_index, size_t first_index, std::span<Word> words) {
     TWINFER_CHECK(first_index % 16 == 0 && words.size() % 16 == 0);
     std::copy_n(&weights[layer_index][first_index], words.size(), words.begin());
   };
 }
 
-size_t count_wrong_outputs(const Network& network, const std::array<Tensors, 2>& weights,
-                           const std::array<LocalTriples, 2>& triples) {
+template <typename Word>
+size_t count_wrong_outputs(const Network& network, const std::array<BasicTensors<Word>, 2>& weights,
+                           const std::array<BasicLocalTriples<Word>, 2>& triples) {
   size_t wrong_count = 0;
-  Tensors sums(network.layers.size());
+  BasicTensors<Word> sums(network.layers.size());
   for (size_t layer_index = 0; layer_index < network.layers.size(); ++layer_index) {
     const auto& [shape, ring_bits, sum_layer_index] = network.layers[layer_index];
-    std::vector<uint32_t> difference(shape.get_weight_count());
+    std::vector<Word> difference(shape.get_weight_count());
     std::ranges::transform(std::span(weights[0][layer_index]).first(difference.size()), weights[1][layer_index],
                            difference.begin(), std::minus{});
-    std::vector<uint32_t>& expected = sums[sum_layer_index.value_or(layer_index)];
+    std::vector<Word>& expected = sums[sum_layer_index.value_or(layer_index)];
     expected.resize(shape.output.get_element_count());
-    ring::Convolution(shape, difference, 32)
+    ring::BasicConvolution<Word>(shape, difference, ring::kWordBits<Word>)
         .accumulate_region(subtract_masks(network, layer_index, triples), expected,
                            {{0, shape.output.height}, {0, shape.output.channel_count}});
     for (size_t index = 0; !sum_layer_index && index < expected.size(); ++index) {
-      const uint32_t actual =
-          triples[0].shares[layer_index].at(index) + triples[1].shares[layer_index].at(index) +
-          triples[0].guard_bits[layer_index].at(index) * triples[1].guard_bits[layer_index].at(index);
-      wrong_count += (actual - expected[index]) << (32 - ring_bits) != 0 ? 1 : 0;
+      const Word actual = triples[0].shares[layer_index].at(index) + triples[1].shares[layer_index].at(index) +
+                          triples[0].guard_bits[layer_index].at(index) * triples[1].guard_bits[layer_index].at(index);
+      wrong_count += (actual - expected[index]) << (ring::kWordBits<Word> - ring_bits) != 0 ? 1 : 0;
     }
   }
   return wrong_count;
 }
 
-LocalPair::LocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind, uint64_t seed)
+template <ring::RingWord Word>
+BasicLocalPair<Word>::BasicLocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme,
+                                     WeightKind kind, uint64_t seed)
     : network_(std::move(network)),
       random_(seed),
-      weights_{generate_weights(network_, kind, random_), generate_weights(network_, kind, random_)},
-      parties_{LocalParty(scheme, {{static_cast<uint8_t>(seed)}}, random_),
-               LocalParty(scheme, {{static_cast<uint8_t>(seed)}}, random_)} {
+      weights_{generate_weights<Word>(network_, kind, random_), generate_weights<Word>(network_, kind, random_)},
+      parties_{BasicLocalParty<Word>(scheme, {{static_cast<uint8_t>(seed)}}, random_),
+               BasicLocalParty<Word>(scheme, {{static_cast<uint8_t>(seed)}}, random_)} {
   for (const size_t index : {0, 1}) {
     parties_[1 - index].read_digests(parties_[index].write_digests(create_weight_source(weights_[index])));
   }
 }
 
-std::array<LocalTriples, 2> LocalPair::generate_triples() {
+template <ring::RingWord Word>
+std::array<BasicLocalTriples<Word>, 2> BasicLocalPair<Word>::generate_triples() {
   const std::array transcripts{parties_[0].write_bundle(random_), parties_[1].write_bundle(random_)};
   return {parties_[0].read_bundle(transcripts[1], false), parties_[1].read_bundle(transcripts[0], true)};
 }
+
+template BasicTensors<uint32_t> generate_weights(const Network&, WeightKind, RandomSource&);
+template BasicWeightSource<uint32_t> create_weight_source(const BasicTensors<uint32_t>&);
+template size_t count_wrong_outputs(const Network&, const std::array<BasicTensors<uint32_t>, 2>&,
+                                    const std::array<BasicLocalTriples<uint32_t>, 2>&);
+template BasicTensors<uint64_t> generate_weights(const Network&, WeightKind, RandomSource&);
+template BasicWeightSource<uint64_t> create_weight_source(const BasicTensors<uint64_t>&);
+template size_t count_wrong_outputs(const Network&, const std::array<BasicTensors<uint64_t>, 2>&,
+                                    const std::array<BasicLocalTriples<uint64_t>, 2>&);
+template class BasicLocalPair<uint32_t>;
+template class BasicLocalPair<uint64_t>;
 
 }  // namespace twinfer::lattice::testing

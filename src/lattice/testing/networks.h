@@ -25,7 +25,7 @@ ring::Window create_window(uint32_t size, uint32_t stride = 1, uint32_t padding 
 Network create_single_layer(ring::Shape input, uint32_t channel_count, ring::Window window, unsigned ring_bits,
                             uint32_t group_count = 1);
 // Several openings, concatenations, groups and widths.
-Network create_random_network(uint64_t seed);
+Network create_random_network(uint64_t seed, unsigned max_ring_bits = 32);
 // The layers of ResNet-18 at 1x224x224.
 Network create_resnet18(unsigned ring_bits);
 
@@ -33,33 +33,41 @@ Network create_resnet18(unsigned ring_bits);
 std::shared_ptr<const TripleScheme> modify_precision(TripleScheme scheme,
                                                      const std::function<void(Precision&)>& modify);
 
-using Tensors = std::vector<std::vector<uint32_t>>;
+template <typename Word>
+using BasicTensors = std::vector<std::vector<Word>>;
+using Tensors = BasicTensors<uint32_t>;
 
 // kExtreme weights are the largest or the smallest of their ring. All have random bits above it.
 enum class WeightKind { kUniform, kExtreme };
 
-Tensors generate_weights(const Network& network, WeightKind kind, RandomSource& random);
+template <typename Word = uint32_t>
+BasicTensors<Word> generate_weights(const Network& network, WeightKind kind, RandomSource& random);
 // `weights` outlives the result.
-WeightSource create_weight_source(const Tensors& weights);
+template <typename Word>
+BasicWeightSource<Word> create_weight_source(const BasicTensors<Word>& weights);
 
 // The number of outputs whose shares and guard bits do not give (B_0 - B_1) * (A_1 - A_0).
-size_t count_wrong_outputs(const Network& network, const std::array<Tensors, 2>& weights,
-                           const std::array<LocalTriples, 2>& triples);
+template <typename Word>
+size_t count_wrong_outputs(const Network& network, const std::array<BasicTensors<Word>, 2>& weights,
+                           const std::array<BasicLocalTriples<Word>, 2>& triples);
 
 // Two honest parties that have exchanged their digests.
-class LocalPair {
+template <ring::RingWord Word>
+class BasicLocalPair {
  public:
-  LocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind, uint64_t seed);
+  BasicLocalPair(Network network, const std::shared_ptr<const TripleScheme>& scheme, WeightKind kind, uint64_t seed);
 
-  std::array<LocalTriples, 2> generate_triples();
+  std::array<BasicLocalTriples<Word>, 2> generate_triples();
   // Of a new bundle.
   size_t count_wrong_outputs() { return testing::count_wrong_outputs(network_, weights_, generate_triples()); }
 
  private:
   Network network_;
   twinfer::testing::SeededRandom random_;
-  std::array<Tensors, 2> weights_;
-  std::array<LocalParty, 2> parties_;
+  std::array<BasicTensors<Word>, 2> weights_;
+  std::array<BasicLocalParty<Word>, 2> parties_;
 };
+
+using LocalPair = BasicLocalPair<uint32_t>;
 
 }  // namespace twinfer::lattice::testing
