@@ -4,7 +4,7 @@
 #include "gateway/spool/spool_format.h"
 #include "ledger/audit.h"
 #include "ledger/sqlite_ledger.h"
-#include "model/container.h"
+#include "model/model_file.h"
 #include "wire/protocol_versions.h"
 
 namespace twinfer::cli {
@@ -25,7 +25,7 @@ void add_version_command(CLI::App& parent) {
                   {"max_dealer_protocol_version", versions.dealer.maximum},
                   {"evaluation_version", wire::kEvaluationVersion},
                   {"configuration_format_version", config::kFormatVersion},
-                  {"model_format_version", model::Format().version},
+                  {"model_format_version", model::kModelFormatVersion},
                   {"ledger_format_version", ledger::kLedgerFormatVersion},
                   {"ledger_export_format_version", ledger::kLedgerExportFormatVersion},
                   {"spool_format_version", gateway::kSpoolFormatVersion}},

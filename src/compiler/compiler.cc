@@ -150,6 +150,7 @@ Result<Compilation> compile_graph(Graph imported, model::Manifest manifest,
                            tune_model(imported, std::move(graph), std::move(manifest), std::move(images.calibration),
                                       std::move(images.held_out), options.tolerance));
   compilation.accuracy.distinct_image_count = images.distinct_count;
+  compilation.model.validation.calibration_image_count = images.distinct_count;
   return compilation;
 }
 
@@ -181,6 +182,7 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
     return add_context(error.get_error(), context);
   }
   compilation.expected_scores = {.scan_count = expected->scans.size(), .max_score_error = *error};
+  compilation.model.validation.expected_score_image_count = expected->scans.size();
   return compilation;
 }
 

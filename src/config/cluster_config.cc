@@ -184,6 +184,16 @@ const DealerEntry* ClusterConfig::find_dealer(std::string_view name) const {
   return position == dealers.end() ? nullptr : &*position;
 }
 
+bool is_local_cluster(const ClusterConfig& cluster) {
+  const auto is_local_server = [&](const Endpoint& server) {
+    const auto listed = cluster.overridden_addresses.find(server.identity.name);
+    return is_loopback_host(server.address.host) &&
+           (listed == cluster.overridden_addresses.end() || is_loopback_host(listed->second.host));
+  };
+  return std::ranges::all_of(cluster.pairs,
+                             [&](const PairEntry& pair) { return std::ranges::all_of(pair.servers, is_local_server); });
+}
+
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path) {
   TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxFileBytes));
   return parse_cluster_config(path, text);

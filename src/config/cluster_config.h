@@ -65,6 +65,9 @@ struct ClusterConfig {
   const DealerEntry* find_dealer(std::string_view name) const;
 };
 
+// Whether all servers have loopback addresses, also in the cluster file: a tunnel does not make a cluster local.
+bool is_local_cluster(const ClusterConfig& cluster);
+
 Result<ClusterConfig> load_cluster_config(const std::filesystem::path& path);
 // `text` stands for the contents of `path`.
 Result<ClusterConfig> parse_cluster_config(const std::filesystem::path& path, const std::string& text);

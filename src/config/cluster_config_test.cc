@@ -31,6 +31,16 @@ TEST(ClusterConfigTest, LoadsAFileWithWindowsLineEndings) {
   EXPECT_EQ(load_edited_file("\n", "\r\n")->pairs.at(0).servers[1].address, (Address{"::1", 2}));
 }
 
+TEST(ClusterConfigTest, AClusterIsLocalOnlyIfEveryServerIsListedOnLoopback) {
+  ClusterConfig cluster = *load_edited_file("\n", "\n");
+  EXPECT_FALSE(is_local_cluster(cluster));
+  Endpoint& server = cluster.pairs[0].servers[0];
+  const Address listed_address = std::exchange(server.address, {"127.0.0.2", 1});
+  EXPECT_TRUE(is_local_cluster(cluster));
+  cluster.overridden_addresses[server.identity.name] = listed_address;
+  EXPECT_FALSE(is_local_cluster(cluster));
+}
+
 TEST(ClusterConfigTest, ErrorsNameTheLineAndKey) {
   for (const auto& [original, replacement, expected] : std::vector<std::array<std::string, 3>>{
            {"\"second\"", "\"first\"", ":3: key 'pairs[0].party1.organisation': first runs both"},

@@ -1,5 +1,8 @@
 #include "config/endpoint.h"
 
+#include <absl/strings/match.h>
+#include <arpa/inet.h>
+
 #include <charconv>
 
 namespace twinfer::config {
@@ -25,6 +28,14 @@ Result<Address> Address::parse_text(std::string_view text) {
 
 std::string Address::to_string() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+bool is_loopback_host(const std::string& host) {
+  in_addr address{};
+  if (inet_pton(AF_INET, host.c_str(), &address) == 1) {
+    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+  }
+  return absl::EqualsIgnoreCase(host, "localhost") || host == "::1";
 }
 
 }  // namespace twinfer::config

@@ -20,6 +20,9 @@ struct Address {
   auto operator<=>(const Address&) const = default;  // NOLINT(modernize-use-nullptr): a false positive
 };
 
+// "localhost", an address in 127.0.0.0/8, or "::1".
+bool is_loopback_host(const std::string& host);
+
 struct Endpoint {
   Address address;
   identity::Identity identity;

@@ -68,6 +68,7 @@ std::array<AxisPlan, 2> plan_axes(uint32_t height, uint32_t width, const Preproc
     case ResizeMode::kStretch:
       break;
     case ResizeMode::kCenterCrop:
+    case ResizeMode::kXrvCenterCrop:
       if (fraction != 0) {
         resized[major] = uint64_t{resized[minor]} * image[major] / image[minor];
       } else {

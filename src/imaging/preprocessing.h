@@ -14,6 +14,8 @@ constexpr size_t kMaxFileByteCount = size_t{256} << 20;
 constexpr uint32_t kMaxImageSideLength = 16384;
 constexpr size_t kMaxImagePixelCount = size_t{64} << 20;
 constexpr uint32_t kMaxTensorSideLength = 4096;
+constexpr uint32_t kMinInputBits = 8;
+constexpr uint32_t kMaxInputBits = 16;
 
 // The values are stored in manifests.
 enum class ResizeMode : uint8_t {
@@ -21,6 +23,8 @@ enum class ResizeMode : uint8_t {
   kCenterCrop = 1,  // The largest centred region with the tensor's aspect ratio is resized.
   kLetterbox = 2,   // The image is resized to fit into the tensor, and then padded.
   kPad = 3,         // The image is padded to the tensor's aspect ratio, and then resized.
+  // kCenterCrop as in TorchXRayVision, whose region starts at length / 2 - cropped length / 2, each rounded down.
+  kXrvCenterCrop = 4,
 };
 
 // The library function whose arithmetic resizes the image. The values are stored in manifests.
@@ -33,6 +37,9 @@ enum class ResizeFilter : uint8_t {
   kOpenCvCubic = 5,
   kOpenCvArea = 6,
   kOpenCvNearest = 7,
+  kSkimage = 8,         // skimage.transform.resize with mode="constant", whose cval is `pad_level`.
+  kSkimageReflect = 9,  // The same with its default mode.
+  kTorchArea = 10,      // torch.nn.functional.interpolate with mode="area", the default of MONAI's Resize.
 };
 
 // Histogram equalisation of each channel. The values are stored in manifests.
@@ -41,6 +48,7 @@ enum class Equalization : uint8_t {
   kOpenCv = 1,  // cv2.equalizeHist
   kPillow = 2,  // PIL.ImageOps.equalize
   kClahe = 3,   // cv2.createCLAHE with 8x8 tiles
+  kMinMax = 4,  // The darkest pixel of all channels becomes black and the brightest white.
 };
 
 // How DICOM pixel values map to black and white. The values are stored in manifests.
@@ -61,15 +69,27 @@ struct Preprocessing {
   // If not 0, the image is first resized to the tensor's size divided by this, and the tensor is its centre. With
   // kCenterCrop that resize keeps the aspect ratio, like torchvision's Resize(256) before CenterCrop(224).
   double crop_fraction = 0;
-  uint32_t pad_level = 0;  // The gray level, 0 to 255, of the padding of kLetterbox and kPad.
+  uint32_t pad_level = 0;  // The gray level, 0 to 255, of the padding of kLetterbox, kPad and kSkimage.
   Equalization equalization = Equalization::kNone;
   bool equalizes_after_resize = false;
   double clahe_clip_limit = 0;  // Positive for kClahe, otherwise 0.
+  // With 8, each step rounds to 8 bits. With more, the steps compute in floating point, and the program's input has at
+  // least this many bits.
+  uint32_t input_bits = kMinInputBits;
+  // The vendor's pipeline exchanges rows and columns when it loads an image, so the ONNX input is the transpose of the
+  // tensor. The tensor, `height`, `width`, the program and its heat maps are upright nevertheless.
+  bool is_transposed = false;
 
+  bool is_floating_point() const { return input_bits > kMinInputBits; }
+  bool uses_pad_level() const {
+    return resize_mode == ResizeMode::kLetterbox || resize_mode == ResizeMode::kPad ||
+           resize_filter == ResizeFilter::kSkimage;
+  }
   bool operator==(const Preprocessing&) const = default;
 };
 
-// height * width * channel_count values, channels-last. 0 is black, 1 is white, and each is a multiple of 1/255.
+// height * width * channel_count values, channels-last. 0 is black and 1 is white. With 8 `input_bits`, each is a
+// multiple of 1/255.
 using PixelTensor = std::vector<float>;
 
 // Checks a Preprocessing from an untrusted source.

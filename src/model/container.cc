@@ -39,8 +39,9 @@ Result<Container> parse_container(const Format& format, Bytes file) {
   const RingArray fields = take_words(rest, 2);
   const uint32_t version = fields[0];
   const uint32_t header_size = fields[1];
-  if (version != format.version) {
-    return make_error(ErrorCode::kFailedPrecondition, "the {} has format version {}, expected {}", format.name, version,
+  if (version < format.min_version || version > format.version) {
+    return make_error(ErrorCode::kFailedPrecondition, "the {} has format version {}, expected {}{}", format.name,
+                      version, format.min_version < format.version ? fmt::format("{} to ", format.min_version) : "",
                       format.version);
   }
   if (header_size > kMaxDescriptionBytes) {
@@ -50,7 +51,7 @@ Result<Container> parse_container(const Format& format, Bytes file) {
   if (header_size > rest.size()) {
     return make_error(ErrorCode::kDataLoss, "the {} is truncated", format.name);
   }
-  return Container{rest.first(header_size), rest.subspan(header_size)};
+  return Container{rest.first(header_size), rest.subspan(header_size), version};
 }
 
 void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts) {

@@ -15,6 +15,7 @@ struct Format {
   std::string_view name;
   std::string_view magic;  // 8 bytes.
   uint32_t version = 1;
+  uint32_t min_version = version;  // The oldest one that is read.
 };
 
 // The magic, the version, the size of `header`, and `header`.
@@ -23,6 +24,7 @@ std::string encode_header(const Format& format, std::string_view header);
 struct Container {
   Bytes header;
   Bytes body;
+  uint32_t version = 0;
 };
 
 Result<Container> parse_container(const Format& format, Bytes file);

@@ -89,6 +89,11 @@ Status validate_outputs(const Manifest& manifest) {
       return make_error(ErrorCode::kInvalidArgument, "output '{}' needs 1 or {} finite scales", output.name,
                         element_count);
     }
+    if ((!output.map_floors.empty() && output.map_floors.size() != output.map_labels.size()) ||
+        !std::ranges::all_of(output.map_floors, [](double floor) { return std::isfinite(floor) && floor >= 0; })) {
+      return make_error(ErrorCode::kInvalidArgument, "output '{}' needs no map_floors, or {} finite ones of at least 0",
+                        output.name, output.map_labels.size());
+    }
     if (const size_t count = output.score_functions.size();
         count != 0 && ((count != 1 && count != element_count) || output.activation == OutputActivation::kNone)) {
       return make_error(ErrorCode::kInvalidArgument,

@@ -65,6 +65,8 @@ struct OutputDescription {
   std::vector<std::string> map_labels;
   // The part of the model's input that the cells cover, if each is centred on its receptive field.
   imaging::ImageRegion map_region;
+  // None, or for each heat map the magnitude below which the program does not resolve it.
+  std::vector<double> map_floors;
 };
 
 struct Manifest {
@@ -83,10 +85,17 @@ struct Manifest {
   std::string intended_use;
 };
 
+// What the compiler has checked. Only the model file has it. All 0 in a file of format 1.
+struct ValidationRecord {
+  uint32_t calibration_image_count = 0;     // Of distinct images.
+  uint32_t expected_score_image_count = 0;  // On which the model has reproduced --expected-scores.
+};
+
 // The vendor's secret. The parameters are 32-bit two's complement integers.
 struct CompiledModel {
   Manifest manifest;
   Parameters parameters;
+  ValidationRecord validation;
 };
 
 // A name has 1 to 64 ASCII letters, digits, '_', '-' and '.', and does not begin with '.' or '-'.
@@ -135,6 +144,7 @@ struct HeatMap {
   imaging::ImageRegion region;  // See OutputDescription::map_region.
   std::vector<double> values;   // Row-major.
   bool has_probabilities = false;
+  bool is_empty = false;  // No cell reaches the map's floor.
 };
 
 struct Prediction {

@@ -140,6 +140,8 @@ void encode_preprocessing(const imaging::Preprocessing& preprocessing, wire::Man
   message.set_equalization(static_cast<uint32_t>(preprocessing.equalization));
   message.set_equalizes_after_resize(preprocessing.equalizes_after_resize);
   message.set_clahe_clip_limit(preprocessing.clahe_clip_limit);
+  message.set_input_bits(preprocessing.is_floating_point() ? preprocessing.input_bits : 0);
+  message.set_is_transposed(preprocessing.is_transposed);
 }
 
 Status decode_preprocessing(const wire::Manifest::Preprocessing& message, imaging::Preprocessing& preprocessing) {
@@ -149,7 +151,9 @@ Status decode_preprocessing(const wire::Manifest::Preprocessing& message, imagin
                    .crop_fraction = message.crop_fraction(),
                    .pad_level = message.pad_level(),
                    .equalizes_after_resize = message.equalizes_after_resize(),
-                   .clahe_clip_limit = message.clahe_clip_limit()};
+                   .clahe_clip_limit = message.clahe_clip_limit(),
+                   .input_bits = message.input_bits() == 0 ? imaging::kMinInputBits : message.input_bits(),
+                   .is_transposed = message.is_transposed()};
   TWINFER_RETURN_IF_ERROR(
       decode_enumeration("resize_mode", message.resize_mode(), imaging::ResizeMode::kPad, preprocessing.resize_mode));
   TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_filter", message.resize_filter(),
@@ -232,6 +236,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
       const std::array values = {rows.begin, columns.begin, rows.length, columns.length};
       output.mutable_map_region()->Assign(values.begin(), values.end());
     }
+    output.mutable_map_floors()->Assign(description.map_floors.begin(), description.map_floors.end());
     for (const ScoreFunction& function : description.score_functions) {
       encode_score_function(function, *output.add_score_functions());
     }
@@ -271,6 +276,7 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
     manifest.program.outputs.push_back({output.tensor(), output.ring_bits()});
     manifest.outputs.push_back({output.name(), {output.scales().begin(), output.scales().end()}});
     manifest.outputs.back().map_labels = {output.map_labels().begin(), output.map_labels().end()};
+    manifest.outputs.back().map_floors = {output.map_floors().begin(), output.map_floors().end()};
     const auto& region = output.map_region();
     if (region.size() != (output.map_labels().empty() ? 0 : 4)) {
       return make_error(ErrorCode::kInvalidArgument, "map_region has {} values, expected 4 for a map", region.size());

@@ -10,10 +10,15 @@
 namespace twinfer::model {
 namespace {
 
-constexpr Format kModelFormat{"compiled model (.twm)", "TWINMODL"};
+constexpr Format kModelFormat{"compiled model (.twm)", "TWINMODL", kModelFormatVersion, 1};
+constexpr Format kFirstModelFormat{kModelFormat.name, kModelFormat.magic, 1};
 
-std::string encode_model_header(const Manifest& manifest) {
-  return encode_header(kModelFormat, encode_manifest(manifest).SerializeAsString());
+std::string encode_model_header(const CompiledModel& model) {
+  wire::ModelFile message;
+  *message.mutable_manifest() = encode_manifest(model.manifest);
+  message.mutable_validation()->set_calibration_image_count(model.validation.calibration_image_count);
+  message.mutable_validation()->set_expected_score_image_count(model.validation.expected_score_image_count);
+  return encode_header(kModelFormat, message.SerializeAsString());
 }
 
 std::vector<Bytes> list_parts(const std::string& header, const Parameters& parameters) {
@@ -28,7 +33,7 @@ Result<Buffer> serialize_model(const CompiledModel& model) {
   // Validates the manifest, and refuses one that is too large to publish.
   TWINFER_RETURN_IF_ERROR(create_version(model.manifest, {}));
   TWINFER_RETURN_IF_ERROR(validate_parameters(model.manifest.program, model.parameters));
-  const std::string header = encode_model_header(model.manifest);
+  const std::string header = encode_model_header(model);
   std::vector<Bytes> parts = list_parts(header, model.parameters);
   const Digest checksum = compute_digest(parts);
   parts.emplace_back(checksum);
@@ -41,17 +46,21 @@ Result<CompiledModel> parse_model(Bytes file) {
       !std::ranges::equal(compute_digest({file.first(file.size() - sizeof(Digest))}), file.last(sizeof(Digest)))) {
     return make_error(ErrorCode::kDataLoss, "the compiled model is truncated or corrupt: its checksum does not match");
   }
-  wire::Manifest message;
-  TWINFER_RETURN_IF_ERROR(parse_strictly(container.header, message));
-  CompiledModel model;
-  TWINFER_ASSIGN_OR_RETURN(model.manifest, decode_manifest(message));
+  wire::ModelFile message;
+  TWINFER_RETURN_IF_ERROR(container.version == kFirstModelFormat.version
+                              ? parse_strictly(container.header, *message.mutable_manifest())
+                              : parse_strictly(container.header, message));
+  CompiledModel model{.validation = {message.validation().calibration_image_count(),
+                                     message.validation().expected_score_image_count()}};
+  TWINFER_ASSIGN_OR_RETURN(model.manifest, decode_manifest(message.manifest()));
   const Bytes parameter_bytes = container.body.first(container.body.size() - sizeof(Digest));
   TWINFER_ASSIGN_OR_RETURN(model.parameters, parse_parameters(model.manifest.program, parameter_bytes));
   return model;
 }
 
 Digest compute_model_checksum(const CompiledModel& model) {
-  return compute_digest(list_parts(encode_model_header(model.manifest), model.parameters));
+  const std::string header = encode_header(kFirstModelFormat, encode_manifest(model.manifest).SerializeAsString());
+  return compute_digest(list_parts(header, model.parameters));
 }
 
 Status write_model_file(const std::filesystem::path& path, const CompiledModel& model) {

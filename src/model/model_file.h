@@ -11,6 +11,8 @@
 
 namespace twinfer::model {
 
+inline constexpr uint32_t kModelFormatVersion = 2;
+
 // The limit for model files and share files.
 inline constexpr size_t kMaxModelFileBytes = (size_t{1} << 30) + (size_t{2} << 20);
 
@@ -18,7 +20,8 @@ inline constexpr size_t kMaxModelFileBytes = (size_t{1} << 30) + (size_t{2} << 2
 Result<Buffer> serialize_model(const CompiledModel& model);
 Result<CompiledModel> parse_model(Bytes file);
 
-// The checksum that ends a valid model's file. It can confirm a guess of the weights, so it is as secret as they are.
+// The checksum of the manifest and the parameters, as it ends a file of format 1. Sharings derive from it, so it never
+// changes with the format. It can confirm a guess of the weights, so it is as secret as they are.
 Digest compute_model_checksum(const CompiledModel& model);
 
 // Replaces `path` atomically. Only the owner can read the file.

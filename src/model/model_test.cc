@@ -134,6 +134,16 @@ TEST(SharingTest, SharesSumToParametersAndSeedDecidesVersion) {
             leader.parameters[1].weights[0]);
 }
 
+TEST(FormatTest, ValidationRecordIsStoredAndChangesNoVersion) {
+  CompiledModel model = build_tiny_model(0);
+  const std::string description = (*share_model(model, Seed{}))[0].version->description;
+  model.validation = {.calibration_image_count = 128, .expected_score_image_count = 20};
+  model = *parse_model(*serialize_model(model));
+  EXPECT_EQ(model.validation.calibration_image_count, 128);
+  EXPECT_EQ(model.validation.expected_score_image_count, 20);
+  EXPECT_EQ((*share_model(model, Seed{}))[0].version->description, description);
+}
+
 TEST(FormatTest, EveryTruncationAndChangedByteIsDetected) {
   const CompiledModel model = build_tiny_model(0);
   const auto shares = *share_model(model, Seed{});

@@ -6,7 +6,19 @@
 namespace twinfer::model {
 namespace {
 
-constexpr Format kDescriptionFormat{"version description", "TWINVERS"};
+constexpr Format kDescriptionFormat{"version description", "TWINVERS", 2, 1};
+
+// The oldest format that can hold `manifest`. So a model of an earlier release keeps its version id.
+Format select_description_format(const Manifest& manifest) {
+  const imaging::Preprocessing& preprocessing = manifest.preprocessing;
+  const bool needs_second_version =
+      preprocessing.is_floating_point() || preprocessing.is_transposed ||
+      preprocessing.resize_mode > imaging::ResizeMode::kPad ||
+      preprocessing.resize_filter > imaging::ResizeFilter::kOpenCvNearest ||
+      preprocessing.equalization > imaging::Equalization::kClahe ||
+      std::ranges::any_of(manifest.outputs, [](const OutputDescription& output) { return !output.map_floors.empty(); });
+  return {kDescriptionFormat.name, kDescriptionFormat.magic, needs_second_version ? 2U : 1U};
+}
 
 ModelVersionId compute_version_id(std::string_view description) {
   const Digest digest = compute_digest({view_as_bytes(description)});
@@ -61,7 +73,7 @@ Result<std::shared_ptr<const ModelVersion>> create_version(const Manifest& manif
   for (const Digest& digest : share_digests) {
     message.add_share_digests(digest.data(), digest.size());
   }
-  return parse_version(encode_header(kDescriptionFormat, message.SerializeAsString()));
+  return parse_version(encode_header(select_description_format(manifest), message.SerializeAsString()));
 }
 
 Result<std::shared_ptr<const ModelVersion>> parse_version(std::string description) {

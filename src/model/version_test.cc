@@ -104,6 +104,24 @@ TEST_F(VersionTest, ClientRefusesAnInvalidInterface) {
   }
 }
 
+TEST_F(VersionTest, OnlyAManifestWithNewFieldsHasFormat2) {
+  const auto get_format_version = [](const Manifest& manifest) {
+    const auto version = *create_version(manifest, {});
+    EXPECT_EQ(version->manifest.preprocessing, manifest.preprocessing);
+    return version->description[8];
+  };
+  EXPECT_EQ(get_format_version(manifest_), 1);
+  using imaging::Preprocessing;
+  const std::vector<std::function<void(Preprocessing&)>> edits = {
+      [](Preprocessing& preprocessing) { preprocessing.input_bits = 12; },
+      [](Preprocessing& preprocessing) { preprocessing.is_transposed = true; }};
+  for (const auto& edit : edits) {
+    Manifest manifest = manifest_;
+    edit(manifest.preprocessing);
+    EXPECT_EQ(get_format_version(manifest), 2);
+  }
+}
+
 // The encoding of a stored manifest must not change: its version's id and its publication record hash these bytes.
 TEST_F(VersionTest, ManifestWithoutEligibilityIsForFrontalChestRadiographs) {
   wire::Manifest message = encode_manifest(manifest_);

@@ -2,7 +2,6 @@
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
-#include <arpa/inet.h>
 
 namespace twinfer::gateway {
 namespace {
@@ -26,14 +25,6 @@ std::string extract_token(const std::string& authorization) {
 }
 
 }  // namespace
-
-bool is_loopback_host(const std::string& host) {
-  in_addr address{};
-  if (inet_pton(AF_INET, host.c_str(), &address) == 1) {
-    return ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
-  }
-  return absl::EqualsIgnoreCase(host, "localhost") || host == "::1";
-}
 
 AccessPolicy::AccessPolicy(bool uses_tls, const std::vector<ClientToken>& tokens) : uses_tls_(uses_tls) {
   for (const auto& [client_name, token] : tokens) {

@@ -10,14 +10,14 @@
 #include <vector>
 
 #include "base/result.h"
+#include "config/endpoint.h"
 #include "gateway/access_log.h"
 #include "model/digest.h"
 #include "transport/http_message.h"
 
 namespace twinfer::gateway {
 
-// "localhost", an address in 127.0.0.0/8, or "::1".
-bool is_loopback_host(const std::string& host);
+using config::is_loopback_host;
 
 struct ClientToken {
   std::string client_name;
