@@ -367,6 +367,7 @@ def test_every_openapi_operation_answers_in_its_schema(gateway, version, scan):
     values = {"model": "chest", "version": version, "request_id": gateway.submit_scan(scan).json["request_id"]}
     bodies = {"Image": scan.read_bytes(), "Inference": json.dumps(create_json_request(data=load_tensor(scan).tolist()))}
     bodies["Selector"] = json.dumps({"request_id": gateway.submit_scan(scan).json["request_id"]})
+    bodies["ErasedImage"] = json.dumps({"patient_id": "4711", "sop_instance_uid": "2.25.42"})
     for path, operations in document["paths"].items():
         if path.startswith(("/dicomweb", "/v1/reports/")):  # Tested with a PACS.
             continue

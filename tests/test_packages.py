@@ -55,6 +55,7 @@ def test_the_debian_package_has_its_dependencies_and_a_valid_unit(packages, tmp_
     unit = tmp_path / "twinfer@server.service"
     text = (tmp_path / "lib/systemd/system/twinfer@.service").read_text()
     assert "\nOOMPolicy=continue\n" in text
+    assert "twinfer/tombstones" in re.search("(?m)^StateDirectory=(.*)", text)[1].split()  # The gateway's default.
     unit.write_text(text.replace("/usr/bin/twinfer", f"{tmp_path}/usr/bin/twinfer"))
     assert "twinfer" not in run_program("systemd-analyze", "verify", unit).stderr
     assert (tmp_path / re.search("Documentation=file:/(.*)", text)[1]).is_file()
