@@ -8,6 +8,7 @@ import pynetdicom
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset
+from harness.pacs_index import PACS_CONTEXTS, PacsIndex
 from pydicom import uid
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -30,16 +31,17 @@ def request_association(entity, port):
 
 
 class MockPacs:
-    """Answers with `select_status(report)`, which may block on `is_released`."""
+    """Answers with `select_status(report)`, which may block on `is_released`. Answers queries from `index`."""
 
     def __init__(self, max_association_count):
         self.offered_reports, self.stored_reports = [], []
         self.select_status = lambda _: SUCCESS
+        self.index = PacsIndex()
         self.is_released = threading.Event()
         entity = pynetdicom.AE("PACS")
         entity.maximum_associations = max_association_count
-        entity.supported_contexts = pynetdicom.StoragePresentationContexts
-        handlers = [(pynetdicom.evt.EVT_C_STORE, self.handle_store)]
+        entity.supported_contexts = PACS_CONTEXTS
+        handlers = [(pynetdicom.evt.EVT_C_STORE, self.handle_store), (pynetdicom.evt.EVT_C_FIND, self.index.handle_find)]
         self.server = entity.start_server(("127.0.0.1", 0), block=False, evt_handlers=handlers)
 
     def handle_store(self, event):
@@ -47,6 +49,7 @@ class MockPacs:
         self.offered_reports.append(event.dataset)
         status = self.select_status(event.dataset)
         if status == SUCCESS:
+            self.index.add_instances(event.dataset)
             self.stored_reports.append(event.dataset)
         return status
 

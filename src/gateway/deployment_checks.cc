@@ -21,6 +21,10 @@ Status check_dicom_keys(const DicomConfig& dicom) {
     TWINFER_RETURN_IF_ERROR(check_cleartext("dicom.listen_address", *dicom.listen_address, dicom.tls,
                                             "dicom.certificate and dicom.private_key"));
   }
+  if (reports && reports->query_peer) {
+    TWINFER_RETURN_IF_ERROR(check_cleartext("dicom.query.address", reports->query_peer->address,
+                                            reports->query_peer->tls, "dicom.query.ca_certificate"));
+  }
   if (reports) {
     return check_cleartext("dicom.reports.address", reports->address, reports->tls, "dicom.reports.ca_certificate");
   }
@@ -35,8 +39,11 @@ Status check_dicom_keys(const DicomConfig& dicom) {
 Result<InterfaceCertificates> InterfaceCertificates::load_files(const GatewayConfig& config) {
   std::map<std::string, DicomTlsFiles> tables = {
       {"http", {config.http.tls_credentials, config.http.client_ca_certificate}}, {"dicom", config.dicom.tls}};
-  if (config.dicom.report_destination) {
-    tables["dicom.reports"] = config.dicom.report_destination->tls;
+  if (const auto& destination = config.dicom.report_destination) {
+    tables["dicom.reports"] = destination->tls;
+    if (destination->query_peer) {
+      tables["dicom.query"] = destination->query_peer->tls;
+    }
   }
   InterfaceCertificates certificates;
   for (const auto& [table, files] : tables) {
@@ -50,7 +57,8 @@ Result<InterfaceCertificates> InterfaceCertificates::load_files(const GatewayCon
                                identity::load_pem_file(files.peer_ca_certificate, identity::parse_certificates));
       // During a replacement the file holds the old CA and the new one.
       auto& expiry_time =
-          certificates.expiry_times_[table + (table == "dicom.reports" ? ".ca_certificate" : ".client_ca_certificate")];
+          certificates
+              .expiry_times_[table + (table.starts_with("dicom.") ? ".ca_certificate" : ".client_ca_certificate")];
       for (const identity::Certificate& authority : authorities) {
         expiry_time = std::max(expiry_time, identity::get_expiry_time(authority));
       }

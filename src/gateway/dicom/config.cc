@@ -48,20 +48,25 @@ DicomTlsFiles read_tls_files(config::TableReader& table, std::string_view ca_key
   return files;
 }
 
+DicomPeer read_dicom_peer(config::TableReader& table, std::string_view table_name) {
+  DicomPeer peer = {table.read_address("address"), check_ae_title(table, "ae_title", table.read_string("ae_title")),
+                    read_tls_files(table, "ca_certificate")};
+  if (peer.tls.is_enabled() && peer.tls.peer_ca_certificate.empty()) {
+    table.report_error("certificate", fmt::format("TLS needs {}.ca_certificate, to verify the PACS", table_name));
+  }
+  if (peer.address.host.find(':') != std::string::npos) {
+    table.report_error("address", "expected an IPv4 address or a host name");
+  }
+  return peer;
+}
+
 ReportDestination read_report_destination(config::TableReader table) {
-  ReportDestination destination = {table.read_address("address"),
-                                   check_ae_title(table, "ae_title", table.read_string("ae_title")),
-                                   read_tls_files(table, "ca_certificate")};
+  ReportDestination destination = {read_dicom_peer(table, "dicom.reports")};
+  table.read_seconds("unverified_alert_delay_s", destination.unverified_alert_delay);
   table.read_integer("max_association_count", destination.max_association_count, 1, 64);
   if (bool has_overlays = false; table.has_key("overlays")) {
     table.read_boolean("overlays", has_overlays);
     destination.overlay_policy = has_overlays ? OverlayPolicy::kAlways : OverlayPolicy::kNever;
-  }
-  if (destination.tls.is_enabled() && destination.tls.peer_ca_certificate.empty()) {
-    table.report_error("certificate", "TLS needs dicom.reports.ca_certificate, to verify the PACS");
-  }
-  if (destination.address.host.find(':') != std::string::npos) {
-    table.report_error("address", "expected an IPv4 address or a host name");
   }
   return destination;
 }
@@ -131,6 +136,15 @@ DicomConfig read_dicom_config(config::TableReader table, const std::string& defa
   table.read_boolean("allow_no_reports", dicom.allows_no_reports);
   if (table.has_key("reports")) {
     dicom.report_destination = read_report_destination(table.read_table("reports"));
+  }
+  if (table.has_key("query")) {
+    config::TableReader query_table = table.read_table("query");
+    DicomPeer peer = read_dicom_peer(query_table, "dicom.query");
+    if (dicom.report_destination) {
+      dicom.report_destination->query_peer = std::move(peer);
+    } else {
+      table.report_error("query", "queries only verify reports, so this table needs dicom.reports");
+    }
   }
   return dicom;
 }

@@ -22,10 +22,16 @@ struct DicomTlsFiles {
   bool is_enabled() const { return credentials || !peer_ca_certificate.empty(); }
 };
 
-struct ReportDestination {
+struct DicomPeer {
   config::Address address;
   std::string ae_title;
   DicomTlsFiles tls;
+};
+
+struct ReportDestination : DicomPeer {
+  std::optional<DicomPeer> query_peer;  // [dicom.query], for a site whose reports pass a router.
+  // A report raises an alert once the PACS has not confirmed its image for this time.
+  Duration unverified_alert_delay = std::chrono::hours(1);
   size_t max_association_count = 16;
   OverlayPolicy overlay_policy = OverlayPolicy::kWithFindings;
 };

@@ -29,9 +29,8 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
     return {};
   }
   if (const auto& destination = config_.report_destination) {
-    TWINFER_ASSIGN_OR_RETURN(auto tls_layer,
-                             create_tls_layer(destination->tls, NET_REQUESTOR, destination->address.host));
-    report_sender_ = std::make_unique<ReportSender>(config_, tls_layer, service_.get_report_queue(),
+    TWINFER_ASSIGN_OR_RETURN(const PacsTlsLayers tls_layers, create_pacs_tls_layers(*destination));
+    report_sender_ = std::make_unique<ReportSender>(config_, tls_layers, service_.get_report_queue(),
                                                     service_.get_access_log(), metrics_);
   }
   if (!config_.listen_address) {

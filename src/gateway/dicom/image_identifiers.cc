@@ -47,6 +47,7 @@ wire::ImageIdentifiers get_image_identifiers(const imaging::DicomAttributes& att
   identifiers.set_issuer_of_patient_id(normalize_identifier(text.issuer_of_patient_id));
   identifiers.set_study_instance_uid(normalize_identifier(text.study_instance_uid));
   identifiers.set_accession_number(normalize_identifier(text.accession_number));
+  identifiers.set_series_instance_uid(normalize_identifier(text.series_instance_uid));
   identifiers.set_sop_instance_uid(normalize_identifier(text.sop_instance_uid));
   identifiers.set_is_anonymized(text.patient_identity_removed == "YES");
   if (!identifiers.is_anonymized()) {  // A copy under a pseudonym corrects nothing.

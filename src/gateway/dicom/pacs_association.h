@@ -1,17 +1,24 @@
-// An outgoing association with the PACS: the storage service class, as user.
+// One outgoing association with a PACS: the storage and query service classes, as user.
 #pragma once
+
+#include <dcmtk/dcmdata/dcdatset.h>
+#include <dcmtk/dcmnet/dimse.h>
 
 #include "gateway/dicom/socket_layer.h"
 
-class DcmDataset;
-
 namespace twinfer::gateway {
+
+using QueryMatches = std::vector<std::unique_ptr<DcmDataset>>;
 
 // Used by one thread, except for cancel_transfers(). It can be opened again after it has closed.
 class PacsAssociation {
  public:
-  // `config` has a report destination, and outlives this object.
-  PacsAssociation(const DicomConfig& config, std::shared_ptr<DcmTLSTransportLayer> tls_layer);
+  static constexpr size_t kMaxMatchCount = 1024;
+  static constexpr size_t kMaxMatchBytes = 16384;
+
+  // Proposes `sop_class_uids`, of which the peer must accept the first. `peer` outlives this object.
+  PacsAssociation(std::string calling_ae_title, const DicomPeer& peer, std::vector<const char*> sop_class_uids,
+                  std::shared_ptr<DcmTLSTransportLayer> tls_layer);
   ~PacsAssociation();
 
   bool is_open() const { return association_ != nullptr; }
@@ -21,6 +28,9 @@ class PacsAssociation {
   // Succeeds if the PACS has the instance. Closes the association if the PACS reads nothing for `timeout`, or has not
   // answered this instance `timeout` after its transmission.
   Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
+  // A Study Root C-FIND. Fails unless its final status is Success. Closes the association if that takes more than
+  // `timeout`, or if the matches exceed kMaxMatchCount or kMaxMatchBytes.
+  Result<QueryMatches> find_matches(DcmDataset& query, std::chrono::seconds timeout);
   void release_association();
   // Makes the current transfer and all later ones fail.
   void cancel_transfers() {
@@ -29,12 +39,23 @@ class PacsAssociation {
   }
 
  private:
+  struct Response {
+    Uint16 status = 0;
+    bool has_dataset = false;
+  };
+
   OFCondition request_association();
-  OFCondition receive_status(Uint16 message_id, Uint16& status);
+  // Returns the final status. Appends the datasets of pending responses to `matches`.
+  Result<Uint16> exchange_messages(T_DIMSE_Message& request, Uint16 message_id, const char* sop_class_uid,
+                                   DcmDataset& dataset, std::chrono::seconds timeout, QueryMatches& matches);
+  OFCondition receive_response(Uint16 command_field, Uint16 message_id, Response& response);
+  OFCondition receive_dataset(T_ASC_PresentationContextID context_id, DcmDataset& dataset);
   void abort_association();
   void free_association();
 
-  const DicomConfig& config_;
+  const std::string calling_ae_title_;
+  const DicomPeer& peer_;
+  const std::vector<const char*> sop_class_uids_;
   SocketLayer layer_;
   T_ASC_Network* network_ = nullptr;
   T_ASC_Association* association_ = nullptr;

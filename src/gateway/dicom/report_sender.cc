@@ -40,8 +40,8 @@ void log_queue_error(const Status& status) {
 
 }  // namespace
 
-ReportSender::ReportSender(const DicomConfig& config, const std::shared_ptr<DcmTLSTransportLayer>& tls_layer,
-                           ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
+ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, ReportQueue& queue,
+                           const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
       sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
       queue_(queue),
@@ -54,7 +54,7 @@ ReportSender::ReportSender(const DicomConfig& config, const std::shared_ptr<DcmT
       attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS"),
       overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS") {
   while (workers_.size() < max_association_count_) {
-    workers_.emplace_back(config, tls_layer);
+    workers_.emplace_back(config, tls_layers);
   }
   for (Worker& worker : workers_) {
     worker.thread = std::jthread([this, &worker] { run_worker(worker); });
@@ -72,7 +72,7 @@ ReportSender::~ReportSender() {
 }
 
 void ReportSender::run_worker(Worker& worker) {
-  PacsAssociation& association = worker.association;
+  PacsClient& association = worker.association;
   while (!stop_source_.stop_requested()) {
     std::optional<LeasedReport> report = open_association_on_demand(worker);
     const bool was_opened = association.is_open();
@@ -204,7 +204,7 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
   return *std::move(report);
 }
 
-Status ReportSender::deliver_report(PacsAssociation& association, const LeasedReport& report) {
+Status ReportSender::deliver_report(PacsClient& association, const LeasedReport& report) {
   const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
   Status status;
   if (!report.is_report_stored) {
@@ -242,7 +242,7 @@ Status ReportSender::deliver_report(PacsAssociation& association, const LeasedRe
   return queue_.mark_refused(report, status.get_error().message);
 }
 
-Status ReportSender::deliver_overlay(PacsAssociation& association, LeasedReport report, std::chrono::seconds timeout) {
+Status ReportSender::deliver_overlay(PacsClient& association, LeasedReport report, std::chrono::seconds timeout) {
   if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
     overlays_.count_outcome("unsupported");
     spdlog::warn("request {} gets no overlay: the PACS does not accept Secondary Capture; see dicom.reports.overlays",

@@ -14,7 +14,7 @@
 
 #include "gateway/access_log.h"
 #include "gateway/dicom/outcome_counter.h"
-#include "gateway/dicom/pacs_association.h"
+#include "gateway/dicom/pacs_query.h"
 #include "gateway/spool/report_queue.h"
 
 namespace twinfer::gateway {
@@ -22,7 +22,7 @@ namespace twinfer::gateway {
 class ReportSender {
  public:
   // Starts the workers. `config` has a report destination. The references outlive this object.
-  ReportSender(const DicomConfig& config, const std::shared_ptr<DcmTLSTransportLayer>& tls_layer, ReportQueue& queue,
+  ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, ReportQueue& queue,
                const AccessLog& access_log, prometheus::Registry& metrics);
   ~ReportSender();
 
@@ -33,10 +33,9 @@ class ReportSender {
     ReportFilter filter;
   };
   struct Worker {
-    Worker(const DicomConfig& config, std::shared_ptr<DcmTLSTransportLayer> tls_layer)
-        : association(config, std::move(tls_layer)) {}
+    Worker(const DicomConfig& config, const PacsTlsLayers& tls_layers) : association(config, tls_layers) {}
 
-    PacsAssociation association;
+    PacsClient association;
     Occupancy occupancy;  // Guarded by `mutex_`.
     std::jthread thread;
   };
@@ -49,8 +48,8 @@ class ReportSender {
   // Returns nothing if the association is no longer needed.
   std::optional<LeasedReport> claim_next_report(Worker& worker);
   std::optional<LeasedReport> claim_report(Worker& worker, Duration timeout);
-  Status deliver_report(PacsAssociation& association, const LeasedReport& report);
-  Status deliver_overlay(PacsAssociation& association, LeasedReport report, std::chrono::seconds timeout);
+  Status deliver_report(PacsClient& association, const LeasedReport& report);
+  Status deliver_overlay(PacsClient& association, LeasedReport report, std::chrono::seconds timeout);
   void sleep_until_stopped(Duration timeout);
 
   const size_t max_association_count_;
