@@ -88,8 +88,13 @@ ContractOptions::ContractOptions(CLI::App& command, compiler::CompileOptions& op
   group_.add_option("--crop-fraction", preprocessing.crop_fraction,
                     "Resize to the input size divided by this, then crop the centre: 0.875 for 256 and 224");
   group_.add_option("--pad-level", preprocessing.pad_level, "Gray level of the padding, 0 to 255 (default: 0)");
+  group_.add_option("--input-bits", preprocessing.input_bits,
+                    "8 if the pipeline rounds the resized image to 8 bits, or 12 if it computes in floating point "
+                    "(default: 12 for the skimage and torch filters, otherwise 8)");
+  group_.add_flag("--transpose", preprocessing.is_transposed,
+                  "The pipeline exchanges rows and columns, as MONAI's LoadImage does. Heat maps stay upright");
   add_choice_option(group_, "--equalize", preprocessing.equalization, model::kEqualizationNames,
-                    "Histogram equalisation, before the resize");
+                    "Histogram equalisation, or a stretch to black and white, before the resize");
   group_.add_flag("--equalize-after-resize", preprocessing.equalizes_after_resize, "Equalise after the resize instead");
   group_.add_option("--clahe-clip-limit", preprocessing.clahe_clip_limit, "OpenCV's clipLimit, for --equalize clahe");
   add_choice_option(group_, "--windowing", preprocessing.windowing, model::kWindowingNames,
@@ -166,6 +171,9 @@ Status ContractOptions::resolve_options(const std::filesystem::path& onnx_path) 
     if (!is_declared("--resize")) {
       options_.preprocessing.resize_mode = imaging::ResizeMode::kCenterCrop;
     }
+  }
+  if (!is_declared("--input-bits")) {
+    options_.preprocessing.input_bits = compiler::get_default_input_bits(options_.preprocessing.resize_filter);
   }
   for (const std::string& name : activation_names_) {
     options_.output_activations.push_back(model::kActivationNames.at(name));

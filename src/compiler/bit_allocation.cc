@@ -10,7 +10,6 @@
 namespace twinfer::compiler {
 namespace {
 
-constexpr int kExactInputBits = 8;
 constexpr int kMaxActivationBits = 20;
 // Five bits leave a thousandth of the weights' variance, and a dealer's gate shifts them out in one flight.
 constexpr int kPreferredResidualBits = 5;
@@ -171,7 +170,7 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
                                          double price) {
   const std::vector<int>& max_accumulator_bits = limits.max_accumulator_bits;
   std::vector<Precision> precisions(layers.size());
-  precisions[0].activation_bits = kExactInputBits;
+  precisions[0].activation_bits = limits.min_input_bits;
   for (NodeIndex index = 1; index < layers.size(); ++index) {
     precisions[index] = {max_accumulator_bits[index], kMinBits, layers[index].residual_bits};
   }
@@ -212,7 +211,7 @@ std::vector<Precision> allocate_at_price(const std::vector<Layer>& layers, const
         }
         return objective;
       };
-      minimize_over_bits(bits, index == 0 ? kExactInputBits : kMinBits, max_bits, compute_objective);
+      minimize_over_bits(bits, index == 0 ? limits.min_input_bits : kMinBits, max_bits, compute_objective);
       update_accumulator(index, std::max(bits, min_accumulator_bits[index]));
       for (const NodeIndex root : layer.shortcut_roots) {
         min_accumulator_bits[root] = std::max(min_accumulator_bits[root], bits);

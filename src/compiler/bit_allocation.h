@@ -35,6 +35,7 @@ struct AllocationLimits {
   // Whether the input has 8-bit levels, and so no rounding error. Otherwise its width is allocated too.
   bool is_input_exact = true;
   std::vector<int> max_accumulator_bits;  // Indexed by node.
+  int min_input_bits = imaging::kMinInputBits;
 };
 
 inline constexpr int kMinBits = 2;

@@ -12,6 +12,7 @@
 #include "compiler/model_description.h"
 #include "compiler/onnx_importer.h"
 #include "compiler/rewrites.h"
+#include "compiler/transposition.h"
 #include "compiler/tuning.h"
 #include "imaging/scan_list.h"
 
@@ -161,6 +162,9 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   TWINFER_RETURN_IF_ERROR(validate_options(options));
   TWINFER_ASSIGN_OR_RETURN(Graph imported, import_onnx_file(onnx_path, options.input_size));
   TWINFER_RETURN_IF_ERROR(validate_graph_size(imported));
+  if (options.preprocessing.is_transposed) {
+    transpose_graph(imported);
+  }
   TWINFER_RETURN_IF_ERROR(prepare_heat_maps(imported, options.has_heat_maps, options.tolerance));
   // Before any image is loaded. A gray channel may replace the three.
   TWINFER_RETURN_IF_ERROR(

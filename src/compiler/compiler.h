@@ -37,6 +37,14 @@ struct CompileOptions {
   std::string intended_use;
 };
 
+// The usual --input-bits of a pipeline that computes in floating point.
+inline constexpr uint32_t kFloatingPointInputBits = 12;
+
+// scikit-image and PyTorch resize only in floating point.
+inline uint32_t get_default_input_bits(imaging::ResizeFilter filter) {
+  return filter > imaging::ResizeFilter::kOpenCvNearest ? kFloatingPointInputBits : imaging::kMinInputBits;
+}
+
 struct Compilation {
   model::CompiledModel model;
   AccuracyReport accuracy;

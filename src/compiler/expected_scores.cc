@@ -3,14 +3,11 @@
 #include <fmt/format.h>
 
 #include <numeric>
-#include <set>
 
 #include "base/file.h"
 #include "base/worker_pool.h"
-#include "compiler/float_evaluator.h"
 #include "compiler/model_description.h"
-#include "compiler/onnx_constant.h"
-#include "model/contract.h"
+#include "compiler/pipeline_search.h"
 #include "model/evaluator.h"
 #include "model/scan_input.h"
 
@@ -20,23 +17,10 @@ namespace {
 // One row per scan, and one column per label.
 using ScoreTable = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::RowMajor>;
 
-constexpr size_t kSearchScanCount = 6;
-constexpr int kMaxChangeCount = 3;
-// The search follows this many hypotheses, since one of two needed changes alone can increase the difference.
-constexpr size_t kBeamWidth = 3;
-
-// A difference between the declared contract and the vendor's pipeline.
-struct Change {
-  std::string subject;  // A hypothesis has at most one change of each subject.
-  std::string description;
-  std::function<void(CompileOptions&)> apply = [](CompileOptions&) {};
-};
-
-struct Hypothesis {
-  CompileOptions options;
-  std::map<std::string, std::string> changes;  // Descriptions by subject.
-  double error = INFINITY;
-};
+// A smaller difference than the limit divided by this leaves enough of it to the program's rounding.
+constexpr double kSignificantErrorRatio = 3;
+// A setting that leaves the limit divided by this is the vendor's.
+constexpr double kNegligibleErrorRatio = 30;
 
 Result<ScoreTable> collect_rows(std::vector<Result<std::vector<double>>> rows, std::span<const ExpectedScan> scans) {
   ScoreTable table(scans.size(), scans[0].scores.size());
@@ -55,154 +39,20 @@ ScoreTable tabulate_scores(std::span<const ExpectedScan> scans) {
   return *collect_rows(std::move(rows), scans);
 }
 
-Result<std::vector<double>> score_image(const Graph& graph, const model::Manifest& manifest, bool is_inverted,
-                                        const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, imaging::kMaxFileByteCount));
-  TWINFER_ASSIGN_OR_RETURN(imaging::PixelTensor pixels, imaging::preprocess_image(contents, manifest.preprocessing));
-  if (is_inverted) {
-    std::ranges::transform(pixels, pixels.begin(), [](float pixel) { return 1 - pixel; });
-  }
-  const Matrix input = Matrix::Map(model::map_pixels_to_onnx_values(manifest.input, pixels).data(),
-                                   graph.nodes[0].get_position_count(), graph.nodes[0].shape.channel_count);
-  return compute_scores(graph, manifest.outputs, collect_logits(graph, evaluate_graph(graph, input)));
-}
-
-Result<ScoreTable> score_images(const Graph& graph, const Hypothesis& hypothesis, std::span<const ExpectedScan> scans) {
-  TWINFER_RETURN_IF_ERROR(validate_options(hypothesis.options));
-  TWINFER_ASSIGN_OR_RETURN(const model::Manifest manifest, describe_model(graph, hypothesis.options));
-  std::vector<Result<std::vector<double>>> rows(scans.size(), std::vector<double>());
-  run_evaluations(graph, 1, scans.size(), [&](size_t index) {
-    rows[index] = score_image(graph, manifest, hypothesis.changes.contains("polarity"), scans[index].path);
-  });
-  return collect_rows(std::move(rows), scans);
-}
-
 // NaN counts as an infinite difference.
 ScoreTable compute_errors(const ScoreTable& actual, const ScoreTable& expected) {
   return actual.isNaN().select(INFINITY, (actual - expected).abs());
 }
 
-template <typename Value, typename Function>
-void add_choices(std::vector<Change>& changes, const std::string& flag, const model::NameTable<Value>& names,
-                 Function assign) {
-  for (const auto& [name, value] : names) {
-    changes.push_back({flag, fmt::format("{} {}", flag, name),
-                       [assign, choice = value](CompileOptions& options) { assign(options, choice); }});
-  }
-}
-
-void add_scaling(std::vector<Change>& changes, double black, double white, const std::vector<double>& means = {0},
-                 const std::vector<double>& deviations = {1}) {
-  changes.push_back({"scaling",
-                     fmt::format("--input-range={},{} --mean {} --deviation {}", black, white, fmt::join(means, ","),
-                                 fmt::join(deviations, ",")),
-                     [=](CompileOptions& options) {
-                       options.black_value = black;
-                       options.white_value = white;
-                       options.means = means;
-                       options.deviations = deviations;
-                       options.normalization = model::ImageNormalization::kNone;
-                     }});
-}
-
-std::vector<Change> list_changes() {
-  std::vector<Change> changes = {{"polarity", "images with black and white exchanged, which the graph must then do"}};
-  for (const auto& [black, white] : {std::pair(0, 1), {0, 255}, {-1, 1}, {-1024, 1024}}) {
-    add_scaling(changes, black, white);
-  }
-  add_scaling(changes, 0, 1, {0.5});
-  // ImageNet's statistics: for each channel, for the first one, and their means.
-  add_scaling(changes, 0, 1, {0.485, 0.456, 0.406}, {0.229, 0.224, 0.225});
-  add_scaling(changes, 0, 1, {0.485}, {0.229});
-  add_scaling(changes, 0, 1, {0.449}, {0.226});
-  changes.push_back({"scaling", "--normalize standardize", [](CompileOptions& options) {
-                       options.normalization = model::ImageNormalization::kStandardize;
-                       options.means = {0};
-                       options.deviations = {1};
-                     }});
-  changes.push_back({"normalization", "--normalize min-max",
-                     [](CompileOptions& options) { options.normalization = model::ImageNormalization::kMinMax; }});
-  changes.push_back({"--resize", "--resize center-crop --crop-fraction 0.875", [](CompileOptions& options) {
-                       options.preprocessing.resize_mode = imaging::ResizeMode::kCenterCrop;
-                       options.preprocessing.crop_fraction = 0.875;
-                     }});
-  add_choices(changes, "--output-activation", model::kActivationNames,
-              [](CompileOptions& options, auto value) { options.output_activations = {value}; });
-  add_choices(changes, "--resize", model::kResizeModeNames, [](CompileOptions& options, auto value) {
-    options.preprocessing.resize_mode = value;
-    options.preprocessing.crop_fraction = 0;
-  });
-  add_choices(changes, "--resize-filter", model::kResizeFilterNames,
-              [](CompileOptions& options, auto value) { options.preprocessing.resize_filter = value; });
-  add_choices(changes, "--equalize", model::kEqualizationNames, [](CompileOptions& options, auto value) {
-    options.preprocessing.equalization = value;
-    options.preprocessing.clahe_clip_limit = value == imaging::Equalization::kClahe ? 2 : 0;
-  });
-  std::ranges::find(changes, "--equalize clahe", &Change::description)->description += " --clahe-clip-limit 2";
-  add_choices(changes, "--windowing", model::kWindowingNames,
-              [](CompileOptions& options, auto value) { options.preprocessing.windowing = value; });
-  return changes;
-}
-
-// The hypotheses with one more change than one of `parents`, best first. Omits changes that have no effect.
-std::vector<Hypothesis> extend_hypotheses(const Graph& graph, const std::vector<Hypothesis>& parents,
-                                          std::span<const ExpectedScan> scans) {
-  const ScoreTable expected = tabulate_scores(scans);
-  std::vector<Hypothesis> results;
-  for (const Hypothesis& parent : parents) {
-    for (const Change& change : list_changes()) {
-      Hypothesis hypothesis = parent;
-      if (!hypothesis.changes.emplace(change.subject, change.description).second ||
-          std::ranges::count(results, hypothesis.changes, &Hypothesis::changes) > 0) {
-        continue;
-      }
-      change.apply(hypothesis.options);
-      const Result<ScoreTable> actual = score_images(graph, hypothesis, scans);
-      hypothesis.error = actual.is_ok() ? compute_errors(*actual, expected).maxCoeff() : parent.error;
-      if (hypothesis.error != parent.error) {
-        results.push_back(std::move(hypothesis));
-      }
-    }
-  }
-  std::ranges::stable_sort(results, {}, &Hypothesis::error);
-  return results;
-}
-
-// Searches on the scans with the largest differences, and confirms the result on all.
-std::string search_for_cause(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected,
-                             const ScoreTable& errors, double limit) {
-  std::vector<Eigen::Index> indices(errors.rows());
-  std::iota(indices.begin(), indices.end(), 0);
-  std::ranges::sort(indices, std::greater(), [&](Eigen::Index index) { return errors.row(index).maxCoeff(); });
-  std::vector<ExpectedScan> scans(std::min(indices.size(), kSearchScanCount));
-  std::ranges::generate(scans, [&, index = indices.begin()]() mutable { return expected.scans[*index++]; });
-  std::vector<Hypothesis> hypotheses = {{options, {}, errors.maxCoeff()}};
-  Hypothesis best = hypotheses[0];
-  for (int change_count = 0; change_count < kMaxChangeCount && best.error > limit / 10; ++change_count) {
-    hypotheses = extend_hypotheses(graph, hypotheses, scans);
-    // Any change can reduce the difference a little by chance.
-    if (!hypotheses.empty() && hypotheses[0].error < best.error / 4) {
-      best = hypotheses[0];
-    }
-    // Resizing changes the scores little, so its many choices would otherwise fill the beam.
-    std::set<std::vector<std::string>> seen_subjects;
-    std::erase_if(hypotheses, [&](const Hypothesis& hypothesis) {
-      std::vector<std::string> subjects(hypothesis.changes.size());
-      std::ranges::transform(hypothesis.changes, subjects.begin(), [](const auto& change) { return change.first; });
-      return seen_subjects.size() == kBeamWidth || !seen_subjects.insert(subjects).second;
-    });
-  }
-  const Result<ScoreTable> actual = score_images(graph, best, expected.scans);
-  if (best.changes.empty() || !actual.is_ok()) {
+std::string describe_cause(const std::optional<PipelineCause>& cause, double limit) {
+  if (!cause) {
     return "No common setting explains it. Check that the file is from this model in evaluation mode, and compare "
-           "--input-range, --mean, --deviation, --resize and --resize-filter with your preprocessing";
+           "--input-range, --mean, --deviation, --resize, --resize-filter, --input-bits and --transpose with your "
+           "preprocessing";
   }
-  std::vector<std::string> descriptions(best.changes.size());
-  std::ranges::transform(best.changes, descriptions.begin(), [](const auto& change) { return change.second; });
-  const double error = compute_errors(*actual, tabulate_scores(expected.scans)).maxCoeff();
   return fmt::format("{}: your pipeline uses {}. With that, the largest difference is {:.2g}",
-                     error <= limit ? "Likely cause" : "Possible part of the cause", fmt::join(descriptions, " and "),
-                     error);
+                     cause->error <= limit ? "Likely cause" : "Possible part of the cause", cause->description,
+                     cause->error);
 }
 
 // The causes that need no other evaluation of the model.
@@ -250,24 +100,35 @@ double compute_limit(const ExpectedScores& expected, double tolerance) {
 }  // namespace
 
 Status check_float_scores(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected) {
-  TWINFER_ASSIGN_OR_RETURN(const ScoreTable actual, score_images(graph, {options}, expected.scans));
+  PipelineSearch search(graph, options, expected);
+  TWINFER_ASSIGN_OR_RETURN(const ScoreTable actual, collect_rows(search.compute_declared_scores(), expected.scans));
   const ScoreTable expected_table = tabulate_scores(expected.scans);
   const ScoreTable errors = compute_errors(actual, expected_table);
   const double limit = compute_limit(expected, options.tolerance);
-  if (errors.maxCoeff() <= limit) {
-    return {};
-  }
+  const double negligible_error = limit / kNegligibleErrorRatio + expected.rounding_error;
   const std::vector<std::string> labels = describe_model(graph, options)->labels;
+  if (errors.maxCoeff() <= limit) {
+    // A wrong setting that stays within the limit on these images would exceed it on others.
+    const double significant_error = limit / kSignificantErrorRatio + expected.rounding_error;
+    const std::optional<PipelineCause> cause =
+        errors.maxCoeff() > significant_error ? search.find_cause(negligible_error) : std::nullopt;
+    if (!cause || cause->error > negligible_error) {
+      return {};
+    }
+    return make_error(ErrorCode::kFailedPrecondition, "{}.\n{}",
+                      describe_difference(actual, expected, labels, significant_error), describe_cause(cause, limit));
+  }
   const std::optional<std::string> cause = errors.maxCoeff() <= expected.rounding_error + options.tolerance
                                                ? "the file's scores have too few decimals for the tolerance"
                                                : find_format_cause(actual, expected_table, labels, limit);
   return make_error(ErrorCode::kFailedPrecondition, "{}.\n{}", describe_difference(actual, expected, labels, limit),
-                    cause ? "Likely cause: " + *cause : search_for_cause(graph, options, expected, errors, limit));
+                    cause ? "Likely cause: " + *cause : describe_cause(search.find_cause(negligible_error), limit));
 }
 
 Result<double> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
                                      double tolerance) {
-  const model::Manifest& manifest = model.manifest;
+  model::Manifest manifest = model.manifest;
+  manifest.eligibility.views = {imaging::kAnyTerm};  // A hospital can approve a view that a file does not name.
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(manifest.program, model.parameters));
   imaging::DecoderPool decoders({.process_count = get_available_core_count()});
   const auto score_scan = [&](const std::filesystem::path& path) -> Result<std::vector<double>> {

@@ -6,8 +6,8 @@
 
 namespace twinfer::compiler {
 
-// Compares `expected` with the float32 scores of the imported `graph`, which needs no calibration. If they differ by
-// more than the tolerance, searches for the options that explain the difference, and names them in the error.
+// Compares `expected` with the float32 scores of the imported `graph`, which needs no calibration. Fails if they
+// differ by more than the tolerance, or by a large part of it that other options explain. The error names those.
 Status check_float_scores(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected);
 
 // Compares `expected` with the scores that a hospital gets, and returns the largest difference. Starts decoder

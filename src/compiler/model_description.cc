@@ -157,6 +157,10 @@ Result<model::Manifest> describe_model(const Graph& graph, const CompileOptions&
   TWINFER_ASSIGN_OR_RETURN(model::InputDescription input, describe_input(graph, options));
   if (graph.integer_input_limits) {
     TWINFER_RETURN_IF_ERROR(validate_integer_input(input, *graph.integer_input_limits));
+    if (options.preprocessing.is_floating_point()) {
+      return make_error(ErrorCode::kInvalidArgument, "input '{}' has an integer type, which needs --input-bits {}",
+                        input.name, imaging::kMinInputBits);
+    }
   }
   model::Manifest manifest{.name = options.name,
                            .input = std::move(input),

@@ -11,6 +11,7 @@
 #include "compiler/onnx_masks.h"
 #include "compiler/onnx_operators.h"
 #include "compiler/score_analysis.h"
+#include "compiler/transposition.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -102,6 +103,9 @@ class Importer {
     if (graph_.outputs.empty() || graph_.outputs.size() > model::kMaxOutputCount) {
       return make_model_error("the graph has {} outputs, expected 1 to {}", graph_.outputs.size(),
                               model::kMaxOutputCount);
+    }
+    if (is_transposed_) {
+      transpose_graph(graph_);
     }
     return std::move(graph_);
   }
@@ -210,9 +214,45 @@ class Importer {
       TWINFER_ASSIGN_OR_RETURN(Value value, importer(node, graph_));
       TWINFER_RETURN_IF_ERROR(account_result(node.proto, value, std::span(graph_.nodes).subspan(first_new_node)));
       tracer_.add_result(node, name, value);
-      store_value(name, std::move(value));
+      if (is_transposed_image(*store_value(name, std::move(value)))) {
+        TWINFER_RETURN_IF_ERROR(exchange_rows_and_columns());
+      }
     }
     return {};
+  }
+
+  // Whether `value` is [batch, channels, columns, rows].
+  bool is_transposed_image(const Value& value) const {
+    const auto* tensor = std::get_if<TensorValue>(&value);
+    if (tensor == nullptr || !contains_axis(tensor->order, AxisKind::kRow) ||
+        !contains_axis(tensor->order, AxisKind::kColumn)) {
+      return false;
+    }
+    TensorValue transposed = create_image_view(graph_, tensor->node, tensor->get_batch_size());
+    std::swap(transposed.dimensions[2], transposed.dimensions[3]);
+    std::iter_swap(transposed.order.end() - 2, transposed.order.end() - 1);
+    return tensor->dimensions == transposed.dimensions && tensor->order == transposed.order;
+  }
+
+  // Convolutions and pools read rows before columns. So after a Transpose of the two, the import continues on the
+  // transposed graph, in which every ONNX tensor keeps its elements.
+  Status exchange_rows_and_columns() {
+    transpose_graph(graph_);
+    is_transposed_ = !is_transposed_;
+    for (const GraphNode& node : graph_.nodes) {
+      element_budget_ -= 1 + node.weights.size() + node.bias.size();
+    }
+    element_budget_ -= std::ssize(values_);
+    for (auto& [name, value] : values_) {
+      if (auto* tensor = std::get_if<TensorValue>(&value)) {
+        for (Axis& axis : tensor->order) {
+          if (axis.kind == AxisKind::kRow || axis.kind == AxisKind::kColumn) {
+            axis.kind = axis.kind == AxisKind::kRow ? AxisKind::kColumn : AxisKind::kRow;
+          }
+        }
+      }
+    }
+    return element_budget_ >= 0 ? Status() : make_model_error("the graph exchanges rows and columns too often");
   }
 
   Status account_result(const onnx::NodeProto& proto, const Value& value, std::span<const GraphNode> new_nodes) {
@@ -273,6 +313,7 @@ class Importer {
   InputSize input_size_;
   OperatorImporters importers_ = list_elementwise_importers();
   Graph graph_;
+  bool is_transposed_ = false;  // Whether `graph_` takes the transpose of the ONNX input.
   std::map<std::string, const onnx::TensorProto*> initializers_;
   std::map<std::string, Value> values_;
   std::set<std::string> failed_names_;

@@ -141,13 +141,30 @@ void equalize_adaptively(const Plane& plane, double clip_limit) {
   }
 }
 
+// A uniform image is unchanged.
+void stretch_levels(Image& image) {
+  const auto [minimum, maximum] = find_level_range(image);
+  image.fractions.resize(image.samples.size(), kExactFraction);
+  for (size_t index = 0; minimum < maximum && index < image.samples.size(); ++index) {
+    image.set_level(index, 255.0 * (image.get_level(index) - minimum) / (maximum - minimum));
+  }
+}
+
 }  // namespace
 
 void equalize_image(Image& image, Equalization equalization, double clahe_clip_limit) {
+  if (equalization == Equalization::kNone) {
+    return;
+  }
+  if (equalization == Equalization::kMinMax) {
+    stretch_levels(image);
+    return;
+  }
+  image.fractions.clear();
   for (size_t channel = 0; channel < image.channel_count; ++channel) {
     if (equalization == Equalization::kClahe) {
       equalize_adaptively({image, channel}, clahe_clip_limit);
-    } else if (equalization != Equalization::kNone) {
+    } else {
       equalize_globally({image, channel}, equalization);
     }
   }

@@ -6,7 +6,8 @@
 
 namespace twinfer::imaging {
 
-// Equalises each channel separately. `clahe_clip_limit` is OpenCV's clipLimit.
+// Equalises each channel's 8-bit samples separately, and drops their fractions. kMinMax instead maps all channels
+// alike, with fractions. `clahe_clip_limit` is OpenCV's clipLimit.
 void equalize_image(Image& image, Equalization equalization, double clahe_clip_limit);
 
 }  // namespace twinfer::imaging

@@ -4,6 +4,7 @@
 #include <libexif/exif-utils.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "imaging/preprocessing.h"
 
@@ -34,7 +35,17 @@ uint16_t read_exif_orientation(std::string_view tiff_data) {
   return kUprightOrientation;
 }
 
+Image extract_fractions(const Image& image) {
+  return {image.height, image.width, image.channel_count, image.fractions};
+}
+
 }  // namespace
+
+void Image::set_level(size_t index, double level) {
+  const auto fixed_point = static_cast<uint16_t>(std::lround(256 * std::clamp(level, 0.0, 255.0)) + kExactFraction);
+  samples[index] = fixed_point >> 8;
+  fractions[index] = fixed_point & 255;
+}
 
 Image allocate_image(uint32_t height, uint32_t width, uint32_t channel_count) {
   return {height, width, channel_count, std::vector<uint8_t>(size_t{height} * width * channel_count)};
@@ -50,6 +61,14 @@ Status check_image_size(uint32_t height, uint32_t width) {
                       height, kMaxImageSideLength, kMaxImagePixelCount);
   }
   return {};
+}
+
+std::pair<float, float> find_level_range(const Image& image) {
+  std::pair<float, float> range = {255, 0};
+  for (size_t index = 0; index < image.samples.size(); ++index) {
+    range = {std::min(range.first, image.get_level(index)), std::max(range.second, image.get_level(index))};
+  }
+  return range;
 }
 
 Image convert_to_gray(Image image) {
@@ -96,17 +115,22 @@ Image reorient_image(Image image, Reorientation reorientation) {
       }
     }
   }
+  if (!image.fractions.empty()) {
+    upright.fractions = reorient_image(extract_fractions(image), reorientation).samples;
+  }
   return upright;
 }
 
-Image crop_center(const Image& image, uint32_t height, uint32_t width) {
-  TWINFER_CHECK(height <= image.height && width <= image.width);
+Image crop_image(const Image& image, uint32_t top, uint32_t left, uint32_t height, uint32_t width) {
+  TWINFER_CHECK(top + height <= image.height && left + width <= image.width);
   Image region = allocate_image(height, width, image.channel_count);
-  const uint8_t* origin = image.samples.data() + (image.height - height) / 2 * image.get_row_size() +
-                          size_t{image.width - width} / 2 * image.channel_count;
+  const uint8_t* origin = image.samples.data() + top * image.get_row_size() + size_t{left} * image.channel_count;
   for (size_t row = 0; row < height; ++row) {
     std::copy_n(origin + row * image.get_row_size(), region.get_row_size(),
                 &region.samples[row * region.get_row_size()]);
+  }
+  if (!image.fractions.empty()) {
+    region.fractions = crop_image(extract_fractions(image), top, left, height, width).samples;
   }
   return region;
 }
@@ -119,6 +143,9 @@ Image pad_image(const Image& image, uint32_t height, uint32_t width, uint8_t gra
                     size_t{width - image.width} / 2 * image.channel_count;
   for (size_t row = 0; row < image.height; ++row) {
     std::copy_n(&image.samples[row * image.get_row_size()], image.get_row_size(), origin + row * frame.get_row_size());
+  }
+  if (!image.fractions.empty()) {
+    frame.fractions = pad_image(extract_fractions(image), height, width, kExactFraction).samples;
   }
   return frame;
 }

@@ -7,14 +7,8 @@
 namespace twinfer::imaging {
 namespace {
 
-// OpenCV rounds its linear and cubic weights to multiples of 1 / kWeightScale.
+// For 8-bit images, OpenCV rounds its linear and cubic weights to multiples of 1 / kWeightScale.
 constexpr float kWeightScale = 2048;
-
-struct Tap {
-  size_t input_index = 0;
-  double weight = 0;
-};
-using Taps = std::vector<Tap>;
 
 // The taps of one axis, for a pixel's index in the resized image.
 class TapBuilder {
@@ -30,7 +24,7 @@ class TapBuilder {
     const float left = std::floor(center);
     switch (filter) {
       case ResizeFilter::kOpenCvLinear:
-        return round_weights(left, {1 - (center - left), center - left});
+        return build_adjacent_taps(left, {1 - (center - left), center - left});
       case ResizeFilter::kOpenCvCubic:
         return build_cubic_taps(left, center - left);
       case ResizeFilter::kOpenCvArea:
@@ -55,10 +49,10 @@ class TapBuilder {
     return position;
   }
 
-  Taps round_weights(double first_position, std::initializer_list<float> weights) const {
+  Taps build_adjacent_taps(double first_position, std::initializer_list<float> weights) const {
     Taps taps;
     for (const float weight : weights) {
-      taps.push_back({clamp_index(first_position + taps.size()), std::nearbyint(weight * kWeightScale) / kWeightScale});
+      taps.push_back({clamp_index(first_position + taps.size()), weight});
     }
     return taps;
   }
@@ -72,7 +66,7 @@ class TapBuilder {
     const float first = ((kSlope * distance - 5 * kSlope) * distance + 8 * kSlope) * distance - 4 * kSlope;
     const float second = compute_inner_weight(fraction);
     const float third = compute_inner_weight(1 - fraction);
-    return round_weights(left - 1, {first, second, third, 1 - first - second - third});
+    return build_adjacent_taps(left - 1, {first, second, third, 1 - first - second - third});
   }
 
   Taps build_area_taps(uint32_t index) const {
@@ -90,7 +84,7 @@ class TapBuilder {
     const double left = std::floor(index * scale_);
     const auto excess = static_cast<float>(index + 1 - (left + 1) * inverse_scale_);
     const float fraction = excess <= 0 ? 0 : excess - std::floor(excess);
-    return round_weights(left, {1 - fraction, fraction});
+    return build_adjacent_taps(left, {1 - fraction, fraction});
   }
 
   uint32_t input_length_;
@@ -99,11 +93,14 @@ class TapBuilder {
   double scale_;
 };
 
-std::vector<Taps> list_taps(uint32_t input_length, ResizeAxis axis, ResizeFilter filter, bool is_reduction) {
-  const TapBuilder builder(input_length, axis.resized_length);
-  std::vector<Taps> taps(axis.count);
-  for (uint32_t index = 0; index < axis.count; ++index) {
-    taps[index] = builder.build_taps(axis.offset + index, filter, is_reduction);
+std::vector<Taps> list_rounded_taps(uint32_t input_length, ResizeAxis axis, ResizeFilter filter, bool is_reduction) {
+  std::vector<Taps> taps = list_opencv_taps(input_length, axis, filter, is_reduction);
+  if (filter != ResizeFilter::kOpenCvArea || !is_reduction) {
+    for (Taps& pixel_taps : taps) {
+      for (Tap& tap : pixel_taps) {
+        tap.weight = std::nearbyint(tap.weight * kWeightScale) / kWeightScale;
+      }
+    }
   }
   return taps;
 }
@@ -115,14 +112,23 @@ double multiply_truncated(double row_value, double weight) {
 
 }  // namespace
 
+std::vector<Taps> list_opencv_taps(uint32_t input_length, ResizeAxis axis, ResizeFilter filter, bool is_reduction) {
+  const TapBuilder builder(input_length, axis.resized_length);
+  std::vector<Taps> taps(axis.count);
+  for (uint32_t index = 0; index < axis.count; ++index) {
+    taps[index] = builder.build_taps(axis.offset + index, filter, is_reduction);
+  }
+  return taps;
+}
+
 Image resize_like_opencv(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter) {
   const bool is_reduction = rows.resized_length <= image.height && columns.resized_length <= image.width;
   const bool is_linear =
       filter == ResizeFilter::kOpenCvLinear || (filter == ResizeFilter::kOpenCvArea && !is_reduction);
-  const std::vector<Taps> taps_by_column = list_taps(image.width, columns, filter, is_reduction);
+  const std::vector<Taps> taps_by_column = list_rounded_taps(image.width, columns, filter, is_reduction);
   Image output = allocate_image(rows.count, columns.count, image.channel_count);
   uint8_t* destination = output.samples.data();
-  for (const Taps& row_taps : list_taps(image.height, rows, filter, is_reduction)) {
+  for (const Taps& row_taps : list_rounded_taps(image.height, rows, filter, is_reduction)) {
     std::vector<double> sums(output.get_row_size());
     for (const Tap& row_tap : row_taps) {
       const uint8_t* row = &image.samples[row_tap.input_index * image.get_row_size()];

@@ -42,9 +42,10 @@ ResizeAxis select_axis_center(uint32_t resized_length, uint32_t count) {
   return {resized_length, round_length((resized_length - count) / 2.0), count};
 }
 
-// What happens to one axis, in this order. Cropping and padding are centred, with an odd pixel at the end.
+// What happens to one axis, in this order. Padding is centred, with an odd pixel at the end.
 struct AxisPlan {
   uint32_t framed_length = 0;  // The image is cropped or padded to this length.
+  int64_t frame_offset = 0;    // Negative for padding.
   ResizeAxis resize;           // The result is padded to the tensor's length.
 };
 
@@ -83,7 +84,11 @@ std::array<AxisPlan, 2> plan_axes(uint32_t height, uint32_t width, const Preproc
       break;
   }
   const auto plan_axis = [&](size_t axis) {
-    return AxisPlan{framed[axis], select_axis_center(resized[axis], std::min(resized[axis], tensor[axis]))};
+    const int64_t frame_offset = preprocessing.resize_mode == ResizeMode::kXrvCenterCrop
+                                     ? image[axis] / 2 - framed[axis] / 2
+                                     : (int64_t{image[axis]} - framed[axis]) / 2;
+    return AxisPlan{framed[axis], frame_offset,
+                    select_axis_center(resized[axis], std::min(resized[axis], tensor[axis]))};
   };
   return {plan_axis(0), plan_axis(1)};
 }
@@ -91,22 +96,44 @@ std::array<AxisPlan, 2> plan_axes(uint32_t height, uint32_t width, const Preproc
 Result<Image> fit_to_tensor(Image image, const Preprocessing& preprocessing) {
   const auto [rows, columns] = plan_axes(image.height, image.width, preprocessing);
   if (rows.framed_length < image.height || columns.framed_length < image.width) {
-    image = crop_center(image, rows.framed_length, columns.framed_length);
+    image = crop_image(image, rows.frame_offset, columns.frame_offset, rows.framed_length, columns.framed_length);
   } else if (preprocessing.resize_mode == ResizeMode::kPad) {
     if (const Status status = check_image_size(rows.framed_length, columns.framed_length); !status.is_ok()) {
       return add_context(status.get_error(), "after padding");
     }
     image = pad_image(image, rows.framed_length, columns.framed_length, preprocessing.pad_level);
   }
-  return pad_image(resize_image(image, rows.resize, columns.resize, preprocessing.resize_filter), preprocessing.height,
-                   preprocessing.width, preprocessing.pad_level);
+  const ResizeFilter filter = preprocessing.resize_filter;
+  image = preprocessing.is_floating_point() || filter > ResizeFilter::kOpenCvNearest
+              ? resize_in_floating_point(image, rows.resize, columns.resize, filter, preprocessing.pad_level)
+              : resize_image(image, rows.resize, columns.resize, filter);
+  return pad_image(image, preprocessing.height, preprocessing.width, preprocessing.pad_level);
+}
+
+// The steps between the vendor's loader and the tensor.
+Result<Image> transform_image(Image image, const Preprocessing& preprocessing) {
+  const auto round_samples = [&] {
+    if (!preprocessing.is_floating_point()) {
+      image.fractions.clear();
+    }
+  };
+  round_samples();
+  if (!preprocessing.equalizes_after_resize) {
+    equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
+    round_samples();
+  }
+  TWINFER_ASSIGN_OR_RETURN(image, fit_to_tensor(std::move(image), preprocessing));
+  round_samples();
+  if (preprocessing.equalizes_after_resize) {
+    equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
+  }
+  return image;
 }
 
 AxisRange find_axis_range(const AxisPlan& plan, int64_t image_length, int64_t tensor_length) {
   const double scale = static_cast<double>(plan.framed_length) / plan.resize.resized_length;
-  const int64_t frame_offset = (image_length - plan.framed_length) / 2;
   const int64_t tensor_offset = plan.resize.offset - (tensor_length - plan.resize.count) / 2;
-  return {(double(frame_offset) + double(tensor_offset) * scale) / double(image_length),
+  return {(double(plan.frame_offset) + double(tensor_offset) * scale) / double(image_length),
           double(tensor_length) * scale / double(image_length)};
 }
 
@@ -114,8 +141,8 @@ AxisRange find_axis_range(const AxisPlan& plan, int64_t image_length, int64_t te
 PixelTensor convert_to_tensor(const Image& image, uint32_t channel_count) {
   PixelTensor tensor;
   tensor.reserve(image.get_pixel_count() * channel_count);
-  for (const uint8_t sample : image.samples) {
-    tensor.insert(tensor.end(), channel_count / image.channel_count, sample / 255.0F);
+  for (size_t index = 0; index < image.samples.size(); ++index) {
+    tensor.insert(tensor.end(), channel_count / image.channel_count, image.get_level(index) / 255);
   }
   return tensor;
 }
@@ -132,21 +159,26 @@ Status validate_preprocessing(const Preprocessing& preprocessing) {
     return make_error(ErrorCode::kInvalidArgument, "input has {} channels, expected 1 or 3",
                       preprocessing.channel_count);
   }
-  if (preprocessing.resize_mode > ResizeMode::kPad || preprocessing.windowing > Windowing::kBitDepth ||
-      preprocessing.resize_filter > ResizeFilter::kOpenCvNearest || preprocessing.equalization > Equalization::kClahe) {
+  if (preprocessing.resize_mode > ResizeMode::kXrvCenterCrop || preprocessing.windowing > Windowing::kBitDepth ||
+      preprocessing.resize_filter > ResizeFilter::kTorchArea || preprocessing.equalization > Equalization::kMinMax) {
     return make_error(ErrorCode::kInvalidArgument, "unknown resize_mode, windowing, resize_filter or equalization");
   }
-  const bool is_padded = preprocessing.resize_mode >= ResizeMode::kLetterbox;
+  if (preprocessing.input_bits < kMinInputBits || preprocessing.input_bits > kMaxInputBits) {
+    return make_error(ErrorCode::kInvalidArgument, "the input has {} bits, expected {} to {}", preprocessing.input_bits,
+                      kMinInputBits, kMaxInputBits);
+  }
   if (const double fraction = preprocessing.crop_fraction;
-      fraction != 0 && (is_padded || !(fraction >= kMinCropFraction && fraction <= 1))) {
+      fraction != 0 &&
+      (preprocessing.resize_mode > ResizeMode::kCenterCrop || !(fraction >= kMinCropFraction && fraction <= 1))) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the crop fraction is {}, expected {} to 1 and the resize mode stretch or center-crop", fraction,
                       kMinCropFraction);
   }
-  if (preprocessing.pad_level > (is_padded ? 255 : 0)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the pad level is {}, expected 0 to 255 and the resize mode letterbox or pad",
-                      preprocessing.pad_level);
+  if (preprocessing.pad_level > (preprocessing.uses_pad_level() ? 255 : 0)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the pad level is {}, expected 0 to 255 and the resize mode letterbox or pad, or the filter skimage",
+        preprocessing.pad_level);
   }
   if (const double limit = preprocessing.clahe_clip_limit;
       preprocessing.equalization == Equalization::kClahe ? !(limit > 0 && limit <= kMaxClaheClipLimit) : limit != 0) {
@@ -157,6 +189,9 @@ Status validate_preprocessing(const Preprocessing& preprocessing) {
   }
   if (preprocessing.equalizes_after_resize && preprocessing.equalization == Equalization::kNone) {
     return make_error(ErrorCode::kInvalidArgument, "equalization after the resize needs an equalization method");
+  }
+  if (preprocessing.equalizes_after_resize && preprocessing.equalization == Equalization::kMinMax) {
+    return make_error(ErrorCode::kInvalidArgument, "min-max after the resize is a normalization, not an equalization");
   }
   return {};
 }
@@ -198,14 +233,14 @@ Result<PixelTensor> preprocess_image(std::string_view file_contents, const Prepr
   if (preprocessing.channel_count == 1) {
     image = convert_to_gray(std::move(image));
   }
-  if (!preprocessing.equalizes_after_resize) {
-    equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
+  // The libraries round differently along rows and columns, so the steps run in the vendor's orientation.
+  const Reorientation reorientation = {.is_transposed = preprocessing.is_transposed};
+  Preprocessing reoriented = preprocessing;
+  if (preprocessing.is_transposed) {
+    std::swap(reoriented.height, reoriented.width);
   }
-  TWINFER_ASSIGN_OR_RETURN(image, fit_to_tensor(std::move(image), preprocessing));
-  if (preprocessing.equalizes_after_resize) {
-    equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
-  }
-  return convert_to_tensor(image, preprocessing.channel_count);
+  TWINFER_ASSIGN_OR_RETURN(image, transform_image(reorient_image(std::move(image), reorientation), reoriented));
+  return convert_to_tensor(reorient_image(std::move(image), reorientation), preprocessing.channel_count);
 }
 
 }  // namespace twinfer::imaging

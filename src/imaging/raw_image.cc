@@ -36,9 +36,10 @@ bool may_have_15_bits(const RawImage& image, const Histogram& histogram) {
 
 // Black is 0, and white is `white_level` after `shift` low bits are dropped.
 Image scale_samples(const RawImage& image, uint32_t shift, uint32_t white_level) {
-  std::array<uint8_t, kRawValueCount> table{};
+  std::array<uint16_t, kRawValueCount> table{};
+  table.fill(kExactFraction);
   for (uint32_t value = 0; value <= get_max_value(image.bit_depth); ++value) {
-    table[value] = (std::min(value >> shift, white_level) * 255 + white_level / 2) / white_level;
+    table[value] = std::min(value >> shift, white_level) * 255 * 256 / white_level + kExactFraction;
   }
   return map_samples(image, table);
 }
@@ -67,9 +68,16 @@ RawImage interleave_planes(RawImage image) {
   return image;
 }
 
-Image map_samples(const RawImage& image, std::span<const uint8_t, kRawValueCount> table) {
+Image map_samples(const RawImage& image, std::span<const uint16_t, kRawValueCount> table) {
   Image mapped = allocate_image(image.height, image.width, image.channel_count);
-  std::ranges::transform(image.samples, mapped.samples.begin(), [table](uint16_t sample) { return table[sample]; });
+  std::ranges::transform(image.samples, mapped.samples.begin(),
+                         [table](uint16_t sample) { return table[sample] >> 8; });
+  if (image.channel_count == 1 &&
+      std::ranges::any_of(table, [](uint16_t entry) { return entry % 256 != kExactFraction; })) {
+    mapped.fractions.resize(image.samples.size());
+    std::ranges::transform(image.samples, mapped.fractions.begin(),
+                           [table](uint16_t sample) { return table[sample] % 256; });
+  }
   return mapped;
 }
 

@@ -6,7 +6,6 @@
 #include <array>
 #include <cmath>
 #include <numbers>
-#include <numeric>
 
 namespace twinfer::imaging {
 namespace {
@@ -33,25 +32,23 @@ double compute_lanczos_weight(double distance) {
   return distance < 3 ? compute_sinc(distance) * compute_sinc(distance / 3) : 0;
 }
 
-// Apart from Lanczos's sine, uses only correctly rounded IEEE 754 operations, which are the same on every CPU.
-std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Kernel kernel) {
-  const double scale = static_cast<double>(input_size) / axis.resized_length;
-  const double radius = kernel.radius * std::max(scale, 1.0);
-  const double inverse_scale = 1.0 / std::max(scale, 1.0);
-  std::vector<Filter> filters(axis.count);
-  for (size_t output_index = 0; output_index < axis.count; ++output_index) {
-    const double center = (axis.offset + output_index + 0.5) * scale;
-    const int begin = std::max(static_cast<int>(std::floor(center - radius + 0.5)), 0);
-    const int end = std::min(static_cast<int>(std::floor(center + radius + 0.5)), static_cast<int>(input_size));
-    std::vector<double> weights;
-    for (int input_index = begin; input_index < end; ++input_index) {
-      weights.push_back(kernel.compute_weight(std::abs((input_index - center + 0.5) * inverse_scale)));
-    }
-    const double weight_sum = std::accumulate(weights.begin(), weights.end(), 0.0);
-    filters[output_index].first_input_index = begin;
-    for (const double weight : weights) {
-      filters[output_index].coefficients.push_back(
-          std::trunc(std::copysign(0.5, weight) + weight / weight_sum * (1 << kFractionBits)));
+Kernel select_kernel(ResizeFilter filter) {
+  switch (filter) {
+    case ResizeFilter::kPillowBicubic:
+      return {2, compute_bicubic_weight};
+    case ResizeFilter::kPillowLanczos:
+      return {3, compute_lanczos_weight};
+    default:
+      return {1, compute_triangle_weight};
+  }
+}
+
+std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, ResizeFilter resize_filter) {
+  std::vector<Filter> filters;
+  for (const Taps& taps : list_pillow_taps(input_size, axis, resize_filter)) {
+    Filter& filter = filters.emplace_back(Filter{taps[0].input_index});
+    for (const Tap& tap : taps) {
+      filter.coefficients.push_back(std::trunc(std::copysign(0.5, tap.weight) + tap.weight * (1 << kFractionBits)));
     }
   }
   return filters;
@@ -60,8 +57,8 @@ std::vector<Filter> compute_filters(uint32_t input_size, ResizeAxis axis, Kernel
 uint8_t round_to_sample(int32_t sum) { return std::clamp((sum + (1 << (kFractionBits - 1))) >> kFractionBits, 0, 255); }
 
 template <size_t kChannelCount>
-Image resize_horizontally(const Image& image, ResizeAxis columns, Kernel kernel) {
-  const std::vector<Filter> filters = compute_filters(image.width, columns, kernel);
+Image resize_horizontally(const Image& image, ResizeAxis columns, ResizeFilter resize_filter) {
+  const std::vector<Filter> filters = compute_filters(image.width, columns, resize_filter);
   Image output = allocate_image(image.height, columns.count, kChannelCount);
   uint8_t* destination = output.samples.data();
   for (size_t row = 0; row < image.height; ++row) {
@@ -79,10 +76,10 @@ Image resize_horizontally(const Image& image, ResizeAxis columns, Kernel kernel)
   return output;
 }
 
-Image resize_vertically(const Image& image, ResizeAxis rows, Kernel kernel) {
+Image resize_vertically(const Image& image, ResizeAxis rows, ResizeFilter resize_filter) {
   Image output = allocate_image(rows.count, image.width, image.channel_count);
   uint8_t* destination = output.samples.data();
-  for (const Filter& filter : compute_filters(image.height, rows, kernel)) {
+  for (const Filter& filter : compute_filters(image.height, rows, resize_filter)) {
     const uint8_t* source = &image.samples[filter.first_input_index * image.get_row_size()];
     std::vector<int32_t> sums(image.get_row_size());
     for (const int32_t coefficient : filter.coefficients) {
@@ -95,9 +92,9 @@ Image resize_vertically(const Image& image, ResizeAxis rows, Kernel kernel) {
   return output;
 }
 
-Image resize_like_pillow(const Image& image, ResizeAxis rows, ResizeAxis columns, Kernel kernel) {
+Image resize_like_pillow(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter resize_filter) {
   const auto resize_rows = image.channel_count == 1 ? resize_horizontally<1> : resize_horizontally<3>;
-  return resize_vertically(resize_rows(image, columns, kernel), rows, kernel);
+  return resize_vertically(resize_rows(image, columns, resize_filter), rows, resize_filter);
 }
 
 }  // namespace
@@ -110,18 +107,34 @@ double compute_bicubic_weight(double distance) {
   return distance < 2 ? (((distance - 5) * distance + 8) * distance - 4) * kSlope : 0;
 }
 
-Image resize_image(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter) {
-  TWINFER_CHECK(image.channel_count == 1 || image.channel_count == 3);
-  switch (filter) {
-    case ResizeFilter::kPillowBilinear:
-      return resize_like_pillow(image, rows, columns, {1, compute_triangle_weight});
-    case ResizeFilter::kPillowBicubic:
-      return resize_like_pillow(image, rows, columns, {2, compute_bicubic_weight});
-    case ResizeFilter::kPillowLanczos:
-      return resize_like_pillow(image, rows, columns, {3, compute_lanczos_weight});
-    default:
-      return resize_like_opencv(image, rows, columns, filter);
+// Apart from Lanczos's sine, uses only correctly rounded IEEE 754 operations, which are the same on every CPU.
+std::vector<Taps> list_pillow_taps(uint32_t input_length, ResizeAxis axis, ResizeFilter filter) {
+  const Kernel kernel = select_kernel(filter);
+  const double scale = static_cast<double>(input_length) / axis.resized_length;
+  const double radius = kernel.radius * std::max(scale, 1.0);
+  const double inverse_scale = 1.0 / std::max(scale, 1.0);
+  std::vector<Taps> taps(axis.count);
+  for (size_t output_index = 0; output_index < axis.count; ++output_index) {
+    const double center = (axis.offset + output_index + 0.5) * scale;
+    const int begin = std::max(static_cast<int>(std::floor(center - radius + 0.5)), 0);
+    const int end = std::min(static_cast<int>(std::floor(center + radius + 0.5)), static_cast<int>(input_length));
+    double weight_sum = 0;
+    for (int input_index = begin; input_index < end; ++input_index) {
+      const double weight = kernel.compute_weight(std::abs((input_index - center + 0.5) * inverse_scale));
+      taps[output_index].push_back({static_cast<size_t>(input_index), weight});
+      weight_sum += weight;
+    }
+    for (Tap& tap : taps[output_index]) {
+      tap.weight /= weight_sum;
+    }
   }
+  return taps;
+}
+
+Image resize_image(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter) {
+  TWINFER_CHECK((image.channel_count == 1 || image.channel_count == 3) && filter <= ResizeFilter::kOpenCvNearest);
+  return filter <= ResizeFilter::kPillowLanczos ? resize_like_pillow(image, rows, columns, filter)
+                                                : resize_like_opencv(image, rows, columns, filter);
 }
 
 }  // namespace twinfer::imaging

@@ -225,6 +225,8 @@ class TiffDecoder {
     TWINFER_ASSIGN_OR_RETURN(Image image, reduce_to_8_bits(raw, significant_bits));
     if (interpretation == PHOTOMETRIC_MINISWHITE) {
       std::ranges::transform(image.samples, image.samples.begin(), [](uint8_t sample) { return 255 - sample; });
+      std::ranges::transform(image.fractions, image.fractions.begin(),
+                             [](uint8_t fraction) { return std::min(2 * kExactFraction - fraction, 255); });
     }
     return image;
   }

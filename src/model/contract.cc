@@ -17,17 +17,25 @@ const NameTable<ImageNormalization> kNormalizationNames = {{"none", ImageNormali
                                                            {"standardize", ImageNormalization::kStandardize}};
 const NameTable<ResizeMode> kResizeModeNames = {{"stretch", ResizeMode::kStretch},
                                                 {"center-crop", ResizeMode::kCenterCrop},
+                                                {"xrv-center-crop", ResizeMode::kXrvCenterCrop},
                                                 {"letterbox", ResizeMode::kLetterbox},
                                                 {"pad", ResizeMode::kPad}};
-const NameTable<ResizeFilter> kResizeFilterNames = {
-    {"pillow-bilinear", ResizeFilter::kPillowBilinear}, {"pillow-bicubic", ResizeFilter::kPillowBicubic},
-    {"pillow-lanczos", ResizeFilter::kPillowLanczos},   {"pillow-nearest", ResizeFilter::kPillowNearest},
-    {"opencv-linear", ResizeFilter::kOpenCvLinear},     {"opencv-cubic", ResizeFilter::kOpenCvCubic},
-    {"opencv-area", ResizeFilter::kOpenCvArea},         {"opencv-nearest", ResizeFilter::kOpenCvNearest}};
+const NameTable<ResizeFilter> kResizeFilterNames = {{"pillow-bilinear", ResizeFilter::kPillowBilinear},
+                                                    {"pillow-bicubic", ResizeFilter::kPillowBicubic},
+                                                    {"pillow-lanczos", ResizeFilter::kPillowLanczos},
+                                                    {"pillow-nearest", ResizeFilter::kPillowNearest},
+                                                    {"opencv-linear", ResizeFilter::kOpenCvLinear},
+                                                    {"opencv-cubic", ResizeFilter::kOpenCvCubic},
+                                                    {"opencv-area", ResizeFilter::kOpenCvArea},
+                                                    {"opencv-nearest", ResizeFilter::kOpenCvNearest},
+                                                    {"skimage", ResizeFilter::kSkimage},
+                                                    {"skimage-reflect", ResizeFilter::kSkimageReflect},
+                                                    {"torch-area", ResizeFilter::kTorchArea}};
 const NameTable<Equalization> kEqualizationNames = {{"none", Equalization::kNone},
                                                     {"opencv", Equalization::kOpenCv},
                                                     {"pillow", Equalization::kPillow},
-                                                    {"clahe", Equalization::kClahe}};
+                                                    {"clahe", Equalization::kClahe},
+                                                    {"min-max", Equalization::kMinMax}};
 const NameTable<Windowing> kWindowingNames = {
     {"file", Windowing::kFromFile}, {"min-max", Windowing::kMinMax}, {"bit-depth", Windowing::kBitDepth}};
 
@@ -46,8 +54,14 @@ std::vector<ContractTerm> describe_preprocessing(const Manifest& manifest) {
   if (preprocessing.crop_fraction != 0) {
     terms.push_back({"crop_fraction", fmt::to_string(preprocessing.crop_fraction)});
   }
-  if (preprocessing.resize_mode >= ResizeMode::kLetterbox) {
+  if (preprocessing.uses_pad_level()) {
     terms.push_back({"pad_level", fmt::to_string(preprocessing.pad_level)});
+  }
+  if (preprocessing.is_floating_point()) {
+    terms.push_back({"input_bits", fmt::to_string(preprocessing.input_bits)});
+  }
+  if (preprocessing.is_transposed) {
+    terms.push_back({"transpose", "true"});
   }
   terms.push_back({"normalize", get_name(kNormalizationNames, manifest.input.normalization)});
   return terms;

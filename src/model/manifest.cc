@@ -276,6 +276,9 @@ ring::Shape get_onnx_shape(const Manifest& manifest) {
   if (manifest.input.encoding == InputEncoding::kPixelLevels) {
     shape.channel_count = manifest.input.channel_black_values.size();
   }
+  if (manifest.preprocessing.is_transposed) {
+    std::swap(shape.height, shape.width);
+  }
   return shape;
 }
 
@@ -319,7 +322,12 @@ Result<RingArray> quantize_onnx_tensor(const Manifest& manifest, std::span<const
   const size_t plane_size = tensor.size() / plane_count;
   std::vector<float> values(tensor.size());
   for (size_t index = 0; index < values.size(); ++index) {
-    values[index] = tensor[index % plane_count * plane_size + index / plane_count];
+    const size_t position = index / shape.channel_count;
+    const size_t onnx_position = manifest.preprocessing.is_transposed
+                                     ? position % shape.height * shape.width + position / shape.height
+                                     : position;
+    const size_t onnx_index = onnx_position * shape.channel_count + index % shape.channel_count;
+    values[index] = tensor[onnx_index % plane_count * plane_size + onnx_index / plane_count];
   }
   TWINFER_ASSIGN_OR_RETURN(const std::vector<double> pixels, map_onnx_values_to_pixels(input, values));
   if (input.encoding == InputEncoding::kOnnxValues) {
@@ -334,7 +342,8 @@ Result<RingArray> quantize_onnx_tensor(const Manifest& manifest, std::span<const
       return make_error(ErrorCode::kInvalidArgument,
                         "the model takes gray images, but with each channel's normalisation undone, the channels at "
                         "row {}, column {} differ by {:.3g} of the range from black to white",
-                        index / shape.width, index % shape.width, brightest - darkest);
+                        index / manifest.preprocessing.width, index % manifest.preprocessing.width,
+                        brightest - darkest);
     }
     distinct_pixels[index] = static_cast<float>((darkest + brightest) / 2);
   }

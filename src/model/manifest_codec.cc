@@ -154,11 +154,11 @@ Status decode_preprocessing(const wire::Manifest::Preprocessing& message, imagin
                    .clahe_clip_limit = message.clahe_clip_limit(),
                    .input_bits = message.input_bits() == 0 ? imaging::kMinInputBits : message.input_bits(),
                    .is_transposed = message.is_transposed()};
-  TWINFER_RETURN_IF_ERROR(
-      decode_enumeration("resize_mode", message.resize_mode(), imaging::ResizeMode::kPad, preprocessing.resize_mode));
+  TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_mode", message.resize_mode(), imaging::ResizeMode::kXrvCenterCrop,
+                                             preprocessing.resize_mode));
   TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_filter", message.resize_filter(),
-                                             imaging::ResizeFilter::kOpenCvNearest, preprocessing.resize_filter));
-  TWINFER_RETURN_IF_ERROR(decode_enumeration("equalization", message.equalization(), imaging::Equalization::kClahe,
+                                             imaging::ResizeFilter::kTorchArea, preprocessing.resize_filter));
+  TWINFER_RETURN_IF_ERROR(decode_enumeration("equalization", message.equalization(), imaging::Equalization::kMinMax,
                                              preprocessing.equalization));
   return decode_enumeration("windowing", message.windowing(), imaging::Windowing::kBitDepth, preprocessing.windowing);
 }

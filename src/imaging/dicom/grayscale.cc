@@ -236,12 +236,12 @@ Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const Sa
     voi_transform = is_stretched ? create_spanning_ramp(histogram.get_quantile(0), histogram.get_quantile(1))
                                  : create_spanning_ramp(min_value, max_value);
   }
-  std::array<uint8_t, kRawValueCount> table{};
+  std::array<uint16_t, kRawValueCount> table{};
   for (size_t sample = 0; sample < kRawValueCount; ++sample) {
     const double brightness = voi_transform(values[sample]);
     table[sample] = uses_extremes && is_padding[sample]
-                        ? 0
-                        : static_cast<uint8_t>(128 + 255 * (is_inverted ? -brightness : brightness));
+                        ? kExactFraction
+                        : static_cast<uint16_t>(256 * (128 + 255 * (is_inverted ? -brightness : brightness)));
   }
   return map_samples(image, table);
 }
