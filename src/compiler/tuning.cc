@@ -178,8 +178,11 @@ class Tuner {
   }
 
   AllocationLimits fit_limits(Ranges& ranges, const Sensitivity& sensitivity, double max_variance_growth) const {
-    return {tolerance_, error_factor_, manifest_.input.normalization == model::ImageNormalization::kNone,
-            limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges, max_variance_growth))};
+    const imaging::Preprocessing& preprocessing = manifest_.preprocessing;
+    return {tolerance_, error_factor_,
+            manifest_.input.normalization == model::ImageNormalization::kNone && !preprocessing.is_floating_point(),
+            limit_accumulators(fit_headroom_bits(graph_, sensitivity, ranges, max_variance_growth)),
+            static_cast<int>(preprocessing.input_bits)};
   }
 
   // Allocates again until the assumed error factor covers the measured one.
