@@ -7,6 +7,7 @@ import subprocess
 import tomllib
 
 from conftest import REPOSITORY, reserve_address, wait_until
+from gateway_client import send_http_request
 
 SECTIONS = {
     section.partition("\n")[0]: "".join(re.findall(r"(?s)```sh\n(.*?)```", section))
@@ -66,6 +67,10 @@ class Fleet:
         )
         assert not check or result.returncode == 0, f"{title} on {machine}: {result.stderr}"
         return result
+
+    def send_gateway_request(self, path, body=None):
+        token = (self.root / "ward/etc/tokens").read_text().split()[1]
+        return send_http_request(self.variables["ward"]["ADDRESS"], path, body, {"Authorization": f"Bearer {token}"})
 
     def send_file(self, source_machine, file_name, destination_machine):
         assert b"PRIVATE KEY" not in (self.root / source_machine / file_name).read_bytes()

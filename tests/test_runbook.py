@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 from conftest import REPOSITORY, edit_file, parse_logits, wait_until
-from gateway_client import create_certificate, send_http_request
+from gateway_client import create_certificate
 from harness.cluster import Cluster
 from harness.programs import Program
 from runbook_fleet import SECTIONS, UNIT, Fleet
@@ -74,8 +74,7 @@ class Clients:
 
     def classify_scan(self):
         """Returns the gateway's result for the first scan."""
-        address, scan = self.fleet.variables["ward"]["ADDRESS"], self.scans / "000.png"
-        response = send_http_request(address, "/v1/models/linear/infer", scan.read_bytes())
+        response = self.fleet.send_gateway_request("/v1/models/linear/infer", (self.scans / "000.png").read_bytes())
         assert response.json.get("status") == "succeeded", response.body
         return response.json
 
@@ -277,7 +276,7 @@ def test_every_organisation_replaces_its_ca_without_a_failed_request(fleet, run_
     results = []
 
     def classify_scan():
-        response = send_http_request(fleet.variables["ward"]["ADDRESS"], "/v1/models/linear/infer", scan.read_bytes())
+        response = fleet.send_gateway_request("/v1/models/linear/infer", scan.read_bytes())
         assert response.json.get("logits_fixed_point") == expected_logits, response.body
         results.append(response.json)
 
@@ -369,7 +368,7 @@ def test_every_pair_is_replaced_without_a_step_at_the_hospital(fleet, run_twinfe
 
 def test_a_gateway_keeps_the_replacement_of_every_pair_when_its_spool_is_restored(fleet, tmp_path):
     old_names, new_names = (["pair0-party0", "pair0-party1"], ["pair1-party0", "pair1-party1"])
-    data_directory, address = fleet.root / "ward/data/gateway", fleet.variables["ward"]["ADDRESS"]
+    data_directory = fleet.root / "ward/data/gateway"
     cache_directory = tmp_path / re.search("(?m)^CacheDirectory=(.*)", UNIT)[1]
     cache_directory.mkdir(parents=True)
     fleet.variables["ward"]["CACHE_DIRECTORY"] = str(cache_directory)
@@ -382,14 +381,14 @@ def test_a_gateway_keeps_the_replacement_of_every_pair_when_its_spool_is_restore
     fleet.sign_pairs()
     fleet.apply_cluster_file(old_names)
     fleet.start_nodes(*new_names)
-    wait_until(lambda: len(send_http_request(address, "/v1/status").json["pairs"]) == 2)
+    wait_until(lambda: len(fleet.send_gateway_request("/v1/status").json["pairs"]) == 2)
     fleet.stop_nodes(*old_names)
     fleet.run_section("Stop a node", "ward")
     shutil.rmtree(data_directory)
     shutil.copytree(tmp_path / "backup", data_directory)
     fleet.run_section("Start a gateway", "ward")
     assert "pair1" not in (fleet.root / "ward/etc/cluster.toml").read_text()
-    wait_until(lambda: send_http_request(address, "/v2/health/ready").status == 200, 20)
+    wait_until(lambda: fleet.send_gateway_request("/v2/health/ready").status == 200, 20)
 
 
 def test_a_gateway_takes_no_update_with_one_signature_an_old_serial_number_or_another_cluster_id(
@@ -560,7 +559,7 @@ def test_a_gateway_leaves_a_removed_pair_that_forwards_no_update(fleet, run_twin
     fleet.sign_pairs()
     fleet.start_nodes("pair1-party0", "pair1-party1")
     scan = (clients.scans / "000.png").read_bytes()
-    assert send_http_request(fleet.variables["ward"]["ADDRESS"], "/v1/models/linear/infer", scan).status != 200
+    assert fleet.send_gateway_request("/v1/models/linear/infer", scan).status != 200
 
 
 def test_usage_fails_with_a_cluster_file_that_lacks_a_signed_pair(fleet):

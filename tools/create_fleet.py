@@ -117,8 +117,7 @@ def assign_gateways(options: argparse.Namespace) -> list[Node]:
 
 
 def create_https_credentials(options: argparse.Namespace) -> None:
-    """All gateways share one token and one self-signed certificate. Each run replaces both."""
-    (options.output / "token").write_text(secrets.token_hex(24) + "\n")
+    """All gateways share one self-signed certificate. Each run replaces it."""
     names = ",".join(f"{'IP' if host.replace('.', '').isdigit() else 'DNS'}:{host}" for host in options.gateway_hosts)
     command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc"]
     command += ["-subj", "/CN=gateways", "-addext", f"subjectAltName={names}"]
@@ -127,13 +126,12 @@ def create_https_credentials(options: argparse.Namespace) -> None:
 
 
 def get_gateway_keys(options: argparse.Namespace, gateway: Node) -> dict[str, object]:
+    keys: dict[str, object] = {"default_model": "chest", "http.token_file": "../../token"}
     if options.loopback_gateways:
-        return {"default_model": "chest", "listen_address": f"127.0.0.1:{gateway.port}"}
-    return {
-        "default_model": "chest",
+        return keys | {"listen_address": f"127.0.0.1:{gateway.port}"}
+    return keys | {
         "http.certificate": "../../https.crt",
         "http.private_key": "../../https.key",
-        "http.token_file": "../../token",
         "dicom.listen_address": f"{options.listen_host}:{gateway.port + 2}",
         "dicom.calling_ae_titles": ["STORESCU"],
     }
@@ -232,6 +230,8 @@ def main() -> None:
         list(executor.map(lambda name: create_authority(options, name), {member.organisation for member in members}))
         list(executor.map(lambda member: create_credentials(options, member), members))
         (options.output / "cluster.toml").write_text(format_cluster_file(options.output, servers, dealers, clients))
+        if options.gateway_hosts:
+            (options.output / "token").write_text(secrets.token_hex(24) + "\n")
         if options.gateway_hosts and not options.loopback_gateways:
             create_https_credentials(options)
         list(executor.map(lambda node: write_node_file(options, node), nodes))

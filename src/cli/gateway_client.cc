@@ -13,16 +13,6 @@ namespace {
 constexpr size_t kMaxTokenFileBytes = 4096;
 constexpr size_t kMaxUrlBytes = 1024;
 
-Result<std::string> read_token(const std::filesystem::path& path) {
-  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(path, kMaxTokenFileBytes));
-  const std::vector<std::string> lines = config::split_text_lines(text);
-  if (lines.size() != 1) {
-    return make_error(ErrorCode::kInvalidArgument, "--token-file {} has {} lines, expected only this client's token",
-                      path.string(), lines.size());
-  }
-  return lines[0].substr(lines[0].find_last_of(" \t") + 1);  // A line of http.token_file may start with a name.
-}
-
 ErrorCode get_error_code(int http_status) {
   if (http_status == 400 || http_status == 413) {
     return ErrorCode::kInvalidArgument;
@@ -33,6 +23,20 @@ ErrorCode get_error_code(int http_status) {
 }
 
 }  // namespace
+
+Result<std::string> read_authorization(const std::filesystem::path& token_file) {
+  if (token_file.empty()) {
+    return std::string();
+  }
+  TWINFER_ASSIGN_OR_RETURN(const std::string text, read_file(token_file, kMaxTokenFileBytes));
+  const std::vector<std::string> lines = config::split_text_lines(text);
+  if (lines.size() != 1) {
+    return make_error(ErrorCode::kInvalidArgument, "--token-file {} has {} lines, expected only this client's token",
+                      token_file.string(), lines.size());
+  }
+  // A line of http.token_file may start with a name.
+  return "Bearer " + lines[0].substr(lines[0].find_last_of(" \t") + 1);
+}
 
 void add_gateway_options(CLI::App& command, GatewayOptions& options) {
   command.add_option("--gateway-url", options.url, "The gateway (default: http://127.0.0.1:8000)");
@@ -65,10 +69,7 @@ Result<GatewayClient> GatewayClient::create(const GatewayOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "--gateway-url is '{}', expected https:// outside loopback",
                       options.url);
   }
-  if (!options.token_file.empty()) {
-    TWINFER_ASSIGN_OR_RETURN(const std::string token, read_token(options.token_file));
-    client.authorization_ = "Bearer " + token;
-  }
+  TWINFER_ASSIGN_OR_RETURN(client.authorization_, read_authorization(options.token_file));
   return client;
 }
 

@@ -17,6 +17,9 @@ struct GatewayOptions {
 
 void add_gateway_options(CLI::App& command, GatewayOptions& options);
 
+// The value of the header Authorization. Empty if `token_file` is.
+Result<std::string> read_authorization(const std::filesystem::path& token_file);
+
 // Thread-safe.
 class GatewayClient {
  public:

@@ -10,6 +10,7 @@
 #include "base/worker_pool.h"
 #include "cli/command.h"
 #include "cli/field_output.h"
+#include "cli/gateway_client.h"
 #include "cli/load/gateway_upload.h"
 #include "cli/load/load_run.h"
 #include "imaging/preprocessing.h"
@@ -29,6 +30,7 @@ struct LoadOptions {
   std::filesystem::path history_path;
   std::filesystem::path trace_path;
   std::vector<std::string> gateway_urls;
+  std::filesystem::path token_file;
   std::string model_name;
   double rate_scans_per_s = 0;
   double duration_s = 0;
@@ -54,9 +56,14 @@ struct Measurement {
 Result<Measurement> measure_requests(const LoadOptions& options, config::ClusterConfig cluster, LoadModels& models,
                                      std::vector<ScheduledRequest> requests) {
   TWINFER_ASSIGN_OR_RETURN(const auto credentials, select_credentials(options.hospital, cluster));
-  std::vector<config::Address> gateways;
+  TWINFER_ASSIGN_OR_RETURN(const std::string authorization, read_authorization(options.token_file));
+  std::vector<LoadGateway> gateways;
   for (const std::string& url : options.gateway_urls) {
-    TWINFER_ASSIGN_OR_RETURN(gateways.emplace_back(), parse_gateway_url(url));
+    TWINFER_ASSIGN_OR_RETURN(const config::Address address, parse_gateway_url(url));
+    if (!authorization.empty() && !config::is_loopback_host(address.host)) {
+      return make_error(ErrorCode::kInvalidArgument, "--gateway-url is '{}', expected loopback with --token-file", url);
+    }
+    gateways.push_back({address, authorization});
   }
   node::SignalWatcher signals({SIGHUP});
   HospitalRuntime runtime(std::move(cluster), std::min(get_available_core_count(), kMaxIoThreadCount));
@@ -131,6 +138,7 @@ void add_load_command(CLI::App& parent) {
   command.add_option("--verify", options->model_paths, "The .twm file of each version that may answer")->required();
   command.add_option("--history", options->history_path, "Write one line of JSON per request to this file");
   command.add_option("--gateway-url", options->gateway_urls, "Hospital i submits through the i-th of these gateways");
+  command.add_option("--token-file", options->token_file, "A file with a token that all these gateways accept");
   CLI::Option* model = command.add_option("--model", options->model_name, "The model's name");
   CLI::Option* rate = command.add_option("--rate", options->rate_scans_per_s, "Mean scans per second")
                           ->check(create_range_validator(0.001, 100'000.0));

@@ -154,6 +154,11 @@ Result<GatewayConfig> load_gateway_config(const std::filesystem::path& path) {
                        "an address other than loopback needs TLS and authentication: set http.certificate, "
                        "http.private_key, and http.token_file or http.client_ca_certificate");
   }
+  if (!gateway.http.tls_credentials && gateway.http.tokens.empty() && !config::is_local_cluster(gateway.node.cluster)) {
+    table.report_error("listen_address",
+                       "every local user could read every result: set http.token_file, which only a cluster with "
+                       "all servers on loopback may omit");
+  }
   TWINFER_RETURN_IF_ERROR(table.finish_reading());
   return gateway;
 }

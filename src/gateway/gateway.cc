@@ -60,6 +60,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
     : config_(config),
       loop_(loop),
       disk_executor_(disk_executor),
+      cluster_owner_(cluster_owner),
       spool_(std::move(spool)),
       client_(std::move(client)),
       restore_witness_(loop, disk_executor, *client_, spool_),
@@ -145,6 +146,8 @@ void Gateway::start_draining(Task on_drained) {
 
 void Gateway::run_periodic_checks() {
   publish_state();
+  // A reload or a pair update can add a server outside loopback.
+  http_server_.set_allows_anonymous(config::is_local_cluster(cluster_owner_.get_cluster()));
   pair_update_cache_.store_new_update(disk_executor_, loop_);
   const Status health = spool_->get_database().get_health();
   if (!health.is_ok() && !has_spool_failed_) {

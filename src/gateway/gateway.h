@@ -44,6 +44,7 @@ class Gateway {
   const GatewayConfig config_;
   EventLoop& loop_;
   Executor& disk_executor_;
+  config::ClusterOwner& cluster_owner_;
   const std::shared_ptr<Spool> spool_;
   const std::unique_ptr<client::Client> client_;
   RestoreWitness restore_witness_;

@@ -84,7 +84,7 @@ Result<std::string> create_upload(const LoadModel& model, uint32_t scan_index) {
   return file;
 }
 
-client::Response upload_scan(const config::Address& gateway, const LoadModel& model, ModelVersionId version_id,
+client::Response upload_scan(const LoadGateway& gateway, const LoadModel& model, ModelVersionId version_id,
                              uint32_t scan_index, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
   client::Response response{.request_id = RequestId::generate(get_system_random()),
@@ -96,14 +96,19 @@ client::Response upload_scan(const config::Address& gateway, const LoadModel& mo
     response.result = file.get_error();
     return response;
   }
-  const transport::HttpUpload upload{{{"Idempotency-Key", response.request_id.to_hex()}}, *file};
+  transport::HttpUpload upload{{{"Idempotency-Key", response.request_id.to_hex()}}, *file};
+  transport::HttpUpload poll{.is_post = false};
+  if (!gateway.authorization.empty()) {
+    upload.headers["Authorization"] = poll.headers["Authorization"] = gateway.authorization;
+  }
   const std::string upload_target =
       fmt::format("/v1/models/{}/requests?version={}", model.compiled.manifest.name, version_id.to_hex());
   std::string poll_target;  // Empty until the gateway has accepted the scan.
   do {
     Result<nlohmann::json> request = parse_response(
-        poll_target.empty() ? transport::fetch_http_page(gateway, upload_target, deadline - Clock::now(), &upload)
-                            : transport::fetch_http_page(gateway, poll_target, deadline - Clock::now()));
+        poll_target.empty()
+            ? transport::fetch_http_page(gateway.address, upload_target, deadline - Clock::now(), &upload)
+            : transport::fetch_http_page(gateway.address, poll_target, deadline - Clock::now(), &poll));
     if (!request.is_ok()) {
       response.result = request.get_error();
       if (request.get_error().code != ErrorCode::kUnavailable) {

@@ -7,6 +7,11 @@
 namespace twinfer::cli {
 
 // Accepts http://HOST:PORT.
+struct LoadGateway {
+  config::Address address;
+  std::string authorization;  // May be empty.
+};
+
 Result<config::Address> parse_gateway_url(std::string_view url);
 
 // A gateway takes images, so this is the preprocessed scan as a PNG, with `scan_index` in the kMarkPixelCount pixels
@@ -15,7 +20,7 @@ Result<std::string> create_upload(const LoadModel& model, uint32_t scan_index);
 
 // Uploads the scan and polls until its outcome or the end of `timeout`. Blocks. The upload is repeated under one
 // idempotency key while the gateway is unreachable or busy.
-client::Response upload_scan(const config::Address& gateway, const LoadModel& model, ModelVersionId version_id,
+client::Response upload_scan(const LoadGateway& gateway, const LoadModel& model, ModelVersionId version_id,
                              uint32_t scan_index, Duration timeout);
 
 }  // namespace twinfer::cli

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "cli/load/gateway_upload.h"
-
 namespace twinfer::cli {
 namespace {
 
@@ -12,7 +10,7 @@ const client::ClientOptions kClientOptions;
 }  // namespace
 
 LoadRun::LoadRun(HospitalRuntime& runtime, LoadModels& models, std::vector<ScheduledRequest> requests,
-                 Duration deadline, std::vector<config::Address> gateways)
+                 Duration deadline, std::vector<LoadGateway> gateways)
     : runtime_(runtime), models_(models), deadline_(deadline), gateways_(std::move(gateways)) {
   records_.reserve(requests.size());
   for (ScheduledRequest& request : requests) {

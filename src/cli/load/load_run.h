@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cli/hospital_runtime.h"
+#include "cli/load/gateway_upload.h"
 #include "cli/load/load_report.h"
 #include "cli/progress_bar.h"
 
@@ -15,7 +16,7 @@ class LoadRun {
  public:
   // `requests` is sorted by time. Hospital h submits through gateways[h], if there is one.
   LoadRun(HospitalRuntime& runtime, LoadModels& models, std::vector<ScheduledRequest> requests, Duration deadline,
-          std::vector<config::Address> gateways);
+          std::vector<LoadGateway> gateways);
 
   // Creates the clients and resolves their models, before the clock starts. Hospital h uses
   // credentials[h % credentials.size()].
@@ -32,7 +33,7 @@ class LoadRun {
   HospitalRuntime& runtime_;
   LoadModels& models_;
   const Duration deadline_;
-  const std::vector<config::Address> gateways_;
+  const std::vector<LoadGateway> gateways_;
   std::vector<RequestRecord> records_;
   std::map<uint32_t, client::Client*> clients_;  // By hospital.
   TimePoint start_time_;

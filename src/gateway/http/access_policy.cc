@@ -52,7 +52,7 @@ Status AccessPolicy::check_origin(const transport::HttpRequestHead& request) con
 }
 
 bool AccessPolicy::is_authenticated(const transport::HttpRequestHead& request) const {
-  return token_digests_.empty() || find_token(request) < token_digests_.size();
+  return token_digests_.empty() ? uses_tls_ || allows_anonymous_ : find_token(request) < token_digests_.size();
 }
 
 std::string AccessPolicy::identify_sender(const transport::HttpRequestHead& request) const {

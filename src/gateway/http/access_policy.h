@@ -5,6 +5,7 @@
 // - Without TLS the Host header must name the loopback interface, which defeats DNS rebinding.
 #pragma once
 
+#include <atomic>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -28,6 +29,9 @@ class AccessPolicy {
  public:
   AccessPolicy(bool uses_tls, const std::vector<ClientToken>& tokens);
 
+  // Whether a listener with neither tokens nor client certificates serves requests. Thread-safe.
+  void set_allows_anonymous(bool allows_anonymous) { allows_anonymous_ = allows_anonymous; }
+
   Status check_origin(const transport::HttpRequestHead& request) const;
   // Accepts "Bearer TOKEN", and Basic credentials with any user name and a token as the password.
   bool is_authenticated(const transport::HttpRequestHead& request) const;
@@ -40,7 +44,8 @@ class AccessPolicy {
   // The size of `token_digests_` if the request has none of the tokens.
   size_t find_token(const transport::HttpRequestHead& request) const;
 
-  bool uses_tls_;
+  bool uses_tls_;  // Without tokens, TLS then requires a client certificate.
+  std::atomic<bool> allows_anonymous_ = false;
   std::vector<model::Digest> token_digests_;  // Comparing digests reveals nothing about a token through timing.
   std::vector<std::string> client_names_;
 };

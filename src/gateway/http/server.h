@@ -69,6 +69,7 @@ class HttpServer {
   // A GET route whose handler never blocks. It needs no quota, so it answers under any load.
   void add_immediate_route(const std::string& pattern, Handler handler);
   Status start_listening();
+  void set_allows_anonymous(bool allows_anonymous) { access_policy_.set_allows_anonymous(allows_anonymous); }
 
  private:
   struct Route {
@@ -80,7 +81,7 @@ class HttpServer {
   class Exchange;
 
   const HttpOptions options_;
-  const AccessPolicy access_policy_;
+  AccessPolicy access_policy_;
   const ResponseObserver on_response_;
   const AccessLog& access_log_;
   const std::function<Receipt()> create_receipt_;
