@@ -44,7 +44,18 @@ between the search and the commit, a second tombstone overrides the first.
 
 ## Costs
 
-Each new tombstone rewrites the whole file.
+A gateway keeps the set in memory, rewrites the file for each change, and looks each tombstone up at its start. An erased image has two
+tombstones. Measured with the incremental build on 4 cores of Intel family 6 model 207, at a load average of 110 to 135 on 32 cores. A start
+is `cluster restart`, and each range has three runs.
+
+| Tombstones | File | Spool | First start, which stores them | Later starts | One erasure |
+|---|---|---|---|---|---|
+| 0 | 48 B | SQLite | 0.58 s | 0.39 to 0.43 s | 11 to 35 ms |
+| | | PostgreSQL | 0.49 s | 0.44 to 0.49 s | 48 to 133 ms |
+| 1,000 | 27 kB | SQLite | 0.38 s | 0.41 to 0.49 s | 23 to 35 ms |
+| | | PostgreSQL | 0.57 s | 0.43 to 0.68 s | 58 to 88 ms |
+| 100,000 | 2.7 MB | SQLite | 1.87 s | 1.14 to 1.29 s | 78 to 136 ms |
+| | | PostgreSQL | 6.28 s | 4.82 to 4.94 s | 148 to 205 ms |
 
 ## What it gives up
 

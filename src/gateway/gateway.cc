@@ -146,7 +146,7 @@ void Gateway::start_draining(Task on_drained) {
 
 void Gateway::run_periodic_checks() {
   publish_state();
-  // A reload or a pair update can add a server outside loopback.
+  // A pair update can add a server outside loopback.
   http_server_.set_allows_anonymous(config::is_local_cluster(cluster_owner_.get_cluster()));
   pair_update_cache_.store_new_update(disk_executor_, loop_);
   const Status health = spool_->get_database().get_health();
