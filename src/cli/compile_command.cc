@@ -9,6 +9,7 @@
 #include "cli/contract_options.h"
 #include "compiler/compiler.h"
 #include "model/model_file.h"
+#include "model/validation_record.h"
 
 namespace twinfer::cli {
 namespace {
@@ -76,6 +77,9 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
                  output.name);
     }
   }
+  if (const Status status = model::check_validation_record(compilation.model.validation); !status.is_ok()) {
+    fmt::print("Not ready for hospitals: {}\n", status.get_error().message);
+  }
   return {};
 }
 
@@ -87,14 +91,16 @@ void add_compile_command(CLI::App& parent) {
   command.add_option("model", arguments->onnx_path, "ONNX file")->required();
   command.add_option("--name", arguments->options.name, "Name under which hospitals request the model")->required();
   command
-      .add_option("--calibration", arguments->calibration_directory,
-                  "Directory of typical scans: at least 8, preferably over 100; at most 512 are used")
+      .add_option(
+          "--calibration", arguments->calibration_directory,
+          "Directory of typical scans: at least 8, and 100 to publish outside a local cluster; at most 512 are used")
       ->required();
   command.add_option("--output", arguments->output_path, "Model file to write; it holds the weights in the clear")
       ->required();
   command
       .add_option("--expected-scores", arguments->options.expected_scores_path,
-                  "CSV file of image names and your own pipeline's scores, which the compiled model must reproduce")
+                  "CSV file of image names and your own pipeline's scores, which the compiled model must reproduce. "
+                  "Required to publish outside a local cluster")
       ->check(CLI::ExistingFile);
   command.add_option("--tolerance", arguments->options.tolerance, "Largest allowed score error against float32")
       ->capture_default_str();

@@ -92,7 +92,7 @@ Result<client::ServerReport> VendorRuntime::renew_records(const client::ModelLis
 }
 
 model::PublicationTarget VendorRuntime::describe_target(const client::ModelListing& listing) const {
-  model::PublicationTarget target;
+  model::PublicationTarget target{.requires_validation = !config::is_local_cluster(cluster_)};
   for (const config::PairEntry& pair : cluster_.pairs) {
     for (const size_t party_index : {0, 1}) {
       target.operator_keys[party_index].push_back(
@@ -102,6 +102,9 @@ model::PublicationTarget VendorRuntime::describe_target(const client::ModelListi
   for (const auto& [version_id, status] : listing.versions) {
     if (std::ranges::min(status.server_counts) > 0) {
       target.stored_version_ids.insert(version_id);
+    }
+    if (std::ranges::max(status.server_counts) > 0 && !status.is_retired) {
+      target.served_version_ids.insert(version_id);
     }
   }
   return target;

@@ -15,7 +15,8 @@ namespace twinfer::compiler {
 namespace {
 
 constexpr size_t kSearchScanCount = 6;
-constexpr int kMaxStepCount = 3;
+// The search ends after this many steps, or after a later one that finds nothing better.
+constexpr int kMinStepCount = 3;
 // The search follows this many hypotheses, since one of two needed changes alone can increase the difference.
 constexpr size_t kBeamWidth = 3;
 // Any change can reduce the difference a little by chance.
@@ -164,10 +165,12 @@ std::optional<PipelineCause> PipelineSearch::find_cause(double target_error) {
   std::ranges::generate(scans, [&, index = indices.begin()]() mutable { return expected_.scans[*index++]; });
   Hypothesis best = {.error = errors[indices[0]]};
   std::vector<Hypothesis> beam = {best};
-  for (int step_count = 0; step_count < kMaxStepCount && best.error > target_error; ++step_count) {
+  for (int step_count = 0, max_step_count = kMinStepCount; step_count < max_step_count && best.error > target_error;
+       ++step_count) {
     beam = select_beam(extend_hypotheses(beam), scans, target_error);
     if (!beam.empty() && beam[0].error < best.error / kMinErrorRatio) {
       best = beam[0];
+      max_step_count = std::max(max_step_count, step_count + 2);
     }
   }
   const double error = std::ranges::max(measure_scan_errors(best.changes));

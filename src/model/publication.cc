@@ -4,6 +4,7 @@
 
 #include "base/file.h"
 #include "model/model_file.h"
+#include "model/validation_record.h"
 
 namespace twinfer::model {
 namespace {
@@ -120,6 +121,18 @@ bool belongs_to_target(const Sharing& sharing, const PublicationTarget& target) 
   });
 }
 
+Status check_new_sharing(const std::filesystem::path& model_path, const CompiledModel& model,
+                         const std::vector<Sharing>& sharings, const PublicationTarget& target) {
+  const Status status = check_validation_record(model.validation);
+  if (status.is_ok() || !target.requires_validation || std::ranges::any_of(sharings, [&](const Sharing& sharing) {
+        return target.served_version_ids.contains(sharing.version_id);
+      })) {
+    return {};
+  }
+  return make_error(status.get_error().code, "{}: {}\nIf this cluster has the model already, restore {} instead",
+                    model_path.string(), status.get_error().message, get_publication_path(model_path).string());
+}
+
 void bind_to_target(Sharing& sharing, const PublicationTarget& target) {
   sharing.keys = list_party_keys(target);
   for (const size_t party_index : {0, 1}) {
@@ -149,6 +162,7 @@ Result<std::array<ModelShare, 2>> prepare_publication(const std::filesystem::pat
     TWINFER_ASSIGN_OR_RETURN(shares, share_model(model, match->seed));
   }
   if (match == sharings.end() || shares[0].version->id != match->version_id) {
+    TWINFER_RETURN_IF_ERROR(check_new_sharing(model_path, model, sharings, target));
     const Seed seed = random.generate_seed();
     TWINFER_ASSIGN_OR_RETURN(shares, share_model(model, seed));
     match = sharings.insert(sharings.end(), {shares[0].version->id, seed});

@@ -57,6 +57,19 @@ TEST_F(PublicationTest, DISABLED_APublicationRestoresALostShareAfterTheReplaceme
   EXPECT_EQ(publish_to({"a"}, {"new"}), version_id);
 }
 
+TEST_F(PublicationTest, OnlyAModelThatTheClusterServesNeedsNoValidation) {
+  const ModelVersionId trial_id = publish_to({"a"}, {"b"});
+  PublicationTarget target = {{std::vector<AuthorityKeys>{{"c"}}, {{"d"}}}, {}, /*requires_validation=*/true};
+  for (const bool needs_new_version : {false, true}) {
+    EXPECT_THAT(prepare_publication(path_, model_, target, needs_new_version, random_).get_error().message,
+                ::testing::HasSubstr("--expected-scores"));
+  }
+  EXPECT_EQ(*read_published_versions(path_, model_), std::set{trial_id});
+  // As after the replacement of both CAs.
+  target.served_version_ids = {trial_id};
+  EXPECT_NE(publish_to_target(target), trial_id);
+}
+
 TEST_F(PublicationTest, AClusterThatOnlyListsTheOperatorsCasGetsAnotherSharing) {
   const ModelVersionId version_id = publish_to({"a"}, {"b"});
   EXPECT_NE(publish_to({"a", "c"}, {"b"}), version_id);

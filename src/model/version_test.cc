@@ -114,7 +114,10 @@ TEST_F(VersionTest, OnlyAManifestWithNewFieldsHasFormat2) {
   using imaging::Preprocessing;
   const std::vector<std::function<void(Preprocessing&)>> edits = {
       [](Preprocessing& preprocessing) { preprocessing.input_bits = 12; },
-      [](Preprocessing& preprocessing) { preprocessing.is_transposed = true; }};
+      [](Preprocessing& preprocessing) { preprocessing.is_transposed = true; },
+      [](Preprocessing& preprocessing) { preprocessing.resize_mode = imaging::ResizeMode::kXrvCenterCrop; },
+      [](Preprocessing& preprocessing) { preprocessing.resize_filter = imaging::ResizeFilter::kSkimage; },
+      [](Preprocessing& preprocessing) { preprocessing.equalization = imaging::Equalization::kMinMax; }};
   for (const auto& edit : edits) {
     Manifest manifest = manifest_;
     edit(manifest.preprocessing);

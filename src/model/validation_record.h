@@ -1,0 +1,14 @@
+// The evidence that a model needs before it is published to hospitals.
+#pragma once
+
+#include "model/manifest.h"
+
+namespace twinfer::model {
+
+// With fewer distinct images, the held-out ones say too little about the accuracy on other scans.
+inline constexpr uint32_t kMinCalibrationImageCount = 100;
+
+// The error names the flags of `model compile` that supply the missing evidence.
+Status check_validation_record(const ValidationRecord& record);
+
+}  // namespace twinfer::model
