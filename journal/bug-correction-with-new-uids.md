@@ -63,4 +63,4 @@ and `test_move_holds_a_report_whose_copy_with_new_uids_has_another_version`. The
 
 An independent tester of these fixes (a model) found two more bugs. Another patient's CT dose screen with the same Study Time held a report, so
 incomparable pictures now need the same modality. And with a cropping model, the sketch of a pending input of 0.2.0 matched no whole image: 12 of 12 wrong
-reports left. Such a sketch is now also compared with the correction's input (`upgraded_cropping_model_delivers_wrong_report`).
+reports left. Such a sketch is now also compared with the correction's input (`test_upgrade_of_pending_inputs.py`).

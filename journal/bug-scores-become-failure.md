@@ -10,4 +10,4 @@ same UID. So the report was false, and could differ from a copy in the PACS.
 **Fix.** The report has the scores, and a comment that the model has no labels. New scans for such a model still get `A700`.
 
 **Test.** `ReportTest.KeepsTheScoresUnderPlaceholderLabelsAndHasAComment`, which replaces `HasNoScoresUnderPlaceholderLabels`: that test
-asserted the bug. With a binary of 0.1.0, the script `upgrade_turns_scores_into_failure`.
+asserted the bug. On a stored spool, `test_report_of_0_1_0_for_a_model_without_labels_has_its_scores`.

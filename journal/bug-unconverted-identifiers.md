@@ -21,5 +21,5 @@ Rewriting the records at the upgrade has the same problem, since they lack their
 overline, as JIS X 0201 says.
 
 **Test.** `RequestSearchTest.UnconvertedPatientId*` and
-`RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy`. With a binary of 0.2.0, the scripts `upgrade_breaks_latin_patient_id`
-and `upgrade_refuses_cancel_of_one_study`.
+`RequestWithoutAPatientDigestBelongsToThePatientOfItsStudy`. On a stored spool, `test_latin_patient_id_of_0_2_0_has_its_replay_overlay_and_erasure`
+and `test_study_that_spans_the_upgrade_has_one_patient`.

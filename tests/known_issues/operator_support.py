@@ -10,7 +10,6 @@ from operations_support import (
     run_twinfer,
     start_cluster,
     stop_node,
-    upgrade_nodes,
 )
 from small_models import compile_linear_model
 
@@ -49,12 +48,3 @@ def wait_for_reports(gateway, timeout_s=40):
     time.sleep(1)
     gateway.wait_for_outcomes()
     gateway.wait_for_deliveries(timeout_s)
-
-
-def upgrade_with_administrator(gateway):
-    """Upgrades every node of 0.1.0, and allows `twinfer requests`, as CHANGELOG.md describes."""
-    text = gateway.config_file.read_text()
-    setting = "administrators = ['anonymous']\n"
-    text = text.replace("[http]\n", f"[http]\n{setting}") if "[http]\n" in text else f"http.{setting}{text}"
-    gateway.config_file.write_text(text)
-    upgrade_nodes(gateway.cluster)
