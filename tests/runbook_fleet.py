@@ -68,9 +68,12 @@ class Fleet:
         assert not check or result.returncode == 0, f"{title} on {machine}: {result.stderr}"
         return result
 
+    def read_gateway_token(self):
+        return (self.root / "ward/etc/tokens").read_text().split()[1]
+
     def send_gateway_request(self, path, body=None):
-        token = (self.root / "ward/etc/tokens").read_text().split()[1]
-        return send_http_request(self.variables["ward"]["ADDRESS"], path, body, {"Authorization": f"Bearer {token}"})
+        headers = {"Authorization": f"Bearer {self.read_gateway_token()}"}
+        return send_http_request(self.variables["ward"]["ADDRESS"], path, body, headers)
 
     def send_file(self, source_machine, file_name, destination_machine):
         assert b"PRIVATE KEY" not in (self.root / source_machine / file_name).read_bytes()

@@ -496,9 +496,8 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
     with clients.load_gateway() as wait_for_results:
         output = fleet.run_section("Publish the new version", "publisher", MODEL_FILE=str(model)).stdout
         version = re.search(r"version (\w+) is published", output)[1]
-        trial = fleet.run_section(
-            "Try the new version", "ward", MODEL="linear", VERSION=version, SCANS=str(clients.scans)
-        )
+        variables = {"VERSION": version, "SCANS": str(clients.scans), "TOKEN": fleet.read_gateway_token()}
+        trial = fleet.run_section("Try the new version", "ward", MODEL="linear", **variables)
         assert parse_logits(trial.stdout) == new_logits
         assert clients.classify_scan()["model_version"] == clients.version
         clients.logits_by_version[version] = new_logits[0]
