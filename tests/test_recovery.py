@@ -98,12 +98,22 @@ def test_a_second_copy_of_a_server_leaves_its_pair_in_service(
     ):
         cluster.publish_model(model)
         session_count = cluster.get_metric(name, "twinfer_sessions_total")
+
+        def check_inference():
+            output = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--json").stdout
+            assert parse_logits(output) == expected
+
+        def check_inference_and_poll_copy():
+            check_inference()
+            with contextlib.suppress(OSError):
+                return fetch_text(f"http://{metrics_address}/status")
+
         copy = subprocess.Popen([twinfer_binary, "server", "--config", config])
         try:
+            wait_until(check_inference_and_poll_copy, 120, "the copy listens")
             end_time = time.monotonic() + 5
             while time.monotonic() < end_time:
-                output = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "linear", "--json").stdout
-                assert parse_logits(output) == expected
+                check_inference()
             reason = json.loads(fetch_text(f"http://{metrics_address}/status"))["unready_reason"]
             assert ("holds the session" if name == "pair0-party0" else "has not connected") in reason
         finally:
