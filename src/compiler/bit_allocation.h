@@ -16,6 +16,8 @@ struct Precision {
   // and added. That gives precision beyond one 32-bit ring, for one to three flights and twice the work.
   // This is the most bits that they add to a weight, or 0 without them.
   int residual_bits = 0;
+  // Each doubles the limits of the Requantize at the same scale. Not set by allocate_bits().
+  int guard_bits = 0;
 };
 
 struct BitAllocation {

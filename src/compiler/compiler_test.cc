@@ -196,6 +196,7 @@ TEST_F(QuantizationTest, SmallerToleranceTakesMoreBits) {
 }
 
 TEST_F(QuantizationTest, HeadroomBitsPredictTheProofForTheEnforcedInputRange) {
+  ranges_ = *calibrate_ranges(graph_, inputs_, 1.0 / 32);  // So that the proof needs more than the gate's own bits.
   const std::vector<int> headroom_bits = fit_headroom_bits(graph_, sensitivity_, ranges_);
   std::vector<Precision> precisions = allocate(1e-3).precisions;
   for (const int excess_bits : {0, 1}) {

@@ -125,20 +125,25 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
                     cause ? "Likely cause: " + *cause : describe_cause(search.find_cause(negligible_error), limit));
 }
 
-Result<double> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
-                                     double tolerance) {
+Result<ErrorSummary> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
+                                           double tolerance) {
   model::Manifest manifest = model.manifest;
   manifest.eligibility.views = {imaging::kAnyTerm};  // A hospital can approve a view that a file does not name.
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(manifest.program, model.parameters));
   imaging::DecoderPool decoders({.process_count = get_available_core_count()});
-  const auto score_scan = [&](const std::filesystem::path& path) -> Result<std::vector<double>> {
-    TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(path, imaging::kMaxFileByteCount));
+  std::atomic<size_t> out_of_range_count = 0;
+  const auto score_scan = [&](const ExpectedScan& scan) -> Result<std::vector<double>> {
+    TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
     TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::prepare_scan(decoders, manifest, contents));
-    TWINFER_ASSIGN_OR_RETURN(const auto logits, evaluator.evaluate_scan(input));
-    return model::compute_prediction(manifest, logits).scores;
+    TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input));
+    if (evaluation.is_out_of_range()) {
+      ++out_of_range_count;
+      return scan.scores;  // A hospital gets no score that could differ.
+    }
+    return model::compute_prediction(manifest, evaluation.logits_fixed_point).scores;
   };
   std::vector<Result<std::vector<double>>> rows(expected.scans.size(), std::vector<double>());
-  run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(expected.scans[index].path); });
+  run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(expected.scans[index]); });
   TWINFER_ASSIGN_OR_RETURN(const ScoreTable actual, collect_rows(std::move(rows), expected.scans));
   const double error = compute_errors(actual, tabulate_scores(expected.scans)).maxCoeff();
   if (const double limit = compute_limit(expected, tolerance); error > limit) {
@@ -148,7 +153,7 @@ Result<double> check_compiled_scores(const model::CompiledModel& model, const Ex
         "add such images to them; or your preprocessing differs slightly, as with another --resize-filter",
         describe_difference(actual, expected, manifest.labels, limit));
   }
-  return error;
+  return ErrorSummary{expected.scans.size(), out_of_range_count, error};
 }
 
 }  // namespace twinfer::compiler

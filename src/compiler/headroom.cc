@@ -30,7 +30,7 @@ class HeadroomFitter {
   }
 
   std::vector<int> fit_bits() && {
-    const model::Input levels = create_input(graph_, 8);
+    const model::Input levels = create_input(8);
     const model::Interval input = model::get_enforced_range(levels);
     const double level_size = ranges_[0][0] / levels.maximum;
     FloatBounds bounds(graph_, static_cast<double>(input.minimum) * level_size,
@@ -127,9 +127,7 @@ std::vector<NodeIndex> find_pooled_stems(const Graph& graph) {
   return stems;
 }
 
-model::Input create_input(const Graph& graph, int bit_count) {
-  return {0, (1 << bit_count) - 1, std::ranges::any_of(graph.nodes, &GraphNode::has_narrow_input)};
-}
+model::Input create_input(int bit_count) { return {.maximum = (1 << bit_count) - 1, .is_reduced_exactly = true}; }
 
 std::vector<int> fit_headroom_bits(const Graph& graph, const Sensitivity& sensitivity, Ranges& ranges,
                                    double max_variance_growth) {

@@ -11,8 +11,8 @@ inline constexpr int kMinGateHeadroomBits = 3;  // See model::Requantize.
 // GraphNode::has_narrow_input: behind an activation, proved bounds are far wider than the calibrated ranges.
 std::vector<NodeIndex> find_pooled_stems(const Graph& graph);
 
-// The input is reduced exactly if a stem has a narrow input, because each comparison of its pool then saves 1.6 bits.
-model::Input create_input(const Graph& graph, int bit_count);
+// Reduced exactly, since the out-of-range bit of inputs beyond the declared range reveals the first layer's weights.
+model::Input create_input(int bit_count);
 
 // Limits on the factor by which wider ranges raise a layer's rounding variance. Twice the variance costs about as many
 // bytes as the bit of headroom that it saves. Where the rings are full, that limit needs more weight residuals.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "compiler/score_analysis.h"
+#include "model/result_policy.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -12,7 +13,8 @@ using MapValues = Eigen::Array<double, Eigen::Dynamic, Eigen::Dynamic, Eigen::Ro
 
 // A nearly constant map would demand any precision. It gets that of a map with this fraction of its output's RMS value.
 constexpr double kMinDeviationFraction = 0.1;
-// So would a nearly empty map behind a ReLU or a Sigmoid. Its RMS value counts as this fraction of the typical one.
+// So would a nearly empty map behind a ReLU or a Sigmoid. Its RMS value counts as this fraction of the typical one,
+// which is the map's floor.
 constexpr double kMinMagnitudeFraction = 0.1;
 // Low enough that a Sigmoid is proportional to the exponential of its logit.
 constexpr double kEmptyMapPeak = 1e-3;
@@ -92,8 +94,9 @@ void add_class_activation_maps(Graph& graph) {
   size_t label_index = 0;
   for (const GraphOutput& output : std::vector(graph.outputs)) {
     if (const std::optional<NodeIndex> map = maps[output.node]) {
-      graph.outputs.push_back(
-          {.name = output.name + "/map", .node = orient_map(graph, output, *map), .first_label_index = label_index});
+      graph.outputs.push_back({.name = output.name + model::kClassActivationSuffix,
+                               .node = orient_map(graph, output, *map),
+                               .first_label_index = label_index});
     }
     label_index += graph.nodes[output.node].shape.channel_count;
   }
@@ -126,8 +129,8 @@ MapValues center_channels(const GraphNode& node, std::span<const double> values)
 // For each channel, the standard deviation to which kHeatMapTolerance applies.
 ChannelVector compute_map_deviations(const GraphNode& node, const GraphOutput& map, std::span<const double> values) {
   const MapValues centered = center_channels(node, values);
-  const double magnitude = std::max(std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean()),
-                                    map.is_precise_when_empty ? 0 : kMinMagnitudeFraction * map.typical_magnitude);
+  const double magnitude =
+      std::max(std::sqrt(Eigen::ArrayXd::Map(values.data(), centered.size()).square().mean()), get_map_floor(map));
   return centered.square().colwise().mean().sqrt().max(magnitude > 0 ? kMinDeviationFraction * magnitude : 1);
 }
 
@@ -179,6 +182,10 @@ ReceptiveField find_receptive_field(const Graph& graph, NodeIndex target, ring::
 }
 
 }  // namespace
+
+double get_map_floor(const GraphOutput& map) {
+  return map.is_precise_when_empty ? 0 : kMinMagnitudeFraction * map.typical_magnitude;
+}
 
 Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance) {
   // Beside other scores, --heat-maps asks for a flattened image as a map.

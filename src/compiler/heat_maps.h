@@ -17,6 +17,9 @@ inline constexpr double kHeatMapTolerance = 0.15;
 // if the score falls with the logit. Fails unless the graph then has maps exactly if `is_enabled`.
 Status prepare_heat_maps(Graph& graph, bool is_enabled, double score_tolerance);
 
+// See model::OutputDescription::map_floors.
+double get_map_floor(const GraphOutput& map);
+
 // One label per channel of a map output. `labels` are those of the graph's scores.
 std::vector<std::string> select_map_labels(const Graph& graph, const GraphOutput& map,
                                            std::span<const std::string> labels);

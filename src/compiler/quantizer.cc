@@ -36,7 +36,7 @@ class Quantizer {
   }
 
   Result<QuantizedGraph> quantize() && {
-    add_node(0, create_input(graph_, precisions_[0].activation_bits), {});
+    add_node(0, create_input(precisions_[0].activation_bits), {});
     for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
       TWINFER_RETURN_IF_ERROR(update_bounds());
       result_.tensors[index] = lower_node(index);
@@ -112,7 +112,7 @@ class Quantizer {
       case NodeKind::kRescale:
         break;
     }
-    const uint32_t bits = precisions_[index].activation_bits;
+    const uint32_t bits = precisions_[index].activation_bits + precisions_[index].guard_bits;
     model::Requantize requantize{.shift = static_cast<uint32_t>(get_shift(index)),
                                  .activation_bits = bits,
                                  .minimum = node.kind == NodeKind::kRescale ? -(1 << (bits - 1)) : 0,

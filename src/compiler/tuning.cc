@@ -33,6 +33,7 @@ constexpr double kMinErrorFactor = 1.2;
 // An error of more standard deviations among the validation scans shows that the tails are heavier than Gaussian.
 constexpr double kMaxDeviationCount = 3.5;
 constexpr int kMaxAllocationCount = 6;
+constexpr int kMaxGuardBits = 4;
 constexpr double kMinErrorFactorStep = 1.05;
 // After a held-out scan missed the tolerance, with or without clamping.
 constexpr int kMaxAttemptCount = 4;
@@ -80,19 +81,31 @@ class Tuner {
     const AugmentedScans scans{std::move(held_out), scans_.shape, kHeldOutCopyCount, /*seed=*/1};
     const std::vector<Sample> samples = create_samples(imported, create_onnx_input, scans.get_count(),
                                                        [&](size_t index) { return scans.create_scan(index); });
+    std::optional<Compilation> accurate;  // It is kept if no wider ranges give every held-out image a score.
     for (int attempt = 1;; ++attempt) {
-      TWINFER_ASSIGN_OR_RETURN(TunedModel tuned, tune_with_fallback());
+      Result<TunedModel> result = tune_with_fallback();
+      if (!result.is_ok() && accurate) {
+        return std::move(*accurate);
+      }
+      TWINFER_ASSIGN_OR_RETURN(TunedModel tuned, std::move(result));
       TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_errors(graph_, tuned.model, samples));
       const ScanError& worst = *std::ranges::max_element(errors, {}, &ScanError::score_error);
       const MapMisses misses = find_worst_map(errors);
       const bool has_precise_scores = worst.score_error <= tolerance_;
-      if (has_precise_scores && misses.rate <= kMaxMissRate) {
-        return Compilation{std::move(tuned.model),
-                           {.tolerance = tolerance_,
-                            .calibration_image_count = scans_.originals.size(),
-                            .predicted_miss_rate = tuned.miss_rate,
-                            .held_out = summarize_errors(std::span(errors).first(image_count)),
-                            .perturbed = summarize_errors(std::span(errors).subspan(image_count))}};
+      const bool is_accurate = has_precise_scores && misses.rate <= kMaxMissRate;
+      if (is_accurate) {
+        TWINFER_ASSIGN_OR_RETURN(const size_t out_of_range_count,
+                                 count_out_of_range_images(graph_, tuned.model, scans_.originals));
+        accurate = Compilation{std::move(tuned.model),
+                               {.tolerance = tolerance_,
+                                .calibration_image_count = scans_.originals.size(),
+                                .out_of_range_count = out_of_range_count,
+                                .predicted_miss_rate = tuned.miss_rate,
+                                .held_out = summarize_errors(std::span(errors).first(image_count)),
+                                .perturbed = summarize_errors(std::span(errors).subspan(image_count))}};
+      }
+      if (accurate && (accurate->accuracy.held_out.clamped_scan_count == 0 || attempt == kMaxAttemptCount)) {
+        return std::move(*accurate);
       }
       if (attempt == kMaxAttemptCount && has_precise_scores) {
         return make_error(
@@ -106,12 +119,12 @@ class Tuner {
       if (attempt == kMaxAttemptCount) {
         return make_error(ErrorCode::kFailedPrecondition,
                           "the largest score error on {} held-out images and their perturbed copies is {:.3g}, above "
-                          "the tolerance {}; {} of the {} scans had clamped activations. Calibrate on more images that "
+                          "the tolerance {}; {} of the {} scans are out of range. Calibrate on more images that "
                           "resemble the model's real input",
                           image_count, worst.score_error, tolerance_, summarize_errors(errors).clamped_scan_count,
                           errors.size());
       }
-      if (has_precise_scores ? misses.is_mostly_clamped : worst.is_clamped) {
+      if (is_accurate || (has_precise_scores ? misses.is_mostly_clamped : worst.is_clamped)) {
         range_factor_ *= kRangeFactorStep;
       } else {
         error_factor_ *= has_precise_scores ? kMapErrorFactorStep : kErrorFactorStep * worst.score_error / tolerance_;
@@ -191,8 +204,7 @@ class Tuner {
     std::optional<TunedModel> fallback;
     for (int allocation_count = 1;; ++allocation_count) {
       BitAllocation allocation;
-      TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized, fit_rings(ranges, sensitivity, limits, allocation));
-      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(std::move(quantized)));
+      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, fit_guard_bits(ranges, sensitivity, limits, allocation));
       TWINFER_ASSIGN_OR_RETURN(const auto errors, measure_errors(graph_, model, validation_samples_));
       const double factor = estimate_error_factor(errors, sensitivity, allocation);
       const bool is_reachable = allocation.miss_rate <= kMaxMissRate;
@@ -252,11 +264,44 @@ class Tuner {
                     (actual / predicted.max(typical)).maxCoeff() / kMaxDeviationCount);
   }
 
+  // The scores may tolerate so few bits in a layer that its rounding errors fill a later layer's range. Wider ranges
+  // would only scale those errors, so that layer gets further bits at the same scale.
+  Result<model::CompiledModel> fit_guard_bits(const Ranges& ranges, const Sensitivity& sensitivity,
+                                              AllocationLimits& limits, BitAllocation& allocation) const {
+    std::vector<int> guard_bits(graph_.nodes.size());
+    while (true) {
+      TWINFER_ASSIGN_OR_RETURN(QuantizedGraph quantized,
+                               fit_rings(ranges, sensitivity, guard_bits, limits, allocation));
+      const std::vector<model::TensorIndex> tensors = quantized.tensors;
+      TWINFER_ASSIGN_OR_RETURN(model::CompiledModel model, assemble_model(std::move(quantized)));
+      TWINFER_ASSIGN_OR_RETURN(const auto is_nearly_clamped,
+                               find_nearly_clamped_tensors(graph_, model, validation_samples_));
+      bool has_changed = false;
+      for (NodeIndex index = 1; index < graph_.nodes.size(); ++index) {
+        // A limit above that of a Clip would let values pass that the float model clips.
+        if (const GraphNode& node = graph_.nodes[index];
+            node.is_activation() && is_nearly_clamped[tensors[index]] != 0 && guard_bits[index] < kMaxGuardBits &&
+            (ranges[index] * std::exp2(guard_bits[index] + 1) <= node.upper_limit).all()) {
+          int& max_bits = limits.max_accumulator_bits[index];
+          max_bits = std::min(max_bits, kMaxAccumulatorBits - ++guard_bits[index]);
+          has_changed = true;
+        }
+      }
+      if (!has_changed) {
+        return model;
+      }
+    }
+  }
+
   // Lowers the limit of each accumulator whose proved ring is too wide, until all fit.
-  Result<QuantizedGraph> fit_rings(const Ranges& ranges, const Sensitivity& sensitivity, AllocationLimits& limits,
+  Result<QuantizedGraph> fit_rings(const Ranges& ranges, const Sensitivity& sensitivity,
+                                   std::span<const int> guard_bits, AllocationLimits& limits,
                                    BitAllocation& allocation) const {
     while (true) {
       allocation = allocate_bits(graph_, ranges, sensitivity, limits);
+      for (NodeIndex index = 0; index < graph_.nodes.size(); ++index) {
+        allocation.precisions[index].guard_bits = guard_bits[index];
+      }
       TWINFER_ASSIGN_OR_RETURN(auto quantized, quantize_graph(graph_, ranges, sensitivity, allocation.precisions));
       if (std::ranges::max(quantized.excess_bits) == 0) {
         return quantized;
@@ -281,6 +326,8 @@ class Tuner {
     model.manifest.program = std::move(quantized.program);
     for (size_t index = 0; index < graph_.outputs.size(); ++index) {
       model.manifest.outputs[index].scales = {quantized.output_scales[index]};
+      model.manifest.outputs[index].map_floors.assign(manifest_.outputs[index].map_labels.size(),
+                                                      get_map_floor(graph_.outputs[index]));
     }
     TWINFER_RETURN_IF_ERROR(
         model::assign_bit_widths(model.manifest.program, model.parameters, model::InputRange::kEnforced));

@@ -2,6 +2,7 @@
 
 #include <Eigen/Core>
 #include <cmath>
+#include <mutex>
 
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
@@ -9,6 +10,18 @@
 
 namespace twinfer::compiler {
 namespace {
+
+constexpr double kMaxUsedRangeFraction = 0.9;
+
+bool is_nearly_clamped(const model::Requantize& requantize, std::span<const uint32_t> values) {
+  const model::RangeChecks checks = model::get_range_checks(requantize);
+  const double lower_limit = checks.checks_lower ? requantize.minimum : -INFINITY;
+  const double upper_limit =
+      checks.checks_upper ? requantize.minimum + std::exp2(requantize.activation_bits) : INFINITY;
+  const auto [minimum, maximum] = std::ranges::minmax(values, {}, [](uint32_t value) { return int32_t(value); });
+  return int32_t(minimum) < kMaxUsedRangeFraction * lower_limit ||
+         int32_t(maximum) > kMaxUsedRangeFraction * upper_limit;
+}
 
 Eigen::VectorXd subtract_values(const std::vector<double>& actual, const std::vector<double>& expected) {
   return Eigen::VectorXd::Map(actual.data(), actual.size()) - Eigen::VectorXd::Map(expected.data(), expected.size());
@@ -28,7 +41,7 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
     }
   }
   ScanError error{subtract_values(logits, sample.float_logits),
-                  subtract_values(actual.scores, expected_scores).cwiseAbs().maxCoeff(), evaluation.clamped_count > 0};
+                  subtract_values(actual.scores, expected_scores).cwiseAbs().maxCoeff(), evaluation.is_out_of_range()};
   if (model::has_heat_maps(manifest)) {
     const std::vector<double> expected = apply_outputs(graph, manifest.outputs, sample.float_logits);
     error.min_map_correlation =
@@ -43,7 +56,7 @@ Result<ScanError> measure_sample(const Graph& graph, const model::Manifest& mani
 }
 
 std::string format_summary(std::string_view description, const ErrorSummary& summary) {
-  std::string text = fmt::format("  largest score error {:.5f} on {} {}, of which {} had clamped activations\n",
+  std::string text = fmt::format("  largest score error {:.5f} on {} {}, of which {} are out of range\n",
                                  summary.max_score_error, summary.scan_count, description, summary.clamped_scan_count);
   if (summary.min_map_correlation) {
     text += fmt::format("    lowest correlation of a heat map: {:.5f}\n", *summary.min_map_correlation);
@@ -84,6 +97,44 @@ Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::C
   return errors;
 }
 
+Result<size_t> count_out_of_range_images(const Graph& graph, const model::CompiledModel& model,
+                                         std::span<const imaging::PixelTensor> images) {
+  TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(model.manifest.program, model.parameters));
+  std::vector<Result<model::Evaluation>> evaluations(images.size(), model::Evaluation{});
+  run_evaluations(graph, 1, images.size(), [&](size_t index) {
+    const Result<RingArray> input = model::quantize_pixels(model.manifest, images[index]);
+    evaluations[index] = input.is_ok() ? evaluator.evaluate_with_clamp_count(*input) : input.get_error();
+  });
+  size_t count = 0;
+  for (const Result<model::Evaluation>& evaluation : evaluations) {
+    TWINFER_RETURN_IF_ERROR(evaluation);
+    count += evaluation->is_out_of_range() ? 1 : 0;
+  }
+  return count;
+}
+
+Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, const model::CompiledModel& model,
+                                                         std::span<const Sample> samples) {
+  const model::Program& program = model.manifest.program;
+  TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(program, model.parameters));
+  Result<std::vector<uint8_t>> flags = std::vector<uint8_t>(program.nodes.size());
+  std::mutex mutex;
+  run_evaluations(graph, 1, samples.size(), [&](size_t sample_index) {
+    const Result<RingArray> input = model::quantize_pixels(model.manifest, samples[sample_index].pixels);
+    const auto tensors = input.is_ok() ? evaluator.evaluate_tensors(*input) : input.get_error();
+    const std::scoped_lock lock(mutex);
+    if (!tensors.is_ok()) {
+      flags = tensors.get_error();
+    }
+    for (size_t index = 0; flags.is_ok() && index < program.nodes.size(); ++index) {
+      if (const auto* requantize = std::get_if<model::Requantize>(&program.nodes[index].operation)) {
+        (*flags)[index] |= is_nearly_clamped(*requantize, (*tensors)[index]) ? 1 : 0;
+      }
+    }
+  });
+  return flags;
+}
+
 ErrorSummary summarize_errors(std::span<const ScanError> errors) {
   ErrorSummary summary{errors.size()};
   for (const ScanError& error : errors) {
@@ -113,24 +164,28 @@ MapMisses find_worst_map(std::span<const ScanError> errors) {
 }
 
 std::string format_accuracy_report(const AccuracyReport& report) {
-  const std::string map_note = report.has_imprecise_empty_maps
-                                   ? "The rings are too narrow for nearly empty Sigmoid maps: those far below their "
-                                     "usual magnitude can miss their tolerance.\n"
-                                   : "";
-  if (report.distinct_image_count < kMinImageCountForAccuracy) {
-    return map_note + fmt::format(
-                          "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
-                          "least {} real scans "
-                          "before any real use.\n",
-                          report.distinct_image_count, kMinImageCountForAccuracy);
+  std::string notes =
+      fmt::format("Out of range, and so without a score: {} of {} calibration and {} of {} held-out images.\n",
+                  report.out_of_range_count, report.calibration_image_count, report.held_out.clamped_scan_count,
+                  report.held_out.scan_count);
+  if (report.has_imprecise_empty_maps) {
+    notes +=
+        "The rings are too narrow for nearly empty Sigmoid maps: those far below their usual magnitude get no cells.\n";
   }
-  return map_note + fmt::format(
-                        "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "
-                        "such scans whose "
-                        "rounding error exceeds the tolerance\n"
-                        "These figures hold only for scans like the calibration images.\n",
-                        report.tolerance, format_summary("held-out images", report.held_out),
-                        format_summary("perturbed copies", report.perturbed), report.predicted_miss_rate);
+  if (report.distinct_image_count < kMinImageCountForAccuracy) {
+    return notes + fmt::format(
+                       "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
+                       "least {} real scans "
+                       "before any real use.\n",
+                       report.distinct_image_count, kMinImageCountForAccuracy);
+  }
+  return notes + fmt::format(
+                     "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "
+                     "such scans whose "
+                     "rounding error exceeds the tolerance\n"
+                     "These figures hold only for scans like the calibration images.\n",
+                     report.tolerance, format_summary("held-out images", report.held_out),
+                     format_summary("perturbed copies", report.perturbed), report.predicted_miss_rate);
 }
 
 }  // namespace twinfer::compiler

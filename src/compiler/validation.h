@@ -28,6 +28,15 @@ void measure_map_magnitudes(Graph& graph, std::span<const model::OutputDescripti
 Result<std::vector<ScanError>> measure_errors(const Graph& graph, const model::CompiledModel& model,
                                               std::span<const Sample> samples);
 
+// The images that would get no score. See model::Evaluation::is_out_of_range().
+Result<size_t> count_out_of_range_images(const Graph& graph, const model::CompiledModel& model,
+                                         std::span<const imaging::PixelTensor> images);
+
+// For each tensor, whether it is a Requantize that some sample drives close to a limit of model::RangeChecks. The
+// ranges leave more room than that in float32, so rounding errors have used it.
+Result<std::vector<uint8_t>> find_nearly_clamped_tensors(const Graph& graph, const model::CompiledModel& model,
+                                                         std::span<const Sample> samples);
+
 struct ErrorSummary {
   size_t scan_count = 0;
   size_t clamped_scan_count = 0;
@@ -53,6 +62,7 @@ struct AccuracyReport {
   double tolerance = 0;
   size_t distinct_image_count = 0;  // Including the held-out ones.
   size_t calibration_image_count = 0;
+  size_t out_of_range_count = 0;  // Of the calibration images.
   // The fraction of scans whose rounding error exceeds the tolerance.
   double predicted_miss_rate = 0;
   ErrorSummary held_out;
