@@ -36,5 +36,4 @@ Only the rate can change. On nine sparse ReLU maps and 600 scans:
 
 Refusing every map that ends in a ReLU would end the misses, and with them the usual form of a class activation map.
 
-**Tests.** `test_empty_relu_map_is_exactly_zero`, `test_nearly_empty_sigmoid_map_is_precise` and `test_compiler_reports_imprecise_empty_maps`.
-The steep case of the second, and `test_barely_active_map_is_precise`, are expected failures.
+**Tests.** `test_empty_relu_map_is_exactly_zero` and `test_compiler_reports_imprecise_empty_maps`. A [floor](heat-map-floor.md) later ended both open parts.

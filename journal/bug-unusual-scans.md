@@ -1,6 +1,6 @@
 # A scan unlike the calibration images gets a wrong score
 
-This bug is open.
+The [out-of-range bit](out-of-range-result.md) later ended the clamping case, for models of 0.1.0 too. The rounding case is a limit.
 
 **Found by.** A review of the journal and the documents' limits (by a model).
 
@@ -39,5 +39,5 @@ twice the range needs up to three times the accumulator's, and 24 of the fine-tu
 What remains is to refuse new scans for all of these models, by dropping the window's condition in `check_ambiguous_windows()`. That stops each
 hospital at its upgrade until its vendor acts, also for models that miss on no radiograph above. Models of 0.1.0 must stay usable, so we did not.
 
-**Tests.** `test_unusual_scan_is_accurate_or_gets_no_score`, and `test_drawn_wires_stay_within_the_tolerance` in
-`tests/test_release_models.py`, are expected failures.
+**Tests.** `test_unusual_scan_is_accurate_or_gets_no_score`, whose rounding case is an expected failure, and
+`test_drawn_wires_stay_within_the_tolerance_or_get_no_score`.

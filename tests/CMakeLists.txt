@@ -51,6 +51,7 @@ if(NOT TWINFER_SANITIZERS)
   add_mutant_binary(rare_kernel ring/convolution.cc "accumulate_direct(shape,"
                     "if (shape.output.height != 7) accumulate_direct(shape,")
   add_mutant_binary(constant_seed dealer/order.cc "sizeof(input)" "0")
+  add_mutant_binary(next_client_protocol transport/tls_context.cc "{\"twinfer\"," "{\"twinfer-next\",")
   # Each start draws the same seeds, as a restored machine would.
   add_mutant_binary(fixed_random base/random.cc "getrandom(output.data(), output.size(), 0)"
                     "output.size() == 16 ? (std::ranges::generate(output, ::random), 16L) : getrandom(output.data(), output.size(), 0)")

@@ -86,9 +86,9 @@ def shared_data():
 def write_model(twinfer_binary, tmp_path):
     """write_model("tiny" | "residual" | "random", seed) writes a seeded test model and returns its path."""
 
-    def write_file(kind, seed):
+    def write_file(kind, seed, *flags):
         path = tmp_path / "model.twm"
-        subprocess.run([twinfer_binary.parent / "write_test_model", kind, str(seed), path], check=True)
+        subprocess.run([twinfer_binary.parent / "write_test_model", kind, str(seed), path, *flags], check=True)
         return path
 
     return write_file

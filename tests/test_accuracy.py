@@ -125,8 +125,12 @@ def test_reference_reports_clamping_per_scan(upper_limit, compile_model, compute
     assert [line.count("activations clamped") for line in lines] == expected_counts
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan unlike the calibration images gets a wrong score")
-@pytest.mark.parametrize("tolerance", [1e-4, TOLERANCE], ids=["clamping", "rounding"])
+ROUNDING_LIMIT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="32-bit rings certify no rounding error")
+
+
+@pytest.mark.parametrize(
+    "tolerance", [pytest.param(1e-4, id="clamping"), pytest.param(TOLERANCE, id="rounding", marks=ROUNDING_LIMIT)]
+)
 def test_unusual_scan_is_accurate_or_gets_no_score(tolerance, compile_model, run_twinfer, tmp_path):
     pattern = np.random.default_rng(0).integers(2, size=(96, 96))
     path = save_matched_filter(tmp_path / "model.onnx", pattern)

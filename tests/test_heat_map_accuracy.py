@@ -1,5 +1,7 @@
 """The sign, the position and the precision of compiled heat maps, against ONNX Runtime."""
 
+import itertools
+
 import numpy as np
 import pytest
 from compiler_fixtures import SIZE, GraphBuilder, create_session
@@ -39,6 +41,13 @@ def add_scores(builder, features, channel_count=8):
 
 def stack_maps(results):
     return np.array([list(result["heat_maps"].values()) for result in results])
+
+
+def split_empty_maps(results, expected):
+    """For a model with one map. Returns the results with cells, their expected maps, and those of the empty ones."""
+    is_empty = np.array(["empty_heat_maps" in result for result in results])
+    assert [result["heat_maps"] == {label: [] for label in result["heat_maps"]} for result in results] == list(is_empty)
+    return list(itertools.compress(results, ~is_empty)), expected[~is_empty], expected[is_empty]
 
 
 def measure_relative_errors(results, expected):
@@ -116,8 +125,9 @@ def test_sparse_map_is_precise(operator, compute_results, compute_expected_maps)
     logits = builder.add_node("Sub", logits, builder.add_constant(np.quantile(values, 0.99)))
     mask = builder.add_node(operator, builder.add_node("Mul", logits, builder.add_constant(6 / values.std())))
     expected = compute_expected_maps(builder, mask)
-    errors = measure_relative_errors(compute_results(builder, add_scores(builder, stem), mask), expected)
-    assert errors[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
+    results, expected, empty_maps = split_empty_maps(compute_results(builder, add_scores(builder, stem), mask), expected)
+    assert (empty_maps < 0.1).all()
+    assert measure_relative_errors(results, expected)[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
 
 
 def test_empty_relu_map_is_exactly_zero(compute_results, compute_expected_maps):
@@ -126,8 +136,10 @@ def test_empty_relu_map_is_exactly_zero(compute_results, compute_expected_maps):
     logits = builder.add_convolution(stem, 1, 8, 3, 3)
     peaks = compute_expected_maps(builder, logits).max(axis=(1, 2, 3))
     mask = builder.add_node("Relu", builder.add_node("Sub", logits, builder.add_constant(np.median(peaks))))
-    maps = stack_maps(compute_results(builder, add_scores(builder, stem), mask))
-    assert (maps.min(), maps[peaks.argmin()].max()) == (0, 0)
+    results = compute_results(builder, add_scores(builder, stem), mask)
+    integers = np.array([result["heat_maps_fixed_point"] for result in results])
+    assert (integers.min(), integers[peaks.argmin()].max()) == (0, 0)
+    assert "empty_heat_maps" in results[peaks.argmin()]
 
 
 def save_brightness_map(path, bright_gain):
@@ -141,11 +153,10 @@ def save_brightness_map(path, bright_gain):
 
 
 STEEP_GAIN = 1e6
-NARROW_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="such steep logits need wider rings")
 
 
-@pytest.mark.parametrize("bright_gain", [0, pytest.param(STEEP_GAIN, marks=NARROW_RINGS)])
-def test_nearly_empty_sigmoid_map_is_precise(bright_gain, compile_model, run_twinfer, tmp_path):
+@pytest.mark.parametrize("bright_gain", [0, STEEP_GAIN])
+def test_nearly_empty_sigmoid_map_is_precise_or_has_no_cells(bright_gain, compile_model, run_twinfer, tmp_path):
     """Every calibration image has bright pixels. The scans are black, with two dim pixels."""
     compile_model(save_brightness_map(tmp_path / "model.onnx", bright_gain), "--heat-maps", activation=None)
     images = np.zeros((40, SIZE, SIZE))
@@ -153,7 +164,9 @@ def test_nearly_empty_sigmoid_map_is_precise(bright_gain, compile_model, run_twi
     scans = write_images(tmp_path / "scans", images)
     results = parse_json_lines(run_twinfer("reference", tmp_path / "model.twm", *scans, "--json").stdout)
     expected = 1 / (1 + np.exp(10 - 21 * images[:, None] / 255))
-    assert measure_relative_errors(results, expected).max() <= MAP_TOLERANCE
+    results, expected, empty_maps = split_empty_maps(results, expected)
+    assert len(empty_maps) == (len(images) if bright_gain else 0)  # Such steep logits need wider rings.
+    assert not results or measure_relative_errors(results, expected).max() <= MAP_TOLERANCE
 
 
 @pytest.mark.parametrize("bright_gain", [0, STEEP_GAIN])
@@ -162,15 +175,16 @@ def test_compiler_reports_imprecise_empty_maps(bright_gain, compile_model, tmp_p
     assert ("nearly empty" in compile_model(path, "--heat-maps", activation=None).stdout) == (bright_gain > 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a nearly empty map is below the program's precision")
-def test_barely_active_map_is_precise(compute_results, compute_expected_maps):
+def test_barely_active_map_is_precise_or_has_no_cells(compute_results, compute_expected_maps):
     builder = GraphBuilder()
     stem = builder.add_stem()
     logits = builder.add_convolution(stem, 1, 8, 3, 3)
     peak = compute_expected_maps(builder, logits).max(axis=(2, 3)).min()
     mask = builder.add_node("Relu", builder.add_node("Sub", logits, builder.add_constant(peak - 1e-5)))
     results = compute_results(builder, add_scores(builder, stem), mask)
-    assert measure_relative_errors(results, compute_expected_maps(builder, mask)).max() <= MAP_TOLERANCE
+    results, expected, empty_maps = split_empty_maps(results, compute_expected_maps(builder, mask))
+    assert measure_relative_errors(results, expected).max() <= MAP_TOLERANCE
+    assert 0 < empty_maps.max() < 0.1 * expected.max()
 
 
 def test_coarsely_quantized_map_is_refused(get_refusal, tmp_path):

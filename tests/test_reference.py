@@ -11,6 +11,8 @@ from conftest import parse_json_lines
 from PIL import Image
 from small_models import compile_linear_model, write_scans
 
+RESULT_KEYS = ("logits_fixed_point", "is_out_of_range", "clamped_activation_count")
+
 
 class ParameterReader:
     def __init__(self, path):
@@ -63,7 +65,18 @@ def evaluate_node(node, inputs, parameters):
     return np.concatenate(inputs, axis=2)
 
 
+def count_clamps(node, tensors):
+    """Counts the elements that reach a limit which the float model lacks. A lower limit of 0 is a ReLU's."""
+    operation = node.get("requantize")
+    if not operation or operation["is_clip"]:
+        return 0
+    minimum = operation["minimum"]
+    offsets = tensors[node["inputs"][0]] // 2 ** operation["shift"] - minimum
+    return int(np.count_nonzero((offsets >= 2 ** operation["activation_bits"]) | ((offsets < 0) & (minimum != 0))))
+
+
 def evaluate_model(model_path, manifest, pixels):
+    """Returns the expected values of RESULT_KEYS."""
     parameters = ParameterReader(model_path)
     input_range = manifest["nodes"][0]["input"]
     step_count = input_range["maximum"] - input_range["minimum"]
@@ -71,12 +84,15 @@ def evaluate_model(model_path, manifest, pixels):
     for node in manifest["nodes"][1:]:
         tensors.append(evaluate_node(node, [tensors[index] for index in node["inputs"]], parameters))
     assert parameters.values.size == 0
-    return np.concatenate([tensors[output["tensor"]].ravel() for output in manifest["outputs"]]).tolist()
+    logits = np.concatenate([tensors[output["tensor"]].ravel() for output in manifest["outputs"]]).tolist()
+    clamp_count = sum(count_clamps(node, tensors) for node in manifest["nodes"])
+    return [None if clamp_count else logits, clamp_count > 0, clamp_count]
 
 
 @pytest.mark.parametrize(("kind", "seed"), [("tiny", 0), ("residual", 0), *(("random", seed) for seed in range(60))])
-def test_reference_equals_numpy(run_twinfer, write_model, tmp_path, kind, seed):
-    model_path = write_model(kind, seed)
+@pytest.mark.parametrize("flags", [[], ["--without-clips"]], ids=["logits", "out_of_range"])
+def test_reference_equals_numpy(run_twinfer, write_model, tmp_path, kind, seed, flags):
+    model_path = write_model(kind, seed, *flags)
     manifest = json.loads(run_twinfer("model", "inspect", model_path, "--json").stdout)["manifest"]
     shape = get_shape(manifest["nodes"][0])
     noise = np.random.default_rng(seed).integers(0, 256, shape, np.uint8)
@@ -88,7 +104,7 @@ def test_reference_equals_numpy(run_twinfer, write_model, tmp_path, kind, seed):
     lines = run_twinfer("reference", model_path, *paths, "--json").stdout.splitlines()
 
     expected = [evaluate_model(model_path, manifest, image) for image in images]
-    assert [json.loads(line)["logits_fixed_point"] for line in lines] == expected
+    assert [[json.loads(line).get(key) for key in RESULT_KEYS] for line in lines] == expected
 
 
 def test_bad_scan_fails_alone(run_twinfer, write_model, tmp_path):

@@ -513,10 +513,7 @@ def test_a_model_is_tried_activated_rolled_back_and_replaced_under_load(fleet, r
 
 
 def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, run_twinfer, twinfer_binary, tmp_path):
-    """Upgrades from TWINFER_PREVIOUS_BINARY to this build, or without that variable from this build to a mutant."""
     new_binary = Path(f"{twinfer_binary}_reversed_ot_digits")
-    if "TWINFER_PREVIOUS_BINARY" in os.environ:
-        fleet.binary, new_binary = Path(os.environ["TWINFER_PREVIOUS_BINARY"]), twinfer_binary
     fleet.add_pair(1)
     server_names = ["pair0-party0", "pair0-party1", "pair1-party1", "pair1-party0"]  # In the order of the turns.
     fleet.start_nodes(*server_names, "ward")
@@ -546,6 +543,51 @@ def test_operators_upgrade_to_other_gates_in_turns_and_lose_no_request(fleet, ru
     assert new_answer != old_answer
     assert (fleet.root / "ward/pid").read_text() == gateway_pid
     assert [gateway["name"] for gateway in wait_until(clients.query_gateways)] == ["ward"]
+
+
+def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet, twinfer_binary, tmp_path):
+    """Upgrades from TWINFER_PREVIOUS_BINARY to this build, or without that variable from this build to a mutant."""
+    new_binary = Path(f"{twinfer_binary}_next_client_protocol")
+    if "TWINFER_PREVIOUS_BINARY" in os.environ:
+        fleet.binary, new_binary = Path(os.environ["TWINFER_PREVIOUS_BINARY"]), twinfer_binary
+    run_previous, run_new = Program(fleet.binary).run_process, Program(new_binary).run_process
+    fleet.add_pair(1)
+    fleet.start_nodes("pair0-party0", "pair0-party1", "pair1-party0", "pair1-party1", "ward")
+    clients = Clients(fleet, run_previous, tmp_path, compile_deep_model(run_previous, tmp_path, "linear", 3))
+    address, scan = fleet.variables["ward"]["ADDRESS"], (clients.scans / "000.png").read_bytes()
+    certificate, key = map(str, fleet.get_client_flags("status")[3::2])
+    for name in fleet.node_names:
+        fleet.install_binary(name, new_binary)
+
+    def upgrade_server(name, **variables):
+        variables |= {"MIN_PAIR_COUNT": "1", "MONITOR_CERTIFICATE": certificate, "MONITOR_KEY": key}
+        return fleet.run_section("Upgrade a server", name, check=False, **variables).returncode == 0
+
+    with clients.load_gateway() as wait_for_results:
+        for name in ("pair0-party0", "pair0-party1"):
+            wait_until(lambda name=name: upgrade_server(name, STATUS_BINARY=str(fleet.binary)), 60)
+            wait_for_results()
+        assert not upgrade_server("pair1-party0", STATUS_BINARY=str(fleet.binary))  # The gateway's last pair.
+    status = ["status", "--min-serving-pairs", 1, *fleet.get_client_flags("status")]
+    wait_until(lambda: run_new(*status, check=False).returncode == 0, 60)
+    assert [gateway["name"] for gateway in wait_until(clients.query_gateways)] == ["ward"]
+
+    # The gateway still has these requests when it restarts.
+    paused_pid = int((fleet.root / "pair1-party0/pid").read_text())
+    os.kill(paused_pid, signal.SIGSTOP)
+    request_ids = [send_http_request(address, "/v1/models/linear/requests", scan).json["request_id"] for _ in range(8)]
+    fleet.run_section("Restart a node", "ward")
+    os.kill(paused_pid, signal.SIGCONT)
+    for request_id in request_ids:
+        result = send_http_request(address, f"/v1/requests/{request_id}?wait_s=60").json
+        assert result.get("logits_fixed_point") == clients.expected_logits[0], result
+
+    wait_until(lambda: not clients.query_gateways(), 60)
+    with clients.load_gateway() as wait_for_results:
+        for name in ("pair1-party1", "pair1-party0"):
+            wait_until(lambda name=name: upgrade_server(name), 60)
+            wait_for_results()
+    wait_until(lambda: run_new("status", *fleet.get_client_flags("status"), check=False).returncode == 0, 60)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pair update never expires")

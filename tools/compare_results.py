@@ -1,10 +1,12 @@
-"""Prints the results of `twinfer infer --json` and compares their logits with those of `twinfer reference --json`."""
+"""Prints the results of `twinfer infer --json` and compares their bits with those of `twinfer reference --json`."""
 
 import argparse
 import json
 import sys
 from pathlib import Path
 from typing import Any
+
+EXACT_KEYS = ("is_out_of_range", "logits_fixed_point", "heat_maps_fixed_point")
 
 
 def read_results(path: Path) -> dict[str, dict[str, Any]]:
@@ -27,9 +29,10 @@ def main() -> int:
             cause = result.get("error", "no result").removeprefix(f"{scan}: ")
             print(f"{Path(scan).name}  {result['status']}: {cause}")
             continue
-        is_equal = all(result.get(key) == expected.get(key) for key in ("logits_fixed_point", "heat_maps_fixed_point"))
+        is_equal = all(result.get(key) == expected.get(key) for key in EXACT_KEYS)
         equal_count += is_equal
-        scores = "  ".join(f"{label} {score:.3f}" for label, score in result["scores"].items())
+        scores = "  ".join(f"{label} {score:.3f}" for label, score in result.get("scores", {}).items())
+        scores = scores or "out of range"
         print(f"{Path(scan).name}  {scores}  {result['latency_s']:.2f} s  {'exact' if is_equal else 'DIFFERENT'}")
     print(f"{equal_count} of {scored_count} results equal the plaintext reference bit for bit.")
     if skipped_count := len(reference_results) - scored_count:

@@ -66,8 +66,12 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
       arguments.output_path, compilation.model.manifest.preprocessing.channel_count == 1 ? "gray" : "colour",
       compilation.accuracy.calibration_image_count, compiler::format_accuracy_report(compilation.accuracy));
   if (const compiler::ErrorSummary& summary = compilation.expected_scores; summary.scan_count > 0) {
-    fmt::print("Matches --expected-scores on {} images: the largest difference is {:.5f}.\n", summary.scan_count,
-               summary.max_score_error);
+    fmt::print("Matches --expected-scores on {} images: the largest difference is {:.5f}.\n",
+               summary.scan_count - summary.clamped_scan_count, summary.max_score_error);
+    if (summary.clamped_scan_count > 0) {
+      fmt::print("{} further images of that file are out of range, and get no score; calibrate on such images too.\n",
+                 summary.clamped_scan_count);
+    }
   } else {
     fmt::print("Nothing has compared this contract with your own pipeline; --expected-scores does.\n");
   }

@@ -95,7 +95,7 @@ nlohmann::ordered_json describe_response(const std::string& scan, const model::M
                                          const client::Response& response, Duration latency) {
   nlohmann::ordered_json description =
       response.result.is_ok()
-          ? describe_success(scan, manifest, response.result->logits_fixed_point)
+          ? describe_success(scan, manifest, response.result->logits_fixed_point, response.result->is_out_of_range)
           : describe_failure(scan, response.result.get_error(), response.status == client::RequestStatus::kRefused);
   description["request_id"] = response.request_id.to_hex();
   description["model_version"] = response.version_id.to_hex();

@@ -200,7 +200,8 @@ class InferRun {
                         .version = version_,
                         .input_checksum = checksum,
                         .state = gateway::RequestState::kSucceeded,
-                        .logits_fixed_point = response.result->logits_fixed_point});
+                        .logits_fixed_point = response.result->logits_fixed_point,
+                        .is_out_of_range = response.result->is_out_of_range});
         });
   }
 

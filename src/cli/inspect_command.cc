@@ -6,6 +6,7 @@
 #include "cli/planned_model.h"
 #include "model/contract.h"
 #include "model/model_file.h"
+#include "model/result_policy.h"
 #include "protocol/plan.h"
 
 namespace twinfer::cli {
@@ -60,6 +61,7 @@ void print_json(const model::Manifest& manifest, const protocol::Plan& plan, con
   for (const model::ContractTerm& term : model::describe_contract(manifest)) {
     result["contract"][term.name] = term.value;
   }
+  result["needs_compilation"] = !model::describe_compilation_advice(manifest).empty();
   result["manifest"] = Json::parse(model::format_manifest_json(manifest));
   fmt::print("{}\n", format_json_line(result));
 }
@@ -103,6 +105,9 @@ Status run_inspect(const InspectOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto with_dealers,
                            create_planned_model(model, protocol::Mode::kDealer, options.hardware));
   TWINFER_ASSIGN_OR_RETURN(const auto two_party, create_planned_model(model, protocol::Mode::kPair, options.hardware));
+  if (const std::string advice = model::describe_compilation_advice(model.manifest); !advice.empty()) {
+    fmt::print(stderr, "warning: {}\n", advice);
+  }
   (options.prints_json ? print_json : print_table)(model.manifest, *with_dealers->served->plan, *two_party, options);
   return {};
 }

@@ -100,10 +100,17 @@ Status run_list(const VendorOptions& options) {
                         {"owner", owner ? Json(*owner) : Json()},
                         {"model_version", version_id.to_hex()},
                         {"state", state},
+                        {"needs_compilation", status.needs_compilation},
                         {"hospitals", is_restricted ? Json(restriction->hospital_names) : Json()},
                         {"ready_pair_count", status.ready_pair_ids.size()},
                         {"ready_pair_ids", status.ready_pair_ids},
                         {"server_counts", status.server_counts}});
+    if (status.needs_compilation && !status.is_retired) {
+      fmt::print(stderr,
+                 "warning: compile version {} of {} again: an earlier release compiled it, so scores or heat maps can "
+                 "be withheld\n",
+                 version_id.to_hex(), status.model_name);
+    }
     table +=
         fmt::format("{}  {:<9}  {:>11}  {:<16}  {}{}\n", version_id.to_hex(), state, status.ready_pair_ids.size(),
                     owner.value_or("-"), status.model_name,

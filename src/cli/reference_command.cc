@@ -24,7 +24,8 @@ nlohmann::ordered_json evaluate_file(imaging::DecoderPool& decoders, const std::
   if (!evaluation.is_ok()) {
     return describe_failure(path, evaluation.get_error());
   }
-  nlohmann::ordered_json result = describe_success(path, manifest, evaluation->logits_fixed_point);
+  nlohmann::ordered_json result =
+      describe_success(path, manifest, evaluation->logits_fixed_point, evaluation->is_out_of_range());
   result["clamped_activation_count"] = evaluation->clamped_count;
   return result;
 }

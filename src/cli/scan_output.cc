@@ -16,11 +16,13 @@ std::string format_text_line(const nlohmann::ordered_json& result) {
       line += fmt::format("  {} {:.4f}", score.key(), score.value().get<double>());
       line += result.contains("findings") && result.at("findings").value(score.key(), false) ? " (positive)" : "";
     }
+  } else if (result.value("is_out_of_range", false)) {
+    line += "  out of range: " + result.at("notice").get<std::string>();
   } else {
     line += fmt::format("  {}: {}", result.at("status").get<std::string>(), result.at("error").get<std::string>());
   }
   if (const auto count = result.value("clamped_activation_count", size_t{0}); count > 0) {
-    line += fmt::format("  ({} activations clamped; the scores may miss the tolerance)", count);
+    line += fmt::format("  ({} activations clamped)", count);
   }
   if (result.contains("retry_delay_s")) {
     line += fmt::format("; retry in {:.0f} s", result.at("retry_delay_s").get<double>());
@@ -44,9 +46,9 @@ Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesyste
 }
 
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,
-                                        std::span<const int64_t> logits_fixed_point) {
+                                        std::span<const int64_t> logits_fixed_point, bool is_out_of_range) {
   nlohmann::ordered_json result = {{"scan", escape_text(scan)}, {"status", "succeeded"}};
-  result.update(model::describe_result(manifest, logits_fixed_point));
+  result.update(model::describe_result(manifest, logits_fixed_point, is_out_of_range));
   return result;
 }
 

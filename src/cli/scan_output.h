@@ -19,7 +19,7 @@ Result<RingArray> load_scan(imaging::DecoderPool& decoders, const std::filesyste
 
 // The keys `scan` and `status` ("succeeded"), and those of model::describe_result().
 nlohmann::ordered_json describe_success(const std::string& scan, const model::Manifest& manifest,
-                                        std::span<const int64_t> logits_fixed_point);
+                                        std::span<const int64_t> logits_fixed_point, bool is_out_of_range);
 
 // The keys `scan`, `status` ("refused" or "failed") and `error`.
 nlohmann::ordered_json describe_failure(const std::string& scan, const Error& error, bool is_refused = false);

@@ -7,14 +7,24 @@
 #include <vector>
 
 #include "client/pair_channel.h"
+#include "model/digest.h"
+#include "model/evaluator.h"
 #include "model/version.h"
 
 namespace twinfer::client {
 
 struct AttemptResult {
   BundleId bundle_id;
-  std::vector<int64_t> logits_fixed_point;
+  std::vector<int64_t> logits_fixed_point;  // Empty with `is_out_of_range`.
+  bool is_out_of_range = false;             // See model::Evaluation.
+  std::optional<model::Digest> digest;      // See compute_result_digest(). A gateway's answer has none.
 };
+
+// Covers the logits also of an out-of-range result, so that such a canary still checks a pair.
+model::Digest compute_result_digest(std::span<const int64_t> logits_fixed_point, bool is_out_of_range);
+
+// Whether `result` has the logits and the bit of `expected`.
+bool matches_evaluation(const AttemptResult& result, const model::Evaluation& expected);
 
 struct OutputShares {
   BundleId bundle_id;
@@ -22,7 +32,8 @@ struct OutputShares {
   std::array<uint64_t, 2> out_of_range_sums{};
 };
 
-// Adds the shares. No retry, choice of pair or further request may depend on the result (docs/security.md).
+// Adds the shares, and keeps only one bit of the two out-of-range sums.
+// No retry, choice of pair or further request may depend on the result (docs/security.md).
 AttemptResult reconstruct_result(const model::ModelVersion& version, const OutputShares& output);
 
 class Attempt {

@@ -22,9 +22,7 @@ std::optional<CanaryBaseline> CanaryJudge::find_baseline() const {
   return baseline;
 }
 
-bool CanaryJudge::add_result(PairId pair_id, std::span<const int64_t> logits_fixed_point) {
-  const model::Digest result = model::compute_digest(
-      {Bytes(reinterpret_cast<const uint8_t*>(logits_fixed_point.data()), logits_fixed_point.size_bytes())});
+bool CanaryJudge::add_result(PairId pair_id, const model::Digest& result) {
   const bool is_new = !results_.empty() &&
                       std::ranges::none_of(results_, [&](const auto& entry) { return entry.second.contains(result); });
   std::set<model::Digest>& results = results_[pair_id];

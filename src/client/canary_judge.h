@@ -1,10 +1,9 @@
 // Compares the pairs' results for one version's canary. Evaluation is exact, so any two correct results are equal,
-// however far apart in time. No logit leaves this class.
+// however far apart in time. It sees only their digests.
 #pragma once
 
 #include <map>
 #include <set>
-#include <span>
 
 #include "client/pair_channel.h"
 #include "model/digest.h"
@@ -28,7 +27,7 @@ class CanaryJudge {
   explicit CanaryJudge(const CanaryBaseline& baseline);
 
   // Returns whether this is the first result of its kind, and differs from an earlier one.
-  bool add_result(PairId pair_id, std::span<const int64_t> logits_fixed_point);
+  bool add_result(PairId pair_id, const model::Digest& result);
   void remove_pair(PairId pair_id) { results_.erase(pair_id); }
 
   // Empty while all results agree, and while `open_canary_count` further results could change the verdicts.

@@ -247,10 +247,13 @@ void CanaryMonitor::send_canary(VersionState& state, PairId pair_id) {
     return;
   }
   if (state.baseline_key.empty()) {
-    // Another release may quantize the input differently.
+    // Another release may quantize the input differently. Before release 0.3.0, a result's digest lacked the
+    // out-of-range bit, and this one the suffix.
     const Bytes input_bytes(reinterpret_cast<const uint8_t*>(input->data()), input->size() * sizeof(uint32_t));
-    state.baseline_key =
-        fmt::format("{:02x}", fmt::join(model::compute_digest({state.version->id.bytes, input_bytes}), ""));
+    state.baseline_key = fmt::format(
+        "{:02x}",
+        fmt::join(model::compute_digest({state.version->id.bytes, input_bytes, model::view_as_bytes("logits and bit")}),
+                  ""));
     CanaryBaseline& baseline = restored_baselines_[state.baseline_key];
     std::erase_if(baseline.pair_ids, [this](PairId id) { return verdicts_.contains(id); });
     state.judge = CanaryJudge(baseline);
@@ -280,7 +283,7 @@ void CanaryMonitor::handle_response(PairId pair_id, const Response& response) {
       pair.is_denied = true;
       client_.deny_waiting_requests(response.version_id, pair_id, response.result.get_error());
     }
-  } else if (state.judge.add_result(pair_id, response.result->logits_fixed_point)) {
+  } else if (state.judge.add_result(pair_id, response.result->digest.value_or(model::Digest{}))) {
     extra_canary_budget_ = kMaxExtraCanaryCount;
     send_extra_canaries(state);
   }

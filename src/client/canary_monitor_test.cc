@@ -20,8 +20,10 @@ using Logits = std::vector<int64_t>;
 
 // A client with canaries, on pairs that evaluate in the clear.
 struct CanaryFleet {
-  explicit CanaryFleet(uint32_t pair_count, uint64_t seed = 1) : random(seed) {
-    models.push_back(testing::create_fake_model(1));
+  explicit CanaryFleet(uint32_t pair_count, uint64_t seed = 1,
+                       const model::CompiledModel& compiled = model::testing::build_tiny_model(1))
+      : random(seed) {
+    models.push_back(testing::create_fake_model(1, compiled));
     std::vector<config::PairEntry> entries;
     for (uint32_t id = 0; id < pair_count; ++id) {
       entries.push_back(pairs.emplace_back(loop, internet, id, models).get_entry());
@@ -36,9 +38,9 @@ struct CanaryFleet {
     const size_t initial_count = wrong_count;
     for (size_t index = 0; index < scan_count; ++index) {
       RingArray input = model::testing::generate_input(models[0].version->manifest.program, ++submitted_count);
-      const Logits expected = *models[0].evaluator.evaluate_scan(input);
+      const model::Evaluation expected = *models[0].evaluator.evaluate_with_clamp_count(input);
       client->submit_request({models[0].version, std::move(input)}, [this, expected](const Response& response) {
-        wrong_count += response.result.is_ok() && response.result->logits_fixed_point != expected ? 1 : 0;
+        wrong_count += response.result.is_ok() && !matches_evaluation(*response.result, expected) ? 1 : 0;
         failed_count += response.result.is_ok() ? 0 : 1;
       });
       loop.run_for(interval);
@@ -279,6 +281,47 @@ TEST(CanaryMonitorTest, DISABLED_ARestoreReadmitsNoPairWithAnIntermittentFault) 
   };
   fleet.monitor->require_first_checks();
   EXPECT_EQ(fleet.run_scans(30), 0);
+}
+
+TEST(CanaryMonitorTest, DropsAPairWithAWrongBit) {
+  CanaryFleet fleet(3);
+  fleet.pairs[1].corrupt_follower_output = [](wire::OutputShare& header, Buffer& /*payload*/) {
+    header.set_out_of_range_sum(~header.out_of_range_sum());
+  };
+  fleet.run_scans(20);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(1, CanaryVerdict::kDropped)));
+}
+
+TEST(CanaryMonitorTest, AnOutOfRangeCanaryStillChecksTheLogits) {
+  model::testing::ModelBuilder builder(/*seed=*/1, {8, 8, 1});
+  const model::TensorIndex features = builder.add_convolution(0, 4, model::testing::make_window(3));
+  const model::TensorIndex logits = builder.add_fully_connected(builder.add_requantize(features, 10, /*minimum=*/1), 3);
+  CanaryFleet fleet(3, 1, std::move(builder).build_model("tiny", {logits}));
+  const RingArray canary = *create_canary_input(fleet.models[0].version->manifest);
+  ASSERT_TRUE(fleet.models[0].evaluator.evaluate_with_clamp_count(canary)->is_out_of_range());
+  EXPECT_EQ(fleet.run_scans(20), 0);
+  EXPECT_THAT(fleet.get_verdicts(), IsEmpty());
+  fleet.corrupt_pair(1);
+  fleet.run_scans(300);
+  EXPECT_THAT(fleet.get_verdicts(), ElementsAre(Pair(1, CanaryVerdict::kDropped)));
+}
+
+TEST(CanaryMonitorTest, ABaselineWithoutTheBitCondemnsNoPair) {
+  CanaryFleet fleet(2);
+  const testing::FakeModel& fake = fleet.models[0];
+  const RingArray canary = *create_canary_input(fake.version->manifest);
+  const Logits logits = *fake.evaluator.evaluate_scan(canary);
+  // As release 0.2.1 computed them.
+  const model::Digest key =
+      model::compute_digest({fake.version->id.bytes,
+                             Bytes(reinterpret_cast<const uint8_t*>(canary.data()), canary.size() * sizeof(uint32_t))});
+  const model::Digest result =
+      model::compute_digest({Bytes(reinterpret_cast<const uint8_t*>(logits.data()), logits.size() * sizeof(int64_t))});
+  fleet.monitor->restore_baselines({{fmt::format("{:02x}", fmt::join(key, "")), {result, {0, 1}}}});
+  fleet.monitor->require_first_checks();
+  EXPECT_EQ(fleet.run_scans(20), 0);
+  EXPECT_EQ(fleet.failed_count, 0);
+  EXPECT_THAT(fleet.get_verdicts(), IsEmpty());
 }
 
 TEST(CanaryMonitorTest, TheBaselineOfAPairWithAVerdictDoesNotStopAnotherPair) {

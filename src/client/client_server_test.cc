@@ -28,12 +28,12 @@ TEST(ClientServerTest, EveryScanSucceedsThroughAServerRestart) {
   for (size_t index = 0; index < kScanCount; ++index) {
     client->resolve_model("tiny", std::nullopt, [&, index](const VersionResult& version) {
       RingArray input = model::testing::generate_input(compiled.manifest.program, index);
-      const std::vector<int64_t> expected = *evaluator.evaluate_scan(input);
+      const model::Evaluation expected = *evaluator.evaluate_with_clamp_count(input);
       client->submit_request({*version, std::move(input)}, [&, expected](const Response& response) {
         ++response_count;
         retried_count += response.attempt_count > 1 ? 1 : 0;
         ASSERT_TRUE(response.result.is_ok()) << response.result.get_error().message;
-        EXPECT_EQ(response.result->logits_fixed_point, expected);
+        EXPECT_TRUE(matches_evaluation(*response.result, expected));
       });
     });
     loop.run_for(50ms);

@@ -60,6 +60,7 @@ ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, 
       if (version_id.is_ok() && model::validate_model_name(version.model_name()).is_ok()) {
         VersionStatus& status = listing.versions[*version_id];
         status.model_name = version.model_name();
+        status.needs_compilation |= version.needs_compilation();
         ++status.server_counts[inventories[index].party_index];
         if (!version.is_retired() && !pair_versions.emplace(index / 2, *version_id).second) {
           status.ready_pair_ids.push_back(inventories[index].pair_id);

@@ -10,6 +10,7 @@
 #include "gateway/spool/input_codec.h"
 #include "imaging/dicom/dataset.h"
 #include "model/contract.h"
+#include "model/result_policy.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -23,9 +24,6 @@ constexpr size_t kMaxRankedLabelCount = 1024;
 constexpr size_t kMaxPanelCount = 16;
 constexpr size_t kScoreLength = 9;
 constexpr size_t kFindingLength = 9;
-constexpr const char* kOutOfRangeText =
-    "The image is outside the range that this model can evaluate, so it has no score. That says nothing about the "
-    "patient or the image's quality. Do not repeat the scan because of it.";
 // Orange, sky blue, purple, yellow and green, after Okabe and Ito's palette for colour-blind readers.
 constexpr std::array<imaging::Colour, 5> kLayerColours = {
     {{255, 140, 0}, {60, 180, 255}, {240, 110, 190}, {240, 228, 66}, {0, 200, 140}}};
@@ -69,8 +67,8 @@ TextRow create_result_heading(const model::Manifest& manifest, std::optional<siz
                                         : "Scores");
 }
 
-TextRow create_result_note(bool is_out_of_range, bool has_layers) {
-  return create_note(is_out_of_range ? kOutOfRangeText
+TextRow create_result_note(const model::Manifest& manifest, bool is_out_of_range, bool has_layers) {
+  return create_note(is_out_of_range ? model::describe_out_of_range(manifest)
                      : has_layers    ? "A tint shows where the model responds most to the label of that colour. It is "
                                        "not the outline of a lesion."
                                      : "");
@@ -87,7 +85,8 @@ std::string format_score(double score, std::optional<bool> finding) {
 std::vector<std::vector<TextRow>> list_alternative_rows(const model::Manifest& manifest) {
   const size_t label_count = manifest.labels.size() <= kMaxRankedLabelCount ? manifest.labels.size() : 0;
   std::vector<std::vector<TextRow>> alternatives = {
-      {create_result_note(true, false), create_result_note(false, true), create_result_note(false, false)},
+      {create_result_note(manifest, true, false), create_result_note(manifest, false, true),
+       create_result_note(manifest, false, false)},
       {create_result_heading(manifest, std::nullopt), create_result_heading(manifest, 0)}};
   for (size_t count = 1; count <= label_count; ++count) {
     alternatives.back().push_back(create_result_heading(manifest, count));
@@ -109,8 +108,9 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
   const model::Manifest& manifest = record.version->manifest;
   const bool has_scores = !record.is_out_of_range;
   const std::vector<int64_t> zero_logits(model::get_output_element_count(manifest.program));
-  const model::Prediction prediction =
+  model::Prediction prediction =
       model::compute_prediction(manifest, has_scores ? record.logits_fixed_point : zero_logits);
+  model::restrict_heat_maps(manifest, prediction.heat_maps);
   auto& [rows, layers] = contents;
   const bool has_thresholds = model::has_thresholds(manifest);
   const size_t positive_count = std::ranges::count(prediction.findings, std::optional(true));
@@ -123,7 +123,7 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
                    .value = has_scores ? format_score(prediction.scores[index], finding) : "no score",
                    .is_bold = has_scores && finding.value_or(!has_thresholds && index == ranking[0])};
     if (const auto map = std::ranges::find(prediction.heat_maps, row.text, &model::HeatMap::label);
-        row.is_bold && map != prediction.heat_maps.end()) {
+        row.is_bold && map != prediction.heat_maps.end() && !map->is_empty) {
       row.colour = add_layer(*map, layers).value_or(row.colour);
     }
     rows.push_back(std::move(row));
@@ -133,8 +133,12 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
   }
   for (size_t row_count = 0; const model::HeatMap& map : prediction.heat_maps) {
     if (std::ranges::count(manifest.labels, map.label) == 0 && row_count++ < kLayerColours.size()) {
-      const auto colour = has_scores ? add_layer(map, layers) : std::nullopt;
-      rows.push_back({map.label, colour ? "map" : "not drawn", colour.value_or(kMutedColour)});
+      const auto colour = has_scores && !map.is_empty ? add_layer(map, layers) : std::nullopt;
+      rows.push_back({map.label,
+                      colour                       ? "map"
+                      : has_scores && map.is_empty ? "empty"
+                                                   : "not drawn",
+                      colour.value_or(kMutedColour)});
     }
   }
   // Invisible layers replace those of negative findings.
@@ -142,7 +146,7 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
   while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
     std::ranges::fill(layers.back().levels, 0);
   }
-  rows.push_back(create_result_note(record.is_out_of_range, !layers.empty()));
+  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
@@ -166,7 +170,7 @@ std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
 
 std::string describe_missing_scores(const RequestRecord& record) {
   if (record.is_out_of_range) {
-    return kOutOfRangeText;
+    return model::describe_out_of_range(record.version->manifest);
   }
   return record.state == RequestState::kSucceeded ? "" : "The image was not scored: " + record.error.message;
 }

@@ -51,6 +51,7 @@ std::shared_ptr<model::ModelVersion> create_version(uint32_t label_count, bool h
   manifest.thresholds.assign(has_thresholds ? label_count : 0, 0.5);
   manifest.outputs[1].map_labels = manifest.labels;
   manifest.outputs[1].map_labels.insert(manifest.outputs[1].map_labels.end(), {"left", "right", "heart"});
+  manifest.outputs[1].map_floors.assign(manifest.outputs[1].map_labels.size(), 0.01);  // Small logits give empty maps.
   manifest.outputs[0].activation = model::OutputActivation::kNone;
   return std::make_shared<model::ModelVersion>(
       model::ModelVersion{.id = ModelVersionId::generate(get_system_random()), .manifest = std::move(manifest)});

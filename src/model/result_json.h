@@ -7,8 +7,9 @@
 
 namespace twinfer::model {
 
-// The keys `logits_fixed_point`, `logits` and `scores`. Thresholds add `findings`, and heat maps add `heat_maps`,
-// `heat_map_regions` and `heat_maps_fixed_point`. See compute_prediction() for `outputs`.
-nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const int64_t> outputs);
+// The key `is_out_of_range`, and then either `notice`, or `logits_fixed_point`, `logits`, `scores` and the keys of
+// docs/findings.md. See compute_prediction() for `outputs`, which an out-of-range result lacks.
+nlohmann::ordered_json describe_result(const Manifest& manifest, std::span<const int64_t> outputs,
+                                       bool is_out_of_range);
 
 }  // namespace twinfer::model

@@ -4,6 +4,7 @@
 
 #include "config/cluster_scope.h"
 #include "model/model_file.h"
+#include "model/result_policy.h"
 
 namespace twinfer::model_store {
 namespace {
@@ -654,6 +655,7 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
+    version.set_needs_compilation(!model::describe_compilation_advice(model->version->manifest).empty());
     // The vendor may still activate a version whose retirement is unverifiable.
     version.set_is_retired(vendor_organisation ? catalog_.find_retirement(*model->version) != nullptr
                                                : catalog_.get_records().find_stored_retirement(version.model_name(),

@@ -63,7 +63,7 @@ void run_model_file(std::string_view input) {
     const model::Program& program = compiled->manifest.program;
     if (const auto evaluator = model::Evaluator::create(program, compiled->parameters); evaluator.is_ok()) {
       if (const auto outputs = evaluator->evaluate_scan(model::testing::generate_input(program, 0)); outputs.is_ok()) {
-        model::describe_result(compiled->manifest, *outputs);
+        model::describe_result(compiled->manifest, *outputs, /*is_out_of_range=*/false);
       }
     }
   }

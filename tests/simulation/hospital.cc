@@ -66,16 +66,18 @@ void Hospital::submit_request(RequestRecord& record, const client::VersionResult
   Generator& generator = environment_.generator;
   RingArray input = model::testing::generate_input((*resolved)->manifest.program,
                                                    generator.draw_event(25) ? 0 : generator.draw_seed());
-  std::vector<int64_t> expected_logits = *version->evaluator.evaluate_scan(input);
+  model::Evaluation expected = *version->evaluator.evaluate_with_clamp_count(input);
+  const std::vector<int64_t>& expected_logits = expected.logits_fixed_point;
   environment_.checker.add_plaintext(view_words(input));
   environment_.checker.add_plaintext(view_words(std::vector<uint32_t>(expected_logits.begin(), expected_logits.end())));
 
-  auto on_done = [this, &record, expected_logits = std::move(expected_logits)](const client::Response& response) {
+  auto on_done = [this, &record, expected = std::move(expected)](const client::Response& response) {
     record.status = response.status;
     record.pair_id = response.pair_id;
     record.retry_delay = response.retry_delay;
     record.attempt_count = response.attempt_count;
-    record.is_wrong = response.result.is_ok() && response.result->logits_fixed_point != expected_logits;
+    record.is_wrong = response.result.is_ok() && !client::matches_evaluation(*response.result, expected);
+    record.is_out_of_range = response.result.is_ok() && response.result->is_out_of_range;
     if (response.version_id != record.version_id) {
       environment_.checker.report_violation(promise::kOneVersion, "the response names another version");
     } else if (record.is_wrong && environment_.expects_exact_results) {

@@ -16,6 +16,7 @@ struct RequestRecord {
   std::string error_message;
   std::optional<Duration> retry_delay;
   bool is_wrong = false;
+  bool is_out_of_range = false;
 };
 
 class Hospital {

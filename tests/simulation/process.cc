@@ -7,14 +7,17 @@ namespace twinfer::simulation {
 namespace {
 
 // A deviating server sends the checksum of its edited output share.
-void correct_output_checksum(std::string& header, Bytes original, Bytes edited) {
-  if (std::ranges::equal(original, edited) || pipeline::parse_frame_header(model::view_as_bytes(header)).is_ok()) {
+void edit_output_header(std::string& header, Bytes original, Bytes edited, uint64_t out_of_range_error) {
+  if ((std::ranges::equal(original, edited) && out_of_range_error == 0) ||
+      pipeline::parse_frame_header(model::view_as_bytes(header)).is_ok()) {
     return;
   }
   if (wire::ClientResponse response; response.ParseFromString(header) && response.update().has_output()) {
     std::vector<uint32_t> share(edited.size() / sizeof(uint32_t));
     std::memcpy(share.data(), edited.data(), edited.size());
-    response.mutable_update()->mutable_output()->set_share_checksum(ring::compute_checksum(share));
+    wire::OutputShare& output = *response.mutable_update()->mutable_output();
+    output.set_out_of_range_sum(output.out_of_range_sum() + out_of_range_error);
+    output.set_share_checksum(ring::compute_checksum(share) + output.out_of_range_sum());
     header = response.SerializeAsString();
   }
 }
@@ -71,7 +74,9 @@ class ObservedNetwork::ObservedConnection final : public transport::Connection {
         Buffer edited = Buffer::copy_from(payload.get_bytes());
         pipeline::testing::edit_frame_payload(
             header, edited, [&] { network_.environment_.edit_payload(network_.identity_.name, header, edited); });
-        correct_output_checksum(header, payload.get_bytes(), edited);
+        const auto& get_error = network_.environment_.get_out_of_range_error;
+        edit_output_header(header, payload.get_bytes(), edited,
+                           get_error && !edited.empty() ? get_error(network_.identity_.name) : 0);
         payload = std::move(edited);
       }
       network_.checker_.observe_sent_message(*state_, header, payload.get_bytes());

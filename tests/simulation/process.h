@@ -41,6 +41,8 @@ struct Environment {
   WireChecker checker;
   // Makes a node deviate: may change a payload that it sends.
   std::function<void(const std::string& sender, const std::string& header, MutableBytes payload)> edit_payload;
+  // With `edit_payload`: makes a server deviate, by adding the result to the out-of-range sum of each output share.
+  std::function<uint64_t(const std::string& sender)> get_out_of_range_error;
   // Shows each payload in its receiver's memory.
   std::function<void(const identity::Identity& sender, MutableBytes payload)> observe_received_payload;
   bool expects_exact_results = true;

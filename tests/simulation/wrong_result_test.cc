@@ -1,4 +1,6 @@
 // What production clients do when production servers return wrong results.
+#include <prometheus/text_serializer.h>
+
 #include "base/testing/seeded_random.h"
 #include "client/canary_monitor.h"
 #include "lattice/testing/parameters.h"
@@ -15,12 +17,15 @@ namespace {
 using namespace std::chrono_literals;
 
 struct ClientTranscript {
-  std::vector<std::string> messages;  // Each with its time and sender.
+  std::vector<std::string> messages;  // Each with its time and sender. They include the usage counts.
+  std::string server_metrics;
+  std::vector<client::RequestStatus> statuses;  // They decide the exit code of a command.
   size_t wrong_count = 0;
+  size_t out_of_range_count = 0;
 };
 
-// Adds `error` to the first byte of each output share.
-ClientTranscript run_with_output_error(uint64_t seed, uint8_t error) {
+// Adds `error` to the first byte of each output share. With `sets_bit`, each follower changes its out-of-range sums.
+ClientTranscript run_with_output_error(uint64_t seed, uint8_t error, bool sets_bit = false) {
   const google::protobuf::LogSilencer silencer;  // The hook also parses the headers of other protocols.
   Simulation simulation(generate_scenario(seed));
   Environment& environment = simulation.get_environment();
@@ -35,23 +40,44 @@ ClientTranscript run_with_output_error(uint64_t seed, uint8_t error) {
       payload[0] += error;
     }
   };
+  environment.get_out_of_range_error = [sets_bit](const std::string& sender) {
+    return !sender.starts_with("pair") ? 0 : sets_bit && sender.ends_with("party1") ? 2 : 1;
+  };
   simulation.run_load();
   EXPECT_EQ(simulation.finish_run().violation.value_or(""), "") << "seed " << seed;
   environment.edit_payload = nullptr;
   transcript.wrong_count = std::ranges::count(simulation.get_hospital(0).get_history(), true, &RequestRecord::is_wrong);
+  for (const RequestRecord& record : simulation.get_hospital(0).get_history()) {
+    transcript.statuses.push_back(record.status);
+    transcript.out_of_range_count += record.is_out_of_range ? 1 : 0;
+  }
+  for (const ServerNode& node : simulation.get_cluster().get_servers()) {
+    if (node.process != nullptr) {
+      transcript.server_metrics += prometheus::TextSerializer().Serialize(node.process->metrics.Collect());
+    }
+  }
   return transcript;
 }
 
 // Rules 1 to 3 of docs/security.md, under the random scenarios' faults, with and without dealers.
 TEST_F(SimulationTest, NoByteToAServerNorItsTimeDependsOnAPatientsOutputShares) {
+  size_t changed_bit_count = 0;
   for (uint64_t seed = 0; seed < 16; ++seed) {
     const ClientTranscript original = run_with_output_error(seed, 0);
     const ClientTranscript edited = run_with_output_error(seed, 37);
     EXPECT_EQ(original.wrong_count, 0) << "seed " << seed;
     EXPECT_GT(edited.wrong_count, 0) << "seed " << seed;
     EXPECT_GT(original.messages.size(), 10) << "seed " << seed;
-    EXPECT_TRUE(edited.messages == original.messages) << "seed " << seed;
+    const ClientTranscript withheld = run_with_output_error(seed, 0, /*sets_bit=*/true);
+    EXPECT_EQ(withheld.out_of_range_count, std::ranges::count(withheld.statuses, client::RequestStatus::kSucceeded));
+    changed_bit_count += withheld.out_of_range_count - original.out_of_range_count;
+    for (const ClientTranscript* other : {&edited, &withheld}) {
+      EXPECT_TRUE(other->messages == original.messages) << "seed " << seed;
+      EXPECT_EQ(other->server_metrics, original.server_metrics) << "seed " << seed;
+      EXPECT_EQ(other->statuses, original.statuses) << "seed " << seed;
+    }
   }
+  EXPECT_GT(changed_bit_count, 50);
 }
 
 TEST_F(SimulationTest, CanariesDropAPairWithAFlippedBitInTheMessagesOfItsScans) {

@@ -32,6 +32,9 @@ Result<nlohmann::json> parse_response(const Result<transport::HttpResponse>& res
 }
 
 Result<client::AttemptResult> parse_outcome(nlohmann::json& request) {
+  if (request["is_out_of_range"] == true) {
+    return client::AttemptResult{.is_out_of_range = true};
+  }
   nlohmann::json logits = request["logits_fixed_point"];
   if (const nlohmann::json& maps = request["heat_maps_fixed_point"]; logits.is_array() && maps.is_array()) {
     logits.insert(logits.end(), maps.begin(), maps.end());

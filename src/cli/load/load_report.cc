@@ -21,14 +21,14 @@ nlohmann::ordered_json get_percentile(const std::vector<double>& sorted_latencie
   return sorted_latencies_s[rank - 1];
 }
 
-Result<std::vector<int64_t>> evaluate_reference(const RequestRecord& record, imaging::DecoderPool& decoders) {
+Result<model::Evaluation> evaluate_reference(const RequestRecord& record, imaging::DecoderPool& decoders) {
   const LoadModel& model = *record.model;
   if (!record.uses_gateway) {
-    return model.evaluator.evaluate_scan(model.create_input(record.scheduled.scan_index));
+    return model.evaluator.evaluate_with_clamp_count(model.create_input(record.scheduled.scan_index));
   }
   TWINFER_ASSIGN_OR_RETURN(const std::string file, create_upload(model, record.scheduled.scan_index));
   TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::prepare_scan(decoders, model.compiled.manifest, file));
-  return model.evaluator.evaluate_scan(input);
+  return model.evaluator.evaluate_with_clamp_count(input);
 }
 
 }  // namespace
@@ -39,7 +39,7 @@ void verify_results(std::vector<RequestRecord>& records) {
     RequestRecord& record = records[index];
     if (record.response && record.response->result.is_ok()) {
       const auto expected = evaluate_reference(record, decoders);
-      record.is_mismatch = !expected.is_ok() || *expected != record.response->result->logits_fixed_point;
+      record.is_mismatch = !expected.is_ok() || !client::matches_evaluation(*record.response->result, *expected);
     }
   });
 }

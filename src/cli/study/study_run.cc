@@ -61,6 +61,10 @@ std::vector<std::string> list_columns(const Json& metadata) {
 void add_result(const Json& request, StudyRow& row) {
   row["status"] = "succeeded";
   row["request_id"] = request.at("request_id");
+  if (request.value("is_out_of_range", false)) {  // In an existing column, so that earlier files can be resumed.
+    row["error"] = format_text_cell("is_out_of_range: " + request.value("notice", ""));
+    return;
+  }
   for (const auto& score : request.at("scores").items()) {
     row[format_column("score", score.key())] = score.value().dump();
   }

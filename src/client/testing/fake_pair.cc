@@ -155,7 +155,8 @@ void FakePair::send_outputs(const ReceivedAttempt& attempt) {
   std::ranges::transform(attempt.shares[0], attempt.shares[1], input.begin(), std::plus());
   const auto model = std::ranges::find(models_, attempt.header.version_id(),
                                        [](const FakeModel& candidate) { return candidate.version->id.to_bytes(); });
-  std::vector<int64_t> logits = *model->evaluator.evaluate_scan(input);
+  const model::Evaluation evaluation = *model->evaluator.evaluate_with_clamp_count(input);
+  std::vector<int64_t> logits = evaluation.logits_fixed_point;
   if (edit_logits) {
     edit_logits(input, logits);
   }
@@ -171,6 +172,7 @@ void FakePair::send_outputs(const ReceivedAttempt& attempt) {
     wire::OutputShare& output = *response.mutable_update()->mutable_output();
     output.set_version_id(attempt.header.version_id());
     output.set_bundle_id(attempt.header.attempt_id());
+    output.set_out_of_range_sum(attempt.shares[0][0] + (evaluation.is_out_of_range() ? party_index : 0));
     if (party_index == 1 && corrupt_follower_output) {
       corrupt_follower_output(output, payload);
     }

@@ -223,7 +223,9 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
                              {DCM_SeriesInstanceUID, derive_uid("series", subject.identity)},
                              {DCM_Modality, "SR"},
                              {DCM_SeriesNumber, "9001"},
-                             {DCM_SeriesDescription, has_scores ? "Model scores" : "Model failure: no scores"},
+                             {DCM_SeriesDescription, has_scores               ? "Model scores"
+                                                     : record.is_out_of_range ? "Out of range: no scores"
+                                                                              : "Model failure: no scores"},
                              {DCM_CompletionFlag, "COMPLETE"},
                              {DCM_VerificationFlag, "UNVERIFIED"}}));
   dataset->insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);

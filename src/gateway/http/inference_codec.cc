@@ -6,6 +6,7 @@
 #include "gateway/http/server.h"
 
 #include "model/contract.h"
+#include "model/result_policy.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -232,18 +233,30 @@ Result<InferenceRequest> parse_inference_request(const model::Manifest& manifest
 
 HttpResponse encode_inference_response(const InferenceRequest& request, const RequestRecord& record) {
   const model::Manifest& manifest = record.version->manifest;
-  const model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
   Json json = {{"model_name", manifest.name},
                {"model_version", record.version->id.to_hex()},
-               {"parameters", {{"request_id", record.id.to_hex()}}}};
+               {"parameters", {{"request_id", record.id.to_hex()}, {"is_out_of_range", record.is_out_of_range}}},
+               {"outputs", Json::array()}};
   if (request.id) {
     json["id"] = *request.id;
+  }
+  if (record.is_out_of_range) {
+    json["parameters"]["notice"] = model::describe_out_of_range(manifest);
+    return make_json_response(json);
+  }
+  model::Prediction prediction = model::compute_prediction(manifest, record.logits_fixed_point);
+  if (model::restrict_heat_maps(manifest, prediction.heat_maps)) {
+    json["parameters"]["notice"] = model::describe_compilation_advice(manifest);
+    prediction.heat_maps.clear();  // They are one tensor.
+  }
+  if (const std::vector<std::string> labels = model::list_empty_maps(prediction.heat_maps); !labels.empty()) {
+    json["parameters"]["empty_heat_maps"] = format_json(labels);  // The protocol allows no list as a parameter.
   }
   std::string binary_data;
   for (const RequestedOutput& output : request.outputs) {
     const std::vector<float> values = get_output_values(prediction, output.name);
     Json entry = describe_outputs(manifest)[output.name];
-    // A replayed result is from a version without this output, or release 0.2.0 has removed its heat maps.
+    // A replayed result is from a version without this output, or its heat maps are withheld or removed.
     if (entry.is_null() || values.empty()) {
       continue;
     }

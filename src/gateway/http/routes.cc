@@ -125,7 +125,7 @@ Json describe_request(const RequestRecord& record) {
   if (record.state == RequestState::kFailed) {
     description["error"] = record.error.message;
   } else if (record.state == RequestState::kSucceeded) {
-    description.update(model::describe_result(manifest, record.logits_fixed_point));
+    description.update(model::describe_result(manifest, record.logits_fixed_point, record.is_out_of_range));
   }
   return description;
 }

@@ -26,14 +26,15 @@ class OverlayStorageTest : public testing::SpoolFixture {
   }
 
   // Of a model whose heat map is its input.
-  RequestId add_result(const std::string& delivery_context = "", int64_t output = 1'000'000) {
+  RequestId add_result(const std::string& delivery_context = "",
+                       const Logits& logits = Logits(kOutputCount, 1'000'000)) {
     model::Manifest manifest = models_[0].version->manifest;
     manifest.program.outputs.push_back({.tensor = 0});
     manifest.outputs.push_back({.map_labels = {"input"}});
     NewRequest request = create_request({.delivery_context = delivery_context});
     request.record.version = *model::create_version(manifest, {});
     EXPECT_TRUE(spool_->add_request(request).is_ok());
-    EXPECT_TRUE(store_outcome(claim_requests().at(0), Logits(kOutputCount, output)));
+    EXPECT_TRUE(store_outcome(claim_requests().at(0), logits));
     advance_clock(std::chrono::seconds(1));
     return request.record.id;
   }
@@ -101,9 +102,14 @@ TEST_F(OverlayStorageTest, PreviewCountsAgainstTheLimit) {
 
 TEST_F(OverlayStorageTest, SizeOfARecordIsIndependentOfItsResult) {
   std::set<uint64_t> record_sizes;
+  std::vector<Logits> results = {Logits()};
   for (const int64_t output : {0, -1, 10'000, INT32_MIN, INT32_MAX}) {
-    const RequestId id = add_result("", output);
-    EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, Logits(kOutputCount, output));
+    results.emplace_back(kOutputCount, output);
+  }
+  for (const Logits& logits : results) {
+    const RequestId id = add_result("", logits);
+    EXPECT_EQ(spool_->read_request(id)->logits_fixed_point, logits);
+    EXPECT_EQ(spool_->read_request(id)->is_out_of_range, logits.empty());
     run_in_transaction([&](Transaction& transaction) {
       wire::SpooledRequest stored = *load_request(transaction, id.to_bytes());
       stored.clear_origin();  // It holds a measured duration.

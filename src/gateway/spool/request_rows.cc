@@ -26,7 +26,19 @@ void append_history(const wire::EvaluationHistory& addition, wire::EvaluationHis
   }
 }
 
+// An out-of-range result gets zeros, so that the record's size does not reveal it.
+void set_logits(Transaction& transaction, const Logits& logits, wire::SpooledRequest& stored) {
+  const auto version = transaction.read_version(stored.version_id());
+  const size_t output_count = version != nullptr ? model::get_output_element_count(version->manifest.program) : 0;
+  stored.set_is_out_of_range(logits.empty());
+  stored.mutable_logits_fixed_point()->Resize(int(logits.empty() ? output_count : logits.size()), 0);
+  std::ranges::copy(logits, stored.mutable_logits_fixed_point()->begin());
+}
+
 Logits get_logits(const wire::SpooledRequest& stored) {
+  if (stored.is_out_of_range()) {
+    return {};
+  }
   return stored.varint_logits().empty() ? Logits(stored.logits_fixed_point().begin(), stored.logits_fixed_point().end())
                                         : Logits(stored.varint_logits().begin(), stored.varint_logits().end());
 }
@@ -78,7 +90,7 @@ std::optional<RequestRecord> end_request(Transaction& transaction, const std::st
     stored->set_state(uint32_t(outcome.is_ok() ? RequestState::kSucceeded : RequestState::kFailed));
     stored->set_end_time_us(std::max(transaction.get_state().database_time_us(), stored->acceptance_time_us()));
     if (outcome.is_ok()) {
-      stored->mutable_logits_fixed_point()->Assign(outcome->begin(), outcome->end());
+      set_logits(transaction, *outcome, *stored);
       stored->clear_is_outcome_lost();
     } else {
       stored->set_error_code(uint32_t(outcome.get_error().code));
@@ -316,6 +328,7 @@ Result<RequestRecord> convert_request(Transaction& transaction, const std::strin
                           .state = RequestState(stored->state()),
                           .end_time = WallTime(WallTime::duration(stored->end_time_us())),
                           .logits_fixed_point = get_logits(*stored),
+                          .is_out_of_range = stored->is_out_of_range(),
                           .error = {ErrorCode(stored->error_code()), stored->error_message()}};
   if (record.version == nullptr) {
     return make_damage_error(id);

@@ -40,7 +40,7 @@ struct RequestContents {
   std::optional<HoldCause> hold_cause;
 };
 
-using Logits = std::vector<int64_t>;
+using Logits = std::vector<int64_t>;  // Empty for a result that is out of range.
 
 // The accepting gateway hears of its own outcomes without polling, so it gets the first chance.
 inline constexpr Duration kAcceptorPreference = std::chrono::seconds(1);

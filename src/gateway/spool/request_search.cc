@@ -60,6 +60,7 @@ FoundRequest convert_match(Transaction& transaction, RequestId id, const SqlRow&
     stored->set_report_reference(find_report_reference(transaction, id.to_bytes(), *stored));
     stored->clear_logits_fixed_point();
     stored->clear_varint_logits();
+    stored->clear_is_out_of_range();
     request.stored = *stored;
     const auto version = transaction.read_version(stored->version_id());
     request.model_name = version != nullptr ? version->manifest.name : "";

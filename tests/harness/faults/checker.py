@@ -50,8 +50,9 @@ class Checker:
     def check_exact(self) -> Iterator[str]:
         for result in self.results:
             expected = self.evidence.expected_logits.get((result["model_version"], result["scan_index"]))
-            if result["logits_fixed_point"] != expected:
-                yield f"scan {result['scan_index']} has logits {result['logits_fixed_point']}, expected {expected}"
+            logits = result.get("logits_fixed_point", [])
+            if logits != expected or result["is_out_of_range"] != (expected == []):
+                yield f"scan {result['scan_index']} has logits {logits}, expected {expected}"
 
     def check_single_use_in_ledgers(self) -> Iterator[str]:
         for key in ("reused_bundle_count", "reused_weight_mask_count", "refused_reuse_count"):

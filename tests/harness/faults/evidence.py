@@ -42,7 +42,7 @@ class Ledger:
 class Evidence:
     trace: list[Json]
     history: list[Json]
-    expected_logits: dict[tuple[str, int], list[int]]  # By model version and scan_index.
+    expected_logits: dict[tuple[str, int], list[int]]  # By model version and scan_index. Empty if out of range.
     ledgers: dict[str, Ledger]  # By server name, after the run.
     crash_ledgers: list[Json]
     activations: list[Json]
@@ -121,7 +121,7 @@ def compute_reference(binary: Path, model: Path, scan: Path, scan_indices: list[
             pixels.flat[:MARKED_PIXEL_COUNT] = [255 * (scan_index >> bit & 1) for bit in range(MARKED_PIXEL_COUNT)]
             Image.fromarray(pixels).save(Path(directory) / f"{position:08}.png", compress_level=0)
         for line in parse_json_lines(run_program(binary, "reference", model, directory, "--json")):
-            yield line["logits_fixed_point"]
+            yield [] if line["is_out_of_range"] else line["logits_fixed_point"]
 
 
 class LoadRun:

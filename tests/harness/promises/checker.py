@@ -43,7 +43,8 @@ from harness.promises.timeline import Interval, Timeline
 TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
 RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
 REPORT_KEYS = ("scores", "findings")
-RESULT_KEYS = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
+RESULT_KEYS: tuple[str, ...] = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
+RESULT_KEYS += ("is_out_of_range", "empty_heat_maps")
 MAX_THUMBNAIL_DISTANCE = 2  # The spool stores the scan as near-lossless JPEG-LS.
 FINAL_STATUSES = {
     "submit": ACKNOWLEDGEMENT_STATUSES,
@@ -95,7 +96,11 @@ class PromiseChecker:
             for body in (result["body"] for result in scan.list_results()):
                 keys = REPORT_KEYS if "report_uid" in body else RESULT_KEYS
                 expected = self.references.get((body["model_version"], scan.index))
-                if expected is None or any(body.get(key) != expected[key] for key in keys):
+                if expected is not None and expected["is_out_of_range"]:
+                    if tensors or any(body.get(key) for key in keys if key != "is_out_of_range"):
+                        yield f"scan {scan.index} is out of range, and has the result {body}"
+                    continue
+                if expected is None or any(body.get(key) != expected.get(key) for key in keys):
                     yield f"scan {scan.index} has the result {body}, expected {expected}"
                     continue
                 values = {"logits": expected["logits"], "scores": list(expected["scores"].values())}
@@ -309,7 +314,7 @@ class PromiseChecker:
     def check_coverage(self) -> Iterator[str]:
         """The run could expose a swapped result, a lost version, a lost idempotency key and a leak."""
         references = {(version, get_pixel_index(index)): line for (version, index), line in self.references.items()}
-        for logits in find_duplicates(tuple(each["logits_fixed_point"]) for each in references.values()):
+        for logits in find_duplicates(tuple(each.get("logits_fixed_point", ())) for each in references.values()):
             yield f"two scans have the expected logits {logits}"
         for version in {each["version"] for each in self.record.activations} - {key[0] for key in self.references}:
             yield f"version {version} has no result"

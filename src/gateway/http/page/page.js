@@ -179,7 +179,8 @@ function createRequestRow(request) {
     createElement("td", "", createElement("span", `badge ${request.status}`, request.status),
       createElement("span", "muted", request.superseded_by ? " superseded" : "")),
     createElement("td", "number", formatSeconds(request.latency_s)),
-    createElement("td", request.error ? "error" : "", request.error ?? (label ? `${label} ${score.toFixed(3)}` : "")),
+    createElement("td", request.error ? "error" : "",
+      request.error ?? (label ? `${label} ${score.toFixed(3)}` : request.is_out_of_range ? "Out of range: no score" : "")),
   );
 }
 
@@ -264,7 +265,8 @@ function addUpload(file, modelName) {
       while (request.status === "pending") request = await pollRequest(request);
       if (request.error) throw new Error(request.error);
       Object.assign(badge, { className: "badge succeeded", textContent: formatSeconds(request.latency_s) });
-      details.append(...sortScores(request).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
+      if (request.scores) details.append(...sortScores(request).slice(0, MAX_SHOWN_SCORE_COUNT).map(createScoreRow));
+      if (request.notice) details.append(createElement("div", "findings", request.notice));
       if (request.findings) details.append(describeFindings(request));
       // The next upload does not wait: drawing takes longer with each positive finding, which a server would see.
       fetchOverlay(request, file).then((overlay) => upload.append(overlay));
