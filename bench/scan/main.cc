@@ -7,7 +7,6 @@
 #include "../model_benchmark.h"
 #include "base/buffer_cache.h"
 #include "base/testing/seeded_random.h"
-#include "model/evaluator.h"
 #include "model/testing/test_models.h"
 #include "protocol/scan_evaluation.h"
 #include "protocol/testing/dealing.h"
@@ -167,15 +166,16 @@ Status measure_scans(const model::CompiledModel& model) {
   const auto pair_weights = testing::open_weights(pair_models, seeds);
   const auto mask = std::make_shared<const DealerWeightMask>(*plan, seeds[0], seeds[1], WeightUse::kRepeated);
   const RingArray input = model::testing::generate_input(program, 1);
-  const std::vector<int64_t> expected = *model::Evaluator::create(program, model.parameters)->evaluate_scan(input);
+  const testing::ScanResult expected = testing::evaluate_plaintext(model, input);
 
   get_buffer_cache().set_limits({.cached_bytes = SIZE_MAX});  // Only the first scan has page faults.
   TaskTimes times;
   const auto time_scan = [&](const testing::PartyModels& parties, const auto& party_weights,
                              ByRole<BundleHalf> halves) {
     std::array<RingArray, 2> shares = testing::share_values(input, random);
-    ScanEvaluation leader(parties[0], party_weights[0], std::move(halves[0]), std::move(shares[0]));
-    ScanEvaluation follower(parties[1], party_weights[1], std::move(halves[1]), std::move(shares[1]));
+    const Seed range_key = random.generate_seed();
+    ScanEvaluation leader(parties[0], party_weights[0], std::move(halves[0]), std::move(shares[0]), range_key);
+    ScanEvaluation follower(parties[1], party_weights[1], std::move(halves[1]), std::move(shares[1]), range_key);
     time_stages(parties[0]->get_plan(), {&leader, &follower}, times);
     TWINFER_CHECK(testing::combine_outputs(program, leader.get_output_share(), follower.get_output_share()) ==
                   expected);

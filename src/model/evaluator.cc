@@ -123,6 +123,20 @@ struct NodeEvaluator {
   }
 };
 
+// For each node, whether an output depends on it. The servers evaluate no other node.
+std::vector<bool> find_used_nodes(const Program& program) {
+  std::vector<bool> is_used(program.nodes.size());
+  for (const Output& output : program.outputs) {
+    is_used[output.tensor] = true;
+  }
+  for (size_t index = is_used.size(); index-- > 0;) {
+    for (const TensorIndex input : program.nodes[index].inputs) {
+      is_used[input] = is_used[input] || is_used[index];
+    }
+  }
+  return is_used;
+}
+
 }  // namespace
 
 Result<Evaluator> Evaluator::create(const Program& program, const Parameters& parameters) {
@@ -173,12 +187,19 @@ Result<std::vector<RingArray>> Evaluator::evaluate_nodes(std::span<const uint32_
     return make_error(ErrorCode::kInvalidArgument, "the input has {} elements, expected {}", input.size(),
                       expected_size);
   }
+  const std::vector<bool> reaches_output = find_used_nodes(program_);
+  size_t ignored_count = 0;
   std::vector<RingArray> tensors(nodes_.size());
   for (TensorIndex index = 0; index < nodes_.size(); ++index) {
     const Node& node = program_.nodes[index];
     tensors[index] = index == 0 ? RingArray::copy_from(input) : RingArray(node.shape.get_element_count());
-    const NodeEvaluator evaluator{program_,       index,        nodes_[index].convolution, nodes_[index].bias, tensors,
-                                  tensors[index], clamped_count};
+    const NodeEvaluator evaluator{program_,
+                                  index,
+                                  nodes_[index].convolution,
+                                  nodes_[index].bias,
+                                  tensors,
+                                  tensors[index],
+                                  reaches_output[index] ? clamped_count : ignored_count};
     if (const Status status = std::visit(evaluator, node.operation); !status.is_ok()) {
       return add_context(status.get_error(), describe_node(program_, index));
     }

@@ -497,8 +497,9 @@ Status Engine::start_batch(BatchId id, uint64_t priority, std::vector<ScanInput>
   for (size_t index = 0; index < scans.size(); ++index) {
     ScheduledFlow& scan = batch.scans[index];
     const WeightMask& mask = state_->get_weight_mask(*scan.weight_mask);
-    scan.evaluation = std::make_shared<protocol::ScanEvaluation>(
-        mask.model->model, mask.flow.weights, std::move(scans[index].bundle), std::move(scans[index].input_share));
+    scan.evaluation =
+        std::make_shared<protocol::ScanEvaluation>(mask.model->model, mask.flow.weights, std::move(scans[index].bundle),
+                                                   std::move(scans[index].input_share), scans[index].range_key);
     scan.progress.signal_event(scan.graph->start_node);
     state_->scheduler_.add_scan(scan, priority);
   }

@@ -62,6 +62,7 @@ struct ScanAnnouncement {
 struct ScanInput {
   RingArray input_share;
   protocol::BundleHalf bundle;  // Generated for the weight mask and role that announce_batch() named for this scan.
+  Seed range_key;               // See protocol::RangeSum.
 };
 
 struct TrafficCounters {
@@ -107,6 +108,7 @@ struct TraceEvent {
 // opened or started once both ledgers hold it. Whatever one party opens or starts, the other must too.
 class Engine {
  public:
+  // See protocol::ScanEvaluation::get_output_share().
   using BatchCallback = Callback<void(std::vector<RingArray> output_shares)>;
 
   Engine(EventLoop& loop, Executor& executor, FrameLink& link, const SessionId& session, const Options& options);

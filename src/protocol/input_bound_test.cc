@@ -19,7 +19,8 @@ class InputBoundTest : public ::testing::TestWithParam<Mode> {
     const RingArray zeros = RingArray::create_zeroed(model.manifest.program.nodes[0].shape.get_element_count());
     return evaluate_shares(model, GetParam(),
                            {std::move(share_values(zeros, random_)[0]), std::move(share_values(zeros, random_)[0])},
-                           seed);
+                           seed)
+        .outputs;
   }
 
   twinfer::testing::SeededRandom random_{1};
@@ -55,7 +56,7 @@ TEST_P(InputBoundTest, ModelWithoutProofForTheWiderRangeGetsOnlyItsDeclaredRange
       for (uint32_t& level : levels) {
         level = expected.emplace_back(input.minimum + std::ssize(expected) % (input.maximum - input.minimum + 1));
       }
-      EXPECT_EQ(evaluate_shares(model, GetParam(), share_values(levels, random_), 2), expected);
+      EXPECT_EQ(evaluate_shares(model, GetParam(), share_values(levels, random_), 2).outputs, expected);
     }
   }
 }

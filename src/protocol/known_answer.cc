@@ -173,14 +173,15 @@ std::shared_ptr<const Plan> run_known_answer_scan(Mode mode, Transcript& transcr
   const std::array mask_seeds{transcript.generate_seed(), transcript.generate_seed()};
   const Weights weights = exchange_weights(models, mask_seeds, transcript);
   ByRole<BundleHalf> halves = create_bundle(plan, mask_seeds, transcript);
+  const Seed range_key = transcript.generate_seed();
   ByRole<std::unique_ptr<ScanEvaluation>> scans;
   for (const Role role : kRoles) {
     for (const Buffer& chunk : halves[role].chunks) {
       transcript.add_bytes(chunk);
     }
-    scans[role] =
-        std::make_unique<ScanEvaluation>(models[role], weights[role], std::move(halves[role]),
-                                         transcript.generate_words(program.nodes[0].shape.get_element_count()));
+    scans[role] = std::make_unique<ScanEvaluation>(
+        models[role], weights[role], std::move(halves[role]),
+        transcript.generate_words(program.nodes[0].shape.get_element_count()), range_key);
   }
   run_stages(*plan, scans, transcript);
   for (const auto& scan : scans) {

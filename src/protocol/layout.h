@@ -6,6 +6,7 @@
 
 #include "protocol/bundle.h"
 #include "protocol/plan.h"
+#include "protocol/range_sum.h"
 #include "protocol/tensor_store.h"
 #include "protocol/weights.h"
 #include "ring/prg.h"
@@ -22,6 +23,7 @@ struct PartyState {
   Role role = kRole0;
   ChunkStore chunks;
   TensorStore tensors;
+  RangeSum range_sum;
 };
 
 struct StageAction {

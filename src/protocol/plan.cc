@@ -6,6 +6,7 @@
 #include <map>
 
 #include "model/bounds.h"
+#include "model/evaluator.h"
 #include "protocol/plan_memory.h"
 #include "protocol/steps/convolution_step.h"
 #include "protocol/steps/local_steps.h"
@@ -64,10 +65,19 @@ std::vector<bool> find_deferred_clamps(const model::Program& program) {
     for (const model::TensorIndex input : node.inputs) {
       is_deferred[input] =
           program.conversion == model::Conversion::kTable && consumer_counts[input] == 1 &&
-          (is_narrow_pool(program.nodes[input], node) || should_clamp_after_pool(program.nodes[input], node));
+          (is_narrow_pool(program.nodes[input], node) || should_clamp_after_pool(program.nodes[input], node)) &&
+          keeps_range_bit(program.nodes[input], node);
     }
   }
   return is_deferred;
+}
+
+RangeCheck get_range_check(const model::Requantize& requantize) {
+  const model::RangeChecks checks = model::get_range_checks(requantize);
+  if (checks.checks_lower) {
+    return checks.checks_upper ? RangeCheck::kBoth : RangeCheck::kLower;
+  }
+  return checks.checks_upper ? RangeCheck::kUpper : RangeCheck::kNone;
 }
 
 unsigned get_required_input_bits(const model::Node& node, size_t input_index, unsigned output_bits) {
@@ -232,10 +242,10 @@ class Lowering {
                                                 get_node().shape, get_difference_bits(requantize), get_ring_bits()),
                           minimum);
     }
-    return lower_requantize(
-        {requantize.input_bits - requantize.shift, 0, requantize.activation_bits, requantize.minimum},
-        {apply_three_row_max_pool(builder_, pool.window, get_input(), get_node().shape,
-                                  get_difference_bits(requantize))});
+    return lower_requantize({requantize.input_bits - requantize.shift, 0, requantize.activation_bits,
+                             requantize.minimum, requantize.is_clip},
+                            {apply_three_row_max_pool(builder_, pool.window, get_input(), get_node().shape,
+                                                      get_difference_bits(requantize))});
   }
 
   Expression lower_node(const model::Requantize& requantize) {
@@ -252,7 +262,8 @@ class Lowering {
       const unsigned quotient_bits = std::min(requantize.activation_bits + 1, get_ring_bits());
       return add_constant(apply_truncate(builder_, {requantize.shift, quotient_bits, get_ring_bits()}, input), minimum);
     }
-    const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits()};
+    const RequantizeWidths widths{requantize.input_bits, requantize.shift, requantize.activation_bits, get_ring_bits(),
+                                  get_range_check(requantize)};
     return add_constant(apply_requantize(builder_, widths, input), minimum);
   }
 

@@ -33,12 +33,12 @@ INSTANTIATE_TEST_SUITE_P(BothModes, PlanModeTest, ::testing::Values(Mode::kDeale
 
 TEST_P(PlanModeTest, ResidualModelEqualsThePlaintextEvaluation) {
   for (uint64_t seed = 0; seed < 4; ++seed) {
-    expect_exact_result(model::testing::build_residual_model(seed), seed);
+    expect_exact_result(model::testing::set_clips(model::testing::build_residual_model(seed), seed % 2 == 0), seed);
   }
 }
 
 TEST_P(PlanModeTest, TensorsOfSeveralChunksEqualThePlaintextEvaluation) {
-  expect_exact_result(model::testing::build_residual_model(1, 112, 48), 1);
+  expect_exact_result(model::testing::set_clips(model::testing::build_residual_model(1, 112, 48), false), 1);
 }
 
 TEST_P(PlanModeTest, RandomGraphsEqualThePlaintextEvaluation) {
@@ -47,6 +47,7 @@ TEST_P(PlanModeTest, RandomGraphsEqualThePlaintextEvaluation) {
   }
 }
 
+// Has a Clip, since a pool keeps only some out-of-range bits. See range_bit_test.cc.
 model::CompiledModel build_stem_model(uint64_t seed, bool has_second_consumer) {
   model::testing::ModelBuilder builder(seed, {static_cast<uint32_t>(20 + seed % 7), 22, 1}, {-128, 127});
   const model::TensorIndex activation = builder.add_requantize(
@@ -57,7 +58,7 @@ model::CompiledModel build_stem_model(uint64_t seed, bool has_second_consumer) {
   if (has_second_consumer) {
     outputs.push_back(activation);
   }
-  return std::move(builder).build_model("stem", outputs);
+  return model::testing::set_clips(std::move(builder).build_model("stem", outputs), true);
 }
 
 TEST_P(PlanModeTest, ClampAfterThePoolEqualsThePlaintextEvaluation) {
@@ -92,6 +93,7 @@ model::CompiledModel build_narrow_pool_model(uint64_t seed) {
   requantize.activation_bits =
       model::get_narrow_activation_bits(requantize, (*model::compute_bounds(program, model.parameters))[product]);
   requantize.has_narrow_input = true;
+  requantize.is_clip = requantize.minimum != 0;
   TWINFER_CHECK(model::assign_bit_widths(program, model.parameters).is_ok());
   program.outputs[0].ring_bits = draw(program.outputs[0].ring_bits, 32);
   return model;

@@ -13,7 +13,7 @@ struct ScanEvaluation::State {
 };
 
 ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::shared_ptr<const OpenedWeights> weights,
-                               BundleHalf bundle, RingArray input_share) {
+                               BundleHalf bundle, RingArray input_share, const Seed& range_key) {
   const Plan& plan = model->get_plan();
   const size_t chunk_count = plan.chunk_byte_counts[bundle.role].size();
   TWINFER_CHECK(bundle.chunks.size() == chunk_count);
@@ -22,7 +22,7 @@ ScanEvaluation::ScanEvaluation(std::shared_ptr<const PartyModel> model, std::sha
                          weights,
                          {*model, *weights, ring::Prg(bundle.seed), bundle.role,
                           ChunkStore(bundle.role, std::move(bundle.chunks), std::move(bundle.checksums)),
-                          TensorStore(plan.layout->party_buffers)}});
+                          TensorStore(plan.layout->party_buffers), RangeSum(range_key)}});
   std::ranges::copy(input_share, state_->party.tensors.get_buffer(plan.layout->input_buffer).begin());
   state_->party.tensors.get_tensor_checksum(plan.layout->input_buffer).add_values(input_share);
 }
@@ -48,7 +48,7 @@ void ScanEvaluation::run_stage(StageIndex stage_index, ring::Range units, Bytes 
 
 RingArray ScanEvaluation::get_output_share() const {
   const Plan& plan = state_->model->get_plan();
-  RingArray share(model::get_output_element_count(plan.program));
+  RingArray share(model::get_output_element_count(plan.program) + kRangeSumWordCount);
   uint32_t* position = share.begin();
   for (size_t index = 0; index < plan.program.outputs.size(); ++index) {
     const model::Output& output = plan.program.outputs[index];
@@ -59,9 +59,12 @@ RingArray ScanEvaluation::get_output_share() const {
     }
     state_->party.tensors.check_buffer(plan.layout->output_buffers[index]);
   }
+  state_->party.range_sum.write_words(std::span(share).last<kRangeSumWordCount>());
   return share;
 }
 
-bool ScanEvaluation::has_intact_tensors() const { return !state_->party.tensors.has_mismatch(); }
+bool ScanEvaluation::has_intact_tensors() const {
+  return !state_->party.tensors.has_mismatch() && !state_->party.range_sum.has_mismatch();
+}
 
 }  // namespace twinfer::protocol

@@ -49,6 +49,7 @@ void Transcript::add_gate(const Gate& gate, size_t input_count, bool has_input_o
     for (const Role role : kRoles) {
       const RingArray input = generate_words(round_index == 0 ? input_count * kBlockElementCount : 0);
       RingArray output(is_last_round ? kBlockElementCount : 0);
+      Buffer range_bits(is_last_round && gate.has_range_bit() ? kPlaneBytes : 0);
       messages[role] = Buffer(is_last_round ? 0 : flight_bits[round_index] * kPlaneBytes);
       gate.evaluate_round(round_index, {0,
                                         {0, 1},
@@ -59,7 +60,9 @@ void Transcript::add_gate(const Gate& gate, size_t input_count, bool has_input_o
                                         input,
                                         previous_messages[get_other_role(role)],
                                         messages[role],
-                                        output});
+                                        output,
+                                        range_bits});
+      add_bytes(range_bits);
       add_bytes(is_last_round ? view_bytes(output) : Bytes(messages[role]));
     }
     previous_messages = std::move(messages);
@@ -90,7 +93,10 @@ void Transcript::add_gate(const OtGate& gate) {
     const RingArray input = generate_words(index == side ? gate.get_input_count() * kBlockElementCount : 0);
     Buffer message(gate.get_message_bytes_per_block(side, index));
     RingArray output(index == gate.get_last_round_index(side) ? kBlockElementCount : 0);
-    gate.evaluate_round(side, index, {1, pads[side], states[side], input, previous_message, message, output});
+    Buffer range_bits(!output.empty() && gate.has_range_bit() ? kPlaneBytes : 0);
+    gate.evaluate_round(side, index,
+                        {1, pads[side], states[side], input, previous_message, message, output, range_bits});
+    add_bytes(range_bits);
     add_bytes(message);
     add_bytes(view_bytes(output));
     previous_message = std::move(message);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "model/input_share.h"
+#include "protocol/range_sum.h"
 #include "ring/elementwise.h"
 #include "server/wire_format.h"
 
@@ -80,10 +81,14 @@ void Attempt::send_output(BundleId bundle_id, const RingArray& output_share, boo
   }
   server_.metrics.evaluation_seconds.Observe(to_seconds(server_.loop.get_time() - *acceptance_time_));
   server_.metrics.attempt_seconds.Observe(to_seconds(server_.loop.get_time() - request_.arrival_time));
-  update.mutable_output()->set_share_checksum(ring::compute_checksum(output_share));
+  const std::span<const uint32_t> words =
+      std::span(output_share).first(output_share.size() - protocol::kRangeSumWordCount);
+  const uint64_t range_sum = protocol::read_range_sum(output_share);
+  update.mutable_output()->set_out_of_range_sum(range_sum);
+  update.mutable_output()->set_share_checksum(ring::compute_checksum(words) + range_sum);
   update.mutable_output()->set_version_id(request_.version_id.to_bytes());
   update.mutable_output()->set_bundle_id(bundle_id.to_bytes());
-  const Bytes bytes(reinterpret_cast<const uint8_t*>(output_share.data()), output_share.size() * sizeof(uint32_t));
+  const Bytes bytes(reinterpret_cast<const uint8_t*>(words.data()), words.size_bytes());
   send_update(std::move(update), server_.metrics.succeeded_attempts, Buffer::copy_from(bytes));
 }
 

@@ -15,7 +15,7 @@ using protocol::Mode;
 
 // Nodes with other digests cannot work together. A change of a digest needs a new evaluation version, and an upgrade
 // step in the changelog.
-static_assert(wire::kEvaluationVersion == 4);
+static_assert(wire::kEvaluationVersion == 5);
 constexpr const char* kDealerAnswer = "e8876716f5021617411432fe41558753";
 constexpr const char* kPairAnswer = "bd92f2e553211c729ac202237a65e8af";
 constexpr const char* kRandomPlansDigest = "74b2badfdd193be71b11ae2bf4823199";

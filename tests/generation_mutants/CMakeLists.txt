@@ -22,4 +22,5 @@ endfunction()
 
 include(lattice.cmake)
 include(ot.cmake)
+include(range_bit.cmake)
 include(supply.cmake)

@@ -3,9 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/worker_pool.h"
-#include "model/evaluator.h"
 #include "model/testing/test_models.h"
-#include "protocol/testing/dealing.h"
 
 namespace twinfer::pipeline::testing {
 namespace {
@@ -69,10 +67,11 @@ void EnginePair::release_weight_mask(const WeightMask& mask) {
 SharedScan EnginePair::share_scan(const RingArray& input, const WeightMask& mask, Party corrected_party) {
   auto shares = protocol::testing::share_values(input, random_);
   auto halves = protocol::testing::deal_bundle(plan_, mask.dealer_mask, corrected_party, random_);
-  return {
-      mask.id,
-      {ScanInput{std::move(shares[0]), std::move(halves[0])}, ScanInput{std::move(shares[1]), std::move(halves[1])}},
-      *model::Evaluator::create(model_.manifest.program, model_.parameters)->evaluate_scan(input)};
+  const Seed range_key = random_.generate_seed();
+  return {mask.id,
+          {ScanInput{std::move(shares[0]), std::move(halves[0]), range_key},
+           ScanInput{std::move(shares[1]), std::move(halves[1]), range_key}},
+          protocol::testing::evaluate_plaintext(model_, input)};
 }
 
 std::vector<SharedScan> EnginePair::generate_scans(const WeightMask& mask, size_t scan_count) {
@@ -145,7 +144,7 @@ void EnginePair::expect_exact_outputs() {
     ASSERT_EQ(follower_shares.size(), batch.scans.size());
     for (uint32_t index = 0; index < batch.scans.size(); ++index) {
       EXPECT_EQ(protocol::testing::combine_outputs(plan_->program, leader_shares[index], follower_shares[index]),
-                batch.scans[index].expected_outputs)
+                batch.scans[index].expected_result)
           << format_flow_id(ScanId{id, index});
     }
   }

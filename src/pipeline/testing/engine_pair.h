@@ -10,6 +10,7 @@
 #include "model/manifest.h"
 #include "pipeline/engine.h"
 #include "pipeline/testing/memory_link.h"
+#include "protocol/testing/dealing.h"
 
 namespace twinfer::pipeline::testing {
 
@@ -33,7 +34,7 @@ struct WeightMask {
 struct SharedScan {
   WeightMaskId weight_mask;
   std::array<ScanInput, 2> inputs;
-  std::vector<int64_t> expected_outputs;  // From the plaintext evaluator.
+  protocol::testing::ScanResult expected_result;  // From the plaintext evaluator.
 };
 
 class EnginePair {

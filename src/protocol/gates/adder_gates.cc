@@ -38,9 +38,17 @@ std::vector<Wire> select_wires(BooleanCircuit& circuit, Wire condition, std::spa
 }
 
 std::unique_ptr<Gate> compose_output(GateBuilder& builder, BooleanCircuit& circuit, std::vector<Wire> wires,
-                                     unsigned output_bits) {
-  wires.resize(std::min<size_t>(wires.size(), output_bits));
-  const std::vector<MaskedBit> bits = builder.open_bits(circuit.evaluate_wires(wires));
+                                     unsigned output_bits, std::optional<Wire> range_bit = {}) {
+  const size_t wire_count = std::min<size_t>(wires.size(), output_bits);
+  wires.resize(wire_count);
+  if (range_bit) {
+    wires.push_back(*range_bit);
+  }
+  const std::vector<SharedBit> shares = circuit.evaluate_wires(wires);
+  const std::vector<MaskedBit> bits = builder.open_bits({shares.begin(), shares.begin() + wire_count});
+  if (range_bit) {
+    builder.store_range_bit(shares.back().share);
+  }
   Word output = builder.convert_to_ring(bits.front(), output_bits);
   for (unsigned index = 1; index < bits.size(); ++index) {
     output = output + (builder.convert_to_ring(bits[index], output_bits - index) << index);
@@ -59,7 +67,13 @@ std::unique_ptr<Gate> create_adder_requantize_gate(const RequantizeWidths& width
   std::vector<Wire> output =
       select_wires(circuit, is_in_range, std::span(input).subspan(widths.shift, widths.activation_bits));
   output.push_back(circuit.add_xor(circuit.add_not(input.back()), is_in_range));
-  return compose_output(builder, circuit, output, widths.output_bits);
+  std::optional<Wire> range_bit;
+  if (widths.range_check == RangeCheck::kBoth) {
+    range_bit = circuit.add_not(is_in_range);
+  } else if (widths.range_check != RangeCheck::kNone) {
+    range_bit = widths.range_check == RangeCheck::kUpper ? output.back() : input.back();
+  }
+  return compose_output(builder, circuit, output, widths.output_bits, range_bit);
 }
 
 std::unique_ptr<Gate> create_adder_rectify_gate(unsigned input_bits, unsigned output_bits, InputOffset input_offset) {

@@ -21,7 +21,7 @@ inline constexpr uint16_t kPlanesPerWord = 32;
 inline constexpr uint16_t kAllBitsSet = UINT16_MAX;  // As the argument of a constant.
 
 // The buffers of a tile. Each has the same number of planes for every block.
-enum Port : uint8_t { kValuesPort, kCorrectionsPort, kStatePort, kMessagePort, kPortCount };
+enum Port : uint8_t { kValuesPort, kCorrectionsPort, kStatePort, kMessagePort, kRangeBitPort, kPortCount };
 
 // a, b, c and d are the operands.
 enum class Opcode : uint8_t {

@@ -63,12 +63,14 @@ ThresholdTable ThresholdTable::drop_lowest_bit() const {
 }
 
 void Comparison::append_digit(const ThresholdTable& table, std::span<const Bit> opened_digit) {
+  const Bit is_greater = table.look_up_entry(opened_digit, 0);
+  const Bit is_not_less = table.look_up_entry(opened_digit, 1);
   if (polynomial_.empty()) {
-    polynomial_ = {variables_.add_variable(table.look_up_entry(opened_digit, relation_ == Relation::kGreater ? 0 : 1))};
+    polynomial_ = {variables_.add_variable(relation_ == Relation::kGreater ? is_greater : is_not_less)};
+    lowest_equality_ = is_greater ^ is_not_less;
     return;
   }
-  const Bit is_greater = table.look_up_entry(opened_digit, 0);
-  append_shares(is_greater, is_greater ^ table.look_up_entry(opened_digit, 1));
+  append_shares(is_greater, is_greater ^ is_not_less);
 }
 
 void Comparison::append_digits(GateBuilder& builder, const MaskedInput& input, unsigned offset,
@@ -81,9 +83,13 @@ void Comparison::append_digits(GateBuilder& builder, const MaskedInput& input, u
 }
 
 void Comparison::append_shares(Bit order, Bit equal) {
-  polynomial_ = multiply_polynomial(polynomial_, variables_.add_variable(equal));
+  const Monomial equality = variables_.add_variable(equal);
+  upper_equality_ |= equality;
+  polynomial_ = multiply_polynomial(polynomial_, equality);
   polynomial_.push_back(variables_.add_variable(order));
 }
+
+Monomial Comparison::build_equality() { return variables_.add_variable(lowest_equality_) | upper_equality_; }
 
 DigitWidths split_evenly(unsigned bit_count, unsigned digit_count) {
   DigitWidths widths;

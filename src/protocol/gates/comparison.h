@@ -48,11 +48,15 @@ class Comparison {
   void append_shares(Bit order, Bit equal);
 
   const Polynomial& get_polynomial() const { return polynomial_; }
+  // [opened = mask]. Adds a variable for the lowest digit, which the relation does not need.
+  Monomial build_equality();
 
  private:
   PolynomialVariables& variables_;
   Relation relation_;
   Polynomial polynomial_;
+  Bit lowest_equality_;
+  Monomial upper_equality_ = 0;
 };
 
 // Bounds the search. More digits cost more products than their smaller tables save.

@@ -51,6 +51,7 @@ struct PartyTile {
   Bytes received;                   // The partner's message of the previous round.
   MutableBytes message;             // Every round but the last.
   std::span<uint32_t> output;       // The last round only. The bits above the output ring are arbitrary.
+  MutableBytes range_bits;          // The last round only, if Gate::has_range_bit(). One plane per block.
 };
 
 // Immutable and thread-safe.
@@ -61,6 +62,8 @@ class Gate {
   virtual const GateCost& get_cost() const = 0;
   // Whether the output is share 0 + share 1 + DealerTile::output_offset.
   virtual bool has_output_offset() const { return false; }
+  // Whether the gate also gives XOR shares of an out-of-range bit.
+  virtual bool has_range_bit() const { return false; }
   // What the gate holds outside its object.
   virtual size_t get_memory_bytes() const { return 0; }
   // A multiple of 64.
@@ -70,6 +73,14 @@ class Gate {
   virtual void evaluate_round(size_t round_index, const PartyTile& tile) const = 0;
 };
 
+// The condition of a requantize gate's out-of-range bit.
+enum class RangeCheck {
+  kNone,   // The gate has no such bit.
+  kLower,  // floor(x / 2^shift) < 0
+  kUpper,  // floor(x / 2^shift) >= 2^activation_bits
+  kBoth,
+};
+
 // clamp(floor(x / 2^shift), 0, 2^activation_bits) modulo 2^output_bits, for x in the range that model::Requantize
 // states. `shift` may be 0, and `output_bits` is any width from 1 to 32.
 struct RequantizeWidths {
@@ -77,6 +88,7 @@ struct RequantizeWidths {
   unsigned shift = 0;
   unsigned activation_bits = 0;
   unsigned output_bits = 0;
+  RangeCheck range_check = RangeCheck::kNone;
 };
 std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, const CostWeights& weights = {});
 

@@ -22,17 +22,19 @@ bool has_plane_count(Bytes buffer, ring::Range blocks, size_t plane_count) {
 
 class CompiledGate final : public Gate {
  public:
-  CompiledGate(GateCost cost, InputOffset input_offset, bool has_output_offset, size_t input_count,
+  CompiledGate(GateCost cost, InputOffset input_offset, bool has_output_offset, bool has_range_bit, size_t input_count,
                CompiledCircuit dealer, CompiledCircuit party)
       : cost_(std::move(cost)),
         input_offset_(input_offset),
         has_output_offset_(has_output_offset),
+        has_range_bit_(has_range_bit),
         input_plane_count_(input_count * kPlanesPerWord),
         dealer_(std::move(dealer)),
         party_(std::move(party)) {}
 
   const GateCost& get_cost() const override { return cost_; }
   bool has_output_offset() const override { return has_output_offset_; }
+  bool has_range_bit() const override { return has_range_bit_; }
   size_t get_memory_bytes() const override { return dealer_.get_memory_bytes() + party_.get_memory_bytes(); }
   size_t get_state_bytes_per_block() const override { return party_.state_plane_count * kPlaneBytes; }
 
@@ -54,12 +56,13 @@ class CompiledGate final : public Gate {
   void evaluate_round(size_t round_index, const PartyTile& tile) const override {
     const std::vector<unsigned>& flight_bits = cost_.online_bits_per_flight;
     TWINFER_CHECK(round_index <= flight_bits.size());
-    const TileBuffers buffers{.gate_index = tile.gate_index,
-                              .blocks = tile.blocks,
-                              .prgs = {tile.prg},
-                              .holds_corrections = tile.holds_corrections,
-                              .inputs = {view_bytes(tile.input), tile.corrections, tile.state, tile.received},
-                              .outputs = {view_mutable_bytes(tile.output), MutableBytes(), tile.state, tile.message}};
+    const TileBuffers buffers{
+        .gate_index = tile.gate_index,
+        .blocks = tile.blocks,
+        .prgs = {tile.prg},
+        .holds_corrections = tile.holds_corrections,
+        .inputs = {view_bytes(tile.input), tile.corrections, tile.state, tile.received},
+        .outputs = {view_mutable_bytes(tile.output), MutableBytes(), tile.state, tile.message, tile.range_bits}};
     TWINFER_CHECK(has_plane_count(tile.state, tile.blocks, party_.state_plane_count));
     TWINFER_CHECK(!tile.holds_corrections || has_plane_count(tile.corrections, tile.blocks, cost_.dealer_bits));
     TWINFER_CHECK(round_index == 0 ? has_plane_count(buffers.inputs[kValuesPort], tile.blocks, input_plane_count_)
@@ -67,6 +70,8 @@ class CompiledGate final : public Gate {
     TWINFER_CHECK(round_index == flight_bits.size()
                       ? has_plane_count(buffers.outputs[kValuesPort], tile.blocks, kPlanesPerWord)
                       : has_plane_count(tile.message, tile.blocks, flight_bits[round_index]));
+    TWINFER_CHECK(
+        has_plane_count(tile.range_bits, tile.blocks, has_range_bit_ && round_index == flight_bits.size() ? 1 : 0));
     run_block_program(party_.rounds[round_index], buffers);
   }
 
@@ -74,6 +79,7 @@ class CompiledGate final : public Gate {
   GateCost cost_;
   InputOffset input_offset_;
   bool has_output_offset_;
+  bool has_range_bit_;
   size_t input_plane_count_;
   CompiledCircuit dealer_;
   CompiledCircuit party_;
@@ -216,9 +222,14 @@ Bit GateBuilder::share_constant(bool value) {
                : party_.get_constant_bit(false);
 }
 
+void GateBuilder::store_range_bit(Bit share) {
+  party_.record_instruction(describe_access(Opcode::kStore, kRangeBitPort, 0), {share.operand});
+  has_range_bit_ = true;
+}
+
 std::unique_ptr<Gate> GateBuilder::build_gate(Word output_share) {
   party_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
-  return std::make_unique<CompiledGate>(cost_, input_offset_, has_output_offset_, input_count_,
+  return std::make_unique<CompiledGate>(cost_, input_offset_, has_output_offset_, has_range_bit_, input_count_,
                                         dealer_.compile_rounds(), party_.compile_rounds());
 }
 

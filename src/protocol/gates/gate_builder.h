@@ -85,6 +85,8 @@ class GateBuilder {
   Bit get_secret_constant(bool value) { return dealer_.get_constant_bit(value); }
   Bit get_public_constant(bool value) { return party_.get_constant_bit(value); }
 
+  // Follows the last flight.
+  void store_range_bit(Bit share);
   std::unique_ptr<Gate> build_gate(Word output_share);
   std::unique_ptr<Gate> build_gate(const SharedWord& output);
 
@@ -99,6 +101,7 @@ class GateBuilder {
   uint16_t stream_count_ = 0;
   size_t input_count_ = 1;
   bool has_output_offset_ = false;
+  bool has_range_bit_ = false;
 };
 
 }  // namespace twinfer::protocol

@@ -32,6 +32,9 @@ struct GateCase {
 std::vector<GateCase> list_gate_cases() {
   return {{"requantize", create_requantize_gate({28, 12, 10, 28}), 28, true},
           {"requantize with a wide headroom", create_requantize_gate({32, 0, 10, 12}), 32, true},
+          {"requantize with an upper check", create_requantize_gate({28, 12, 10, 28, RangeCheck::kUpper}), 28, true},
+          {"requantize with a lower check", create_requantize_gate({16, 4, 6, 6, RangeCheck::kLower}), 16, true},
+          {"requantize with both checks", create_requantize_gate({16, 4, 6, 16, RangeCheck::kBoth}), 16, true},
           {"rectify", create_rectify_gate(12, 12, InputOffset::kAbsent), 12},
           {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAllowed), 12, true},
           {"rectify with offsets", create_rectify_gate(15, 15, InputOffset::kPropagated), 15, true},
@@ -201,6 +204,7 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
   expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 273);
+  expect_cost(*create_requantize_gate({28, 12, 10, 28, RangeCheck::kUpper}), {27, 11, 4}, 0);
   expect_cost(*create_truncate_gate({11, 15}), {11, 4, 1}, 54);
   expect_cost(*create_truncate_gate({8, 24, 27}), {8, 2, 2}, 83);
   expect_cost(*create_truncate_gate({5, 27, 32}, kFewestFlights), {32}, 997);
@@ -224,6 +228,8 @@ TEST(GateTranscriptTest, OpenedValuesAndCorrectionsAreUniformAndPairwiseIndepend
 TEST(GateTranscriptTest, OpenedValuesOfAllFlightsAreJointlyUniform) {
   const std::vector<GateCase> gate_cases{
       {"requantize", create_requantize_gate({10, 3, 3, 16}, RequantizeDigits{{1, 1, 1}, {1, 2}, {2, 2}}), 10},
+      {"requantize with a check",
+       create_requantize_gate({9, 2, 3, 16, RangeCheck::kUpper}, RequantizeDigits{{1, 1}, {1, 2}, {3}}), 9},
       {"rectify", create_rectify_gate(15, 15, InputOffset::kPropagated), 15},
       {"widening rectify", create_rectify_gate(12, 28, InputOffset::kAbsent), 12},
       {"three-way", create_three_way_gate(8), 8, false, true, 2},

@@ -11,15 +11,13 @@ namespace {
 
 bool is_linear(Monomial monomial) { return std::popcount(monomial) <= 1; }
 
-// The derivatives of the non-linear part of `polynomial`, by set of variables.
+// The derivatives of `polynomial`, by set of variables.
 std::map<Monomial, Polynomial> differentiate_polynomial(const Polynomial& polynomial) {
   std::map<Monomial, Polynomial> derivatives;
   for (const Monomial monomial : polynomial) {
-    if (!is_linear(monomial)) {
-      derivatives[0].push_back(monomial);
-      for (Monomial subset = monomial; subset != 0; subset = (subset - 1) & monomial) {
-        derivatives[subset].push_back(monomial ^ subset);
-      }
+    derivatives[0].push_back(monomial);
+    for (Monomial subset = monomial; subset != 0; subset = (subset - 1) & monomial) {
+      derivatives[subset].push_back(monomial ^ subset);
     }
   }
   return derivatives;
@@ -36,6 +34,14 @@ class OpenedVariables {
     }
     if (!bits.empty()) {
       masked_bits_ = builder.open_bits(bits);
+    }
+  }
+
+  // Variable i is `masked_bits[i]`.
+  OpenedVariables(GateBuilder& builder, std::vector<MaskedBit> masked_bits)
+      : builder_(builder), masked_bits_(std::move(masked_bits)) {
+    for (size_t index = 0; index < masked_bits_.size(); ++index) {
+      indexes_[static_cast<int>(index)] = index;
     }
   }
 
@@ -105,6 +111,23 @@ Polynomial multiply_polynomial(Polynomial polynomial, Monomial factor) {
   return polynomial;
 }
 
+// A mask's own shares may have an offset, so the linear derivatives are dealt too.
+Bit share_polynomial(GateBuilder& builder, const std::vector<MaskedBit>& bits, const Polynomial& polynomial,
+                     const SharedBit& addend) {
+  const OpenedVariables opened(builder, bits);
+  std::map<Monomial, Polynomial> derivatives = differentiate_polynomial(polynomial);
+  Bit share = addend.share ^ builder.deal_bits({opened.evaluate_on_masks(derivatives[0]) ^ addend.secret_offset})[0];
+  derivatives.erase(0);
+  std::map<Polynomial, Bit> derivative_shares{{{0}, builder.share_constant(true)}};
+  for (const auto& [variables, derivative] : derivatives) {
+    if (!derivative_shares.contains(derivative)) {
+      derivative_shares[derivative] = builder.deal_bits({opened.evaluate_on_masks(derivative)})[0];
+    }
+    share = multiply_and_add(opened.multiply_opened(variables), derivative_shares[derivative], share);
+  }
+  return share;
+}
+
 Monomial PolynomialVariables::add_variable(Bit share) {
   TWINFER_CHECK(shares_.size() < 64);
   shares_.push_back(share);
@@ -118,15 +141,17 @@ std::vector<SharedBit> PolynomialVariables::evaluate_polynomials(GateBuilder& bu
   std::vector<SharedBit> results;
   for (const Polynomial& polynomial : polynomials) {
     Bit linear_part = builder.share_constant(false);
+    Polynomial nonlinear_part;
     for (const Monomial monomial : polynomial) {
       if (is_linear(monomial)) {
         linear_part = shares_.at(std::countr_zero(monomial)) ^ linear_part;
       } else {
         opened_variables |= monomial;
+        nonlinear_part.push_back(monomial);
       }
     }
     results.push_back({linear_part, builder.get_secret_constant(false)});
-    derivative_sets.push_back(differentiate_polynomial(polynomial));
+    derivative_sets.push_back(differentiate_polynomial(nonlinear_part));
   }
 
   OpenedVariables opened(builder, shares_, opened_variables);

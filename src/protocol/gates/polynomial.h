@@ -22,6 +22,11 @@ using Polynomial = std::vector<Monomial>;
 // `factor` must share no variable with `polynomial`.
 Polynomial multiply_polynomial(Polynomial polynomial, Monomial factor);
 
+// XOR shares of `addend` plus a polynomial of bits that are already opened, without an offset. Variable i is `bits[i]`,
+// and the monomial 0 is the constant 1. Takes no flight, and at most one dealer bit for each distinct derivative.
+Bit share_polynomial(GateBuilder& builder, const std::vector<MaskedBit>& bits, const Polynomial& polynomial,
+                     const SharedBit& addend);
+
 class PolynomialVariables {
  public:
   Monomial add_variable(Bit share);

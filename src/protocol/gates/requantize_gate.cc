@@ -59,10 +59,32 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
 
   Polynomial is_positive = sign.get_polynomial();
   is_positive.push_back(variables.add_variable(input.next_bit_share));
-  std::vector<SharedBit> bits = variables.evaluate_polynomials(
-      builder, {multiply_polynomial(range.get_polynomial(), upper_digits_match), is_positive, low.get_polynomial()});
+  std::vector<Polynomial> polynomials{multiply_polynomial(range.get_polynomial(), upper_digits_match), is_positive,
+                                      low.get_polynomial()};
+  const bool has_limit_bit = widths.range_check != RangeCheck::kNone && widths.shift > 0;
+  if (has_limit_bit) {
+    polynomials.push_back({range.build_equality() | upper_digits_match});
+  }
+  std::vector<SharedBit> bits = variables.evaluate_polynomials(builder, polynomials);
   bits[1].secret_offset = bits[1].secret_offset ^ mask_high.back();
-  return {bits[0], bits[1], bits[2]};
+  return {bits[0], bits[1], bits[2], has_limit_bit ? std::optional(bits[3]) : std::nullopt};
+}
+
+// `bits` are is_in_range, and with a shift also has_no_borrow and is_at_limit.
+Bit share_range_bit(GateBuilder& builder, RangeCheck check, std::vector<MaskedBit> bits, const MaskedBit& is_odd,
+                    SharedBit is_positive) {
+  const Polynomial is_inside = bits.size() == 1 ? Polynomial{0b1} : Polynomial{0b1, 0b110};
+  if (check == RangeCheck::kBoth) {
+    return share_polynomial(builder, bits, is_inside,
+                            {builder.share_constant(true), builder.get_secret_constant(false)});
+  }
+  const Monomial parity = Monomial{1} << bits.size();
+  bits.push_back(is_odd);
+  if (check == RangeCheck::kLower) {
+    bits.back().mask = ~is_odd.mask;
+    is_positive.secret_offset = ~is_positive.secret_offset;
+  }
+  return share_polynomial(builder, bits, multiply_polynomial(is_inside, parity), is_positive);
 }
 
 RequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, const CostWeights& weights) {
@@ -99,6 +121,8 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   GateBuilder builder(InputOffset::kAllowed);
   const MaskedInput input = builder.open_input(widths.input_bits - 1);
   Word opened_middle = extract_bits(input.opened, widths.shift, widths.activation_bits);
+  const unsigned high_offset = widths.shift + widths.activation_bits;
+  const MaskedBit is_odd{extract_plane(input.opened, high_offset), input.mask_bits[high_offset]};
   const RangeBits bits = protocol(builder, input);
 
   // 2^activation_bits * is_positive vanishes in a ring of at most activation_bits bits.
@@ -106,12 +130,21 @@ std::unique_ptr<Gate> create_requantize_gate(const RequantizeWidths& widths, con
   std::vector<SharedBit> shared_bits = {bits.is_in_range};
   if (widths.shift > 0) {
     shared_bits.push_back(bits.has_no_borrow);
+    if (widths.range_check != RangeCheck::kNone) {
+      TWINFER_CHECK(bits.is_at_limit.has_value());
+      shared_bits.push_back(*bits.is_at_limit);
+    }
   }
   if (has_positive_term) {
     shared_bits.push_back(bits.is_positive);
   }
   const std::vector<MaskedBit> masked_bits = builder.open_bits(shared_bits);
   const MaskedBit& is_in_range = masked_bits.front();
+  if (widths.range_check != RangeCheck::kNone) {
+    builder.store_range_bit(share_range_bit(builder, widths.range_check,
+                                            {masked_bits.begin(), masked_bits.end() - (has_positive_term ? 1 : 0)},
+                                            is_odd, bits.is_positive));
+  }
 
   Word mask_middle = extract_bits(input.mask, widths.shift, widths.activation_bits);
   std::optional<Word> cross_term;

@@ -12,9 +12,15 @@
 //   y           = is_in_range * (c_middle - r_middle - borrow) + 2^activation_bits * is_positive.
 // The top bit of c enters only is_positive, and linearly, so it stays shared and is not sent.
 // Flight 2 opens the digits' order and equality bits, and flight 3 the three bits above, each under a fresh mask.
+//
+// The out-of-range bit needs one more bit in both flights, and the third one's masks in 8 or fewer dealer bits:
+//   is_at_limit = [H in {0, 1}] & [c_middle = r_middle]
+//   is_inside   = is_in_range ^ (is_at_limit & !borrow), which is [0 <= floor(x / 2^shift) < 2^activation_bits]
+//   upper       = is_positive ^ (is_inside & [H is odd]), and lower = !is_positive ^ (is_inside & [H is even]).
 #pragma once
 
 #include <functional>
+#include <optional>
 
 #include "protocol/gates/comparison.h"
 #include "protocol/gates/gate.h"
@@ -34,6 +40,7 @@ struct RangeBits {
   SharedBit is_in_range;
   SharedBit is_positive;
   SharedBit has_no_borrow;
+  std::optional<SharedBit> is_at_limit;  // Required with a RangeCheck and a shift.
 };
 
 // The flights between the first and the last. The top bit of c is the input's next_bit_share.

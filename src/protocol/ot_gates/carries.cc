@@ -31,12 +31,12 @@ struct Link {
 
 // The outgoing carry of the highest digit, XOR that digit's `carry`. The upper links share the products of their
 // propagate bits, and the lower ones are one factor.
-Form join_links(Formula& formula, std::span<const Link> links) {
+Form join_links(Formula& formula, std::span<const Link> links, std::vector<Form>& propagate_factors) {
   if (links.empty()) {
     return {};
   }
   const size_t lower_count = (links.size() - 1) / 2;
-  const Form lower = join_links(formula, links.first(lower_count));
+  const Form lower = join_links(formula, links.first(lower_count), propagate_factors);
   Form sum;
   Form is_propagated;
   for (size_t index = links.size(); index-- > lower_count;) {
@@ -44,6 +44,7 @@ Form join_links(Formula& formula, std::span<const Link> links) {
     is_propagated = index + 1 == links.size() ? propagate : formula.multiply_forms(propagate, is_propagated);
     sum = sum ^ formula.multiply_forms(index == lower_count ? lower ^ difference : difference, is_propagated);
   }
+  propagate_factors.push_back(is_propagated);
   return sum;
 }
 
@@ -59,10 +60,13 @@ DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::s
   const Bit zero = formula.get_builder().get_constant_bit(false);
   if (is_lowest && inputs.size() >= kMinSplitDigitBits) {
     const auto lower_bits = static_cast<unsigned>(inputs.size() / 2);
-    return {join_digit_forms(formula, build_digits(formula, bits, inputs,
-                                                   {lower_bits, static_cast<unsigned>(inputs.size() - lower_bits)})),
-            {Form(), zero}};
+    const std::vector<DigitForms> halves =
+        build_digits(formula, bits, inputs, {lower_bits, static_cast<unsigned>(inputs.size() - lower_bits)});
+    std::vector<Form> factors = halves[0].lowest_propagate_factors;
+    factors.push_back(halves[1].propagate.form);
+    return {join_digit_forms(formula, halves), {Form(), zero}, false, zero, std::move(factors)};
   }
+  std::vector<Form> factors{inputs[0]};
   Form carry;
   Form propagate = Form::create_one();
   for (size_t index = inputs.size(); index-- > 0;) {
@@ -70,8 +74,11 @@ DigitForms build_digit_forms(Formula& formula, std::span<const Bit> bits, std::s
     propagate = index + 1 < inputs.size() ? formula.multiply_forms(inputs[index], previous) : inputs[index];
     const Form is_highest = index > 0 || is_lowest ? previous ^ propagate : previous;
     carry = carry ^ (is_highest & bits[index]);
+    if (index == 1) {
+      factors.push_back(propagate);
+    }
   }
-  return {{carry, zero}, {is_lowest ? Form() : propagate, zero}, false, bits[0]};
+  return {{carry, zero}, {is_lowest ? Form() : propagate, zero}, false, bits[0], std::move(factors)};
 }
 
 std::vector<DigitForms> build_digits(Formula& formula, std::span<const Bit> bits, std::span<const Form> inputs,
@@ -112,14 +119,16 @@ std::vector<Digit> evaluate_digits(Formula& formula, const std::vector<DigitForm
   return shares;
 }
 
-OffsetForm join_digits(Formula& formula, std::span<const Digit> digits) {
+JoinedDigits join_digits(Formula& formula, std::span<const Digit> digits) {
   std::vector<Link> links;
   for (size_t index = 1; index < digits.size(); ++index) {
     links.push_back(
         {formula.add_input(digits[index - 1].carry ^ digits[index].carry), formula.add_input(digits[index].propagate)});
   }
-  return {join_links(formula, links),
-          digits.empty() ? formula.get_builder().get_constant_bit(false) : digits.back().carry};
+  JoinedDigits joined;
+  joined.carry = {join_links(formula, links, joined.propagate_factors),
+                  digits.empty() ? formula.get_builder().get_constant_bit(false) : digits.back().carry};
+  return joined;
 }
 
 OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits) {

@@ -45,6 +45,8 @@ struct DigitForms {
   OffsetForm propagate;
   bool is_halved = false;
   Bit propagating_carry;  // Unless halved, the value of `carry` while the digit propagates, which the late side knows.
+  // Only of a lowest digit: their product is 1 exactly if it would propagate a carry. The smallest is first.
+  std::vector<Form> lowest_propagate_factors;
 };
 
 // `inputs` are the committed `bits`. A lowest digit has no incoming carry and never propagates.
@@ -57,8 +59,14 @@ std::vector<DigitForms> add_digits(Formula& formula, std::span<const Bit> bits, 
                                    CarryLevels levels);
 std::vector<Digit> evaluate_digits(Formula& formula, const std::vector<DigitForms>& digits);
 
-// Commits the digits' shares in the next level's `formula`. Returns the outgoing carry, which is 0 without digits.
-OffsetForm join_digits(Formula& formula, std::span<const Digit> digits);
+struct JoinedDigits {
+  OffsetForm carry;  // The outgoing carry, which is 0 without digits.
+  // Their product is 1 exactly if all digits but the lowest propagate. The carry evaluates each. The largest is last.
+  std::vector<Form> propagate_factors;
+};
+
+// Commits the digits' shares in the next level's `formula`.
+JoinedDigits join_digits(Formula& formula, std::span<const Digit> digits);
 // The same for digits of `formula` itself, none of which is halved.
 OffsetForm join_digit_forms(Formula& formula, const std::vector<DigitForms>& digits);
 

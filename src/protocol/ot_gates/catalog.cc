@@ -28,7 +28,7 @@ std::shared_ptr<const OtGate> create_ot_requantize_gate(const RequantizeWidths& 
                                                         const CostWeights& weights) {
   return build_cheapest_gate(weights, 1 + count_guard_bits(guard_bit), [&](OtGateBuilder& builder, CarryLevels levels) {
     return describe_requantize(builder, choose_requantize_digits(widths, guard_bit, levels, weights), levels,
-                               widths.output_bits, guard_bit);
+                               widths.output_bits, guard_bit, widths.range_check);
   });
 }
 

@@ -48,7 +48,7 @@ Carry build_carry(OtGateBuilder& builder, std::span<const Bit> bits, const Carry
   }
   const std::vector<Digit> shares = evaluate_digits(formula, forms);
   Formula join(builder);
-  const OffsetForm form = join_digits(join, shares);
+  const OffsetForm form = join_digits(join, shares).carry;
   return {std::move(join), form};
 }
 
@@ -71,10 +71,23 @@ struct Conditions {
   OffsetForm low_carry;
   OffsetForm is_in_range;
   OffsetForm high_carry;
+  // Their product is is_at_limit, times the parity condition of a single limit. Empty if no range bit needs it.
+  std::vector<Form> limit_factors;
 };
 
+bool checks_one_limit(RangeCheck check) { return check == RangeCheck::kLower || check == RangeCheck::kUpper; }
+
+// The first level's part of Conditions::limit_factors.
+Form build_lowest_limit_factor(Formula& formula, const DigitForms& lowest_digit, const Form& is_odd, RangeCheck check) {
+  std::vector<Form> factors = lowest_digit.lowest_propagate_factors;
+  if (checks_one_limit(check)) {
+    factors[0] = formula.multiply_forms(check == RangeCheck::kUpper ? is_odd ^ Form::create_one() : is_odd, factors[0]);
+  }
+  return formula.multiply_forms(factors);
+}
+
 Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, const OtRequantizeDigits& digits,
-                            CarryLevels levels) {
+                            CarryLevels levels, RangeCheck check) {
   const std::span<const Bit> middle_bits = bits.subspan(count_bits(digits.low));
   const std::span<const Bit> high_bits = middle_bits.subspan(count_bits(digits.middle), count_bits(digits.high));
   Formula formula(builder);
@@ -83,12 +96,23 @@ Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, c
   const std::vector<Form> high_inputs = formula.add_inputs(high_bits);
   const std::vector<DigitForms> high_forms = build_digits(formula, high_bits, high_inputs, digits.high);
   std::vector<Form> tests = build_zero_tests(formula, high_bits, high_inputs);
+  std::vector<Form> limit_factors;
+  if (check != RangeCheck::kNone && !digits.low.empty()) {
+    limit_factors.push_back(build_lowest_limit_factor(formula, middle_forms[0], high_inputs[0], check));
+  }
   if (levels == CarryLevels::kOne) {
+    // The carries evaluate the other factors anyway, so the next level multiplies them.
+    if (!limit_factors.empty()) {
+      for (const DigitForms& digit : std::span(middle_forms).subspan(1)) {
+        limit_factors.push_back(digit.propagate.form);
+      }
+      limit_factors.insert(limit_factors.end(), tests.begin(), tests.end());
+    }
     const std::array carries{join_digit_forms(formula, low_forms), join_digit_forms(formula, middle_forms),
                              join_digit_forms(formula, high_forms)};
     tests.push_back(carries[1].form ^ high_inputs[0] ^ Form::create_one());
     const OffsetForm is_in_range{formula.multiply_forms(tests), builder.get_constant_bit(false)};
-    return {std::move(formula), carries[0], is_in_range, carries[2]};
+    return {std::move(formula), carries[0], is_in_range, carries[2], std::move(limit_factors)};
   }
   std::array shares{evaluate_digits(formula, low_forms), evaluate_digits(formula, middle_forms),
                     evaluate_digits(formula, high_forms)};
@@ -102,14 +126,21 @@ Conditions build_conditions(OtGateBuilder& builder, std::span<const Bit> bits, c
     shares[1].push_back({builder.get_constant_bit(false), formula.share_form(test)});
   }
   Formula join(builder);
-  const std::array forms{join_digits(join, shares[0]), join_digits(join, shares[1]), join_digits(join, shares[2])};
-  return {std::move(join), forms[0], forms[1], forms[2]};
+  const std::array joined{join_digits(join, shares[0]), join_digits(join, shares[1]), join_digits(join, shares[2])};
+  if (!limit_factors.empty()) {
+    std::vector<Form> factors = joined[1].propagate_factors;
+    const Form largest = factors.back();
+    factors.pop_back();
+    factors.insert(factors.begin(), join.add_input(formula.share_form(limit_factors[0])));
+    limit_factors = {join.multiply_forms(join.multiply_forms(factors), largest)};
+  }
+  return {std::move(join), joined[0].carry, joined[1].carry, joined[2].carry, std::move(limit_factors)};
 }
 
 }  // namespace
 
 Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
-                         unsigned output_bits, GuardBit guard_bit) {
+                         unsigned output_bits, GuardBit guard_bit, RangeCheck range_check) {
   const unsigned low_bits = count_bits(digits.low);
   const unsigned shift = low_bits - count_guard_bits(guard_bit);
   const unsigned activation_bits = count_bits(digits.middle);
@@ -117,13 +148,37 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
   const Bit top_bit = bits[low_bits + activation_bits + count_bits(digits.high)];
   const Word word =
       extract_bits(builder.get_input(), shift, activation_bits) - (builder.share_one_word() << activation_bits);
-  auto [formula, low_form, range_form, high_form] = build_conditions(builder, bits, digits, levels);
-  Selection selection(formula, word, activation_bits + 1, low_bits > 0);
+  std::optional<Bit> parity_condition;
+  if (checks_one_limit(range_check)) {
+    const Bit is_odd = bits[low_bits + activation_bits];
+    parity_condition = range_check == RangeCheck::kUpper ? is_odd ^ builder.share_one_bit() : is_odd;
+  }
+  auto [formula, low_form, range_form, high_form, limit_factors] =
+      build_conditions(builder, bits, digits, levels, range_check);
+  Selection selection(formula, word, activation_bits + 1, low_bits > 0, parity_condition);
   const Bit low_carry = share_form(formula, low_form);
   const Bit is_in_range = share_form(formula, range_form);
   const Bit is_non_negative = share_form(formula, high_form) ^ top_bit ^ builder.share_one_bit();
-  return selection.compute_result(is_in_range, low_carry, convert_to_word(is_non_negative) << activation_bits,
-                                  output_bits);
+
+  // In the selection's level.
+  Formula limit_formula(builder, 1 - formula.get_early_side());
+  std::vector<Form> limit_inputs;
+  for (const Form& factor : limit_factors) {
+    limit_inputs.push_back(limit_formula.add_input(formula.share_form(factor)));
+  }
+  if (!limit_inputs.empty()) {
+    limit_inputs.push_back(limit_formula.add_input(low_carry));
+  }
+  const Word result = selection.compute_result(is_in_range, low_carry,
+                                               convert_to_word(is_non_negative) << activation_bits, output_bits);
+  if (range_check != RangeCheck::kNone) {
+    Bit range_bit = parity_condition ? is_non_negative ^ selection.share_selector_product() : is_in_range;
+    if (!limit_inputs.empty()) {
+      range_bit = range_bit ^ limit_formula.share_form(limit_formula.multiply_forms(limit_inputs));
+    }
+    builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
+  }
+  return result;
 }
 
 // Without the carry, the quotient is at least -1, which the extension allows.

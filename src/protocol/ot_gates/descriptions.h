@@ -3,6 +3,7 @@
 // Each has the levels of its carries, and one more.
 #pragma once
 
+#include "protocol/gates/gate.h"
 #include "protocol/ot_gates/carries.h"
 
 namespace twinfer::protocol {
@@ -19,8 +20,14 @@ struct OtRequantizeDigits {
 //   is_in_range = [H is -1 or 0] & [H + middle_carry is even]
 //   y = is_in_range * (middle_0 + middle_1 - 2^activation_bits + low_carry) + 2^activation_bits * [H >= 0]
 // The domain's slack lets the first test ignore the top bit of H. This decomposition is new and unaudited.
+//
+// The out-of-range bit takes the same flights:
+//   is_at_limit = [H is -1 or 0] & [middle_0 + middle_1 = 2^activation_bits - 1]
+//   is_inside   = is_in_range ^ (is_at_limit & low_carry), which is [0 <= floor(x / 2^shift) < 2^activation_bits]
+//   upper       = [H >= 0] ^ (is_inside & [H is even]), and lower = [H < 0] ^ (is_inside & [H is odd])
 Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digits, CarryLevels levels,
-                         unsigned output_bits, GuardBit guard_bit = GuardBit::kAbsent);
+                         unsigned output_bits, GuardBit guard_bit = GuardBit::kAbsent,
+                         RangeCheck range_check = RangeCheck::kNone);
 
 // floor(x / 2^shift), where `digits` cover any guard bit and `shift` bits. See TruncateWidths.
 Word describe_truncate(OtGateBuilder& builder, const CarryDigits& digits, CarryLevels levels, unsigned quotient_bits,

@@ -86,13 +86,18 @@ OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, Guar
   static FieldPlanner middle_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
     return describe_requantize(builder, {{}, digits, {2}}, field_levels, 1);
   });
+  static FieldPlanner checked_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
+    return describe_requantize(builder, {{1}, digits, {2}}, field_levels, 1, GuardBit::kAbsent, RangeCheck::kUpper);
+  });
   static FieldPlanner high_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
     return describe_requantize(builder, {{}, {1}, digits}, field_levels, 1);
   });
   TWINFER_CHECK(widths.activation_bits >= 1 && widths.shift + widths.activation_bits + 3 <= widths.input_bits &&
                 widths.input_bits <= 32);
-  return {choose_carry_digits(count_guard_bits(guard_bit) + widths.shift, levels, weights),
-          middle_planner.choose_digits(widths.activation_bits, levels, weights),
+  const unsigned low_bits = count_guard_bits(guard_bit) + widths.shift;
+  const bool has_limit_test = widths.range_check != RangeCheck::kNone && low_bits > 0;
+  return {choose_carry_digits(low_bits, levels, weights),
+          (has_limit_test ? checked_planner : middle_planner).choose_digits(widths.activation_bits, levels, weights),
           high_planner.choose_digits(widths.input_bits - 1 - widths.shift - widths.activation_bits, levels, weights)};
 }
 

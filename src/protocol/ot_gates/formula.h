@@ -47,7 +47,9 @@ Form operator&(const Form& form, const Coefficient& factor);
 class Formula {
  public:
   // Starts a level.
-  explicit Formula(OtGateBuilder& builder) : builder_(builder), early_side_(builder.start_level()), nodes_(1) {}
+  explicit Formula(OtGateBuilder& builder) : Formula(builder, builder.start_level()) {}
+  // Shares a level that has started.
+  Formula(OtGateBuilder& builder, Side early_side) : builder_(builder), early_side_(early_side), nodes_(1) {}
 
   OtGateBuilder& get_builder() const { return builder_; }
   Side get_early_side() const { return early_side_; }

@@ -93,10 +93,13 @@ void OtGate::evaluate_round(Side side, size_t round_index, const OtGateTile& til
   TWINFER_CHECK(tile.received.size() == tile.block_count * get_received_bytes_per_block(side, round_index));
   TWINFER_CHECK(tile.message.size() == tile.block_count * get_message_bytes_per_block(side, round_index));
   TWINFER_CHECK(tile.output.size() == (round_index == get_last_round_index(side) ? element_count : 0));
-  run_block_program(programs_[side].circuit.rounds[round_index],
-                    {.blocks = {0, tile.block_count},
-                     .inputs = {view_bytes(tile.input), tile.pads, tile.state, tile.received},
-                     .outputs = {view_mutable_bytes(tile.output), MutableBytes(), tile.state, tile.message}});
+  TWINFER_CHECK(tile.range_bits.size() ==
+                (has_range_bit() && !tile.output.empty() ? tile.block_count * kPlaneBytes : 0));
+  run_block_program(
+      programs_[side].circuit.rounds[round_index],
+      {.blocks = {0, tile.block_count},
+       .inputs = {view_bytes(tile.input), tile.pads, tile.state, tile.received},
+       .outputs = {view_mutable_bytes(tile.output), MutableBytes(), tile.state, tile.message, tile.range_bits}});
 }
 
 }  // namespace twinfer::protocol

@@ -83,6 +83,7 @@ struct OtGateProgram {
   std::vector<OtSlot> slots;        // Both sides list the same OTs in the same order.
   std::vector<OtMessage> messages;  // In the order of the description.
   CompiledCircuit circuit;          // Its last round writes the output.
+  bool has_range_bit = false;
 };
 
 // The spans cover the same blocks, block after block, and are 64-byte aligned.
@@ -95,6 +96,7 @@ struct OtGateTile {
   Bytes received;
   MutableBytes message;
   std::span<uint32_t> output;  // In the side's last round. The bits above the output ring are arbitrary.
+  MutableBytes range_bits;     // In the side's last round, if OtGate::has_range_bit(). One plane per block.
 };
 
 // Immutable and thread-safe.
@@ -105,6 +107,8 @@ class OtGate {
   const OtGateCost& get_cost() const { return programs_[0].cost; }
   size_t get_memory_bytes() const;
   size_t get_input_count() const { return programs_[0].input_count; }
+  // Whether the gate also gives XOR shares of an out-of-range bit.
+  bool has_range_bit() const { return programs_[0].has_range_bit; }
   const std::vector<OtSlot>& get_slots(Side side) const { return programs_[side].slots; }
   const std::vector<OtMessage>& get_messages() const { return programs_[0].messages; }
   // The indexes of the slots with this receiver.

@@ -176,18 +176,21 @@ Word OtGateBuilder::multiply_word(const Commitment& commitment, Word factor, uns
 }
 
 Correction OtGateBuilder::send_correction(std::span<const OtIndex> ot_indexes, std::span<const OtIndex> selectors,
-                                          Word factor, unsigned bit_count) {
+                                          Word factor, unsigned bit_count, std::optional<Bit> bit_factor) {
   const Side receiver = get_receiver(ot_indexes[0]);
   std::vector<Bit> choices;
   std::array<std::vector<Word>, 2> pads;
   for (const OtIndex ot_index : ot_indexes) {
     TWINFER_CHECK(get_receiver(ot_index) == receiver);
     choices.push_back(get_choice(ot_index));
-    const std::array<Operand, 2> operands = draw_pads(ot_index, bit_count, true);
+    const std::array<Operand, 2> operands = draw_pads(ot_index, bit_count + (bit_factor ? 1 : 0), true);
     for (size_t pad_index = 0; pad_index < 2; ++pad_index) {
       pads[pad_index].push_back({&circuit_, operands[pad_index]});
       if (side_ != receiver) {
         mask_edges_.emplace_back(operands[pad_index].node_index, factor.operand.node_index);
+        if (bit_factor) {
+          mask_edges_.emplace_back(operands[pad_index].node_index, bit_factor->operand.node_index);
+        }
       }
     }
   }
@@ -197,7 +200,21 @@ Correction OtGateBuilder::send_correction(std::span<const OtIndex> ot_indexes, s
                         {select_by_openings(selectors, pads[0]), select_by_openings(selectors, pads[1])}};
   correction.message_index =
       send_message(1 - receiver, (factor + correction.pads[0] - correction.pads[1]).operand, bit_count, true);
+  if (bit_factor) {
+    const auto extract_bit_pad = [bit_count](Word pad) { return extract_plane(pad, bit_count); };
+    std::ranges::transform(correction.pads, correction.bit_pads.begin(), extract_bit_pad);
+    correction.bit_message_index =
+        send_message(1 - receiver, (*bit_factor ^ correction.bit_pads[0] ^ correction.bit_pads[1]).operand, 1, false);
+  }
   return correction;
+}
+
+Bit OtGateBuilder::share_bit_product(const Correction& correction, Bit opening) {
+  TWINFER_CHECK(correction.bit_message_index.has_value());
+  const Bit bit{&circuit_, read_message(*correction.bit_message_index)};
+  const auto& [pad_0, pad_1] = correction.bit_pads;
+  return side_ == correction.receiver ? multiply_and_add(opening ^ correction.choice, bit, pad_0)
+                                      : select_bit(opening, pad_1, pad_0);
 }
 
 Word OtGateBuilder::share_product(const Correction& correction, Bit opening) {
@@ -247,7 +264,15 @@ Status OtGateBuilder::check_masks() const {
 OtGateProgram OtGateBuilder::compile_program(Word output_share) {
   TWINFER_CHECK(check_masks().is_ok());
   circuit_.record_word(describe_access(Opcode::kStore, kValuesPort, 0), {output_share.operand});
-  return {get_cost(), inputs_.size(), slots_, {messages_.begin(), messages_.end()}, circuit_.compile_rounds()};
+  if (range_bit_) {
+    circuit_.record_instruction(describe_access(Opcode::kStore, kRangeBitPort, 0), {range_bit_->operand});
+  }
+  return {get_cost(),
+          inputs_.size(),
+          slots_,
+          {messages_.begin(), messages_.end()},
+          circuit_.compile_rounds(),
+          range_bit_.has_value()};
 }
 
 std::shared_ptr<const OtGate> build_ot_gate(const OtGateDescription& description, size_t input_count) {

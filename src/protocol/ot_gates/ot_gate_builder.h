@@ -44,6 +44,9 @@ struct Correction {
   size_t message_index = 0;
   Bit choice;
   std::array<Word, 2> pads;
+  // Of a bit that was sent beside the word.
+  std::optional<size_t> bit_message_index;
+  std::array<Bit, 2> bit_pads;
 };
 
 class OtGateBuilder {
@@ -78,19 +81,25 @@ class OtGateBuilder {
   Word multiply_word(const Commitment& commitment, Word factor, unsigned bit_count);
 
   // Sends `bit_count` bits on an OT that has no other correction. May precede open_choice().
-  Correction send_correction(OtIndex ot_index, Word factor, unsigned bit_count) {
-    return send_correction({&ot_index, 1}, {}, factor, bit_count);
+  // A `bit_factor` takes one more bit, under the next bit of the pads.
+  Correction send_correction(OtIndex ot_index, Word factor, unsigned bit_count, std::optional<Bit> bit_factor = {}) {
+    return send_correction({&ot_index, 1}, {}, factor, bit_count, bit_factor);
   }
   // The same on the one of 2^n OTs whose index has the openings of the n `selectors` as its bits, lowest first. The
   // pads of the other OTs are discarded.
   Correction send_correction(std::span<const OtIndex> ot_indexes, std::span<const OtIndex> selectors, Word factor,
-                             unsigned bit_count);
+                             unsigned bit_count, std::optional<Bit> bit_factor = {});
   // This side's share of the product if the OT's opening is `opening`. The receiver waits for the correction.
   Word share_product(const Correction& correction, Bit opening);
+  // The same as an XOR share, for the correction's `bit_factor`.
+  Bit share_bit_product(const Correction& correction, Bit opening);
 
   // values[index], where the bits of the index are the openings of `selectors`, lowest first.
   Bit select_by_openings(std::span<const OtIndex> selectors, std::vector<Bit> values);
   Word select_by_openings(std::span<const OtIndex> selectors, std::vector<Word> values);
+
+  // Makes this side's XOR share of the out-of-range bit an output of the gate.
+  void set_range_bit(Bit share) { range_bit_ = share; }
 
   OtGateCost get_cost() const;
   // Fails if a pad exceeds kMaxPadBits, or if a plaintext that this side sends depends on its own mask.
@@ -119,6 +128,7 @@ class OtGateBuilder {
   Side side_;
   Circuit circuit_;
   std::vector<Word> inputs_;
+  std::optional<Bit> range_bit_;
   size_t level_count_ = 0;
   BySide<size_t> round_indexes_{};
   OtGateCost cost_;

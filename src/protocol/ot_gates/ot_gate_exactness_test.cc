@@ -86,14 +86,16 @@ TEST_F(OtGateExactnessTest, NoValidRequantizeWidthsFailTheBuildersChecks) {
     for (unsigned shift = 0; shift + 4 <= input_bits; ++shift) {
       for (unsigned activation_bits = 1; shift + activation_bits + 3 <= input_bits; ++activation_bits) {
         for (const GuardBit guard_bit : kGuardBitCases) {
-          const OtRequantizeDigits digits =
-              choose_requantize_digits({input_bits, shift, activation_bits, 32}, guard_bit, CarryLevels::kTwoHalved,
-                                       kWeightCases[draw_number(0, kWeightCases.size() - 1)]);
-          OtGateBuilder builder((input_bits + shift) % 2, 2);
-          describe_requantize(builder, digits, CarryLevels::kTwoHalved, 32, guard_bit);
-          ASSERT_TRUE(builder.check_masks().is_ok()) << input_bits << " " << shift << " " << activation_bits;
-          ASSERT_LE(std::ranges::max(builder.get_cost().stored_bits) * kPlaneBytes * kMaxPieceBlockCount,
-                    kMaxChunkBytes);
+          for (const RangeCheck check : {RangeCheck::kNone, kRangeChecks[draw_number(0, 2)]}) {
+            const OtRequantizeDigits digits = choose_requantize_digits(
+                {input_bits, shift, activation_bits, 32, check}, guard_bit, CarryLevels::kTwoHalved,
+                kWeightCases[draw_number(0, kWeightCases.size() - 1)]);
+            OtGateBuilder builder((input_bits + shift) % 2, 2);
+            describe_requantize(builder, digits, CarryLevels::kTwoHalved, 32, guard_bit, check);
+            ASSERT_TRUE(builder.check_masks().is_ok()) << input_bits << " " << shift << " " << activation_bits;
+            ASSERT_LE(std::ranges::max(builder.get_cost().stored_bits) * kPlaneBytes * kMaxPieceBlockCount,
+                      kMaxChunkBytes);
+          }
         }
       }
     }
@@ -222,6 +224,9 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
               {445, 596});
   expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 145, 52, 19}, 44,
               {331, 466});
+  constexpr RequantizeWidths kChecked{28, 12, 10, 28, RangeCheck::kUpper};
+  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent), {29, 115, 64, 19}, 51, {320, 412});
+  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kFewestFlights), {40, 261, 19}, 36, {445, 596});
   expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
   expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 19, 9, 29}, 14, {68, 99});
   expect_cost(create_ot_truncate_gate({10, 15}), {10, 23, 13, 14}, 17, {66, 80});

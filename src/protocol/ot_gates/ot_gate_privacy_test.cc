@@ -152,7 +152,7 @@ class ViewCheck {
 // The parameter is the observer.
 class OtGatePrivacyTest : public ::testing::TestWithParam<Side> {
  protected:
-  static constexpr RequantizeWidths kMutatedWidths{28, 12, 10, 28};
+  static constexpr RequantizeWidths kMutatedWidths{28, 12, 10, 28, RangeCheck::kUpper};
 
   // The mutant must be exact, and the check of the view must fail.
   void expect_detection(const OtMutation& mutate) {
@@ -174,6 +174,14 @@ TEST_P(OtGatePrivacyTest, EachReceivedBitHasItsOwnMaskAndTheViewHasFullRank) {
   const std::shared_ptr<const OtGate> gates[] = {
       gate_,
       create_ot_requantize_gate(kMutatedWidths),
+      create_ot_requantize_gate({28, 12, 10, 28}),
+      create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent),
+      create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kFewestFlights),
+      create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles),
+      create_ot_requantize_gate({28, 12, 10, 28, RangeCheck::kLower}, GuardBit::kPresent),
+      create_ot_requantize_gate({28, 12, 10, 28, RangeCheck::kBoth}, GuardBit::kPresent),
+      create_ot_requantize_gate({28, 12, 10, 28, RangeCheck::kBoth}, GuardBit::kPresent, kFewestFlights),
+      create_ot_requantize_gate({14, 0, 11, 28, RangeCheck::kUpper}),
       create_ot_requantize_gate({32, 28, 1, 32}, GuardBit::kPresent),
       create_ot_requantize_gate({14, 0, 11, 28}, GuardBit::kPresent),
       create_ot_truncate_gate({10, 15}, GuardBit::kPresent),
@@ -206,6 +214,7 @@ TEST_P(OtGatePrivacyTest, ViewsOfSmallGatesAreExactlyUniform) {
   const std::shared_ptr<const OtGate> gates[] = {
       create_ot_requantize_gate({4, 0, 1, 3}),
       create_ot_requantize_gate({5, 1, 1, 2}),
+      create_ot_requantize_gate({4, 0, 1, 2, RangeCheck::kUpper}),
       create_ot_truncate_gate({4, 3}),
       create_ot_rectify_gate(5),
       create_ot_widening_rectify_gate(4, 6),

@@ -24,12 +24,14 @@ Word extend_candidates(OtGateBuilder& builder, Side receiver, const std::vector<
   return builder.select_by_openings(selectors, shares) - ((top_bit - product) << input_bits);
 }
 
-Selection::Selection(Formula& formula, Word word, unsigned ring_bits, bool has_carry)
+Selection::Selection(Formula& formula, Word word, unsigned ring_bits, bool has_carry,
+                     std::optional<Bit> selector_factor)
     : builder_(formula.get_builder()),
       word_(word),
       ring_bits_(ring_bits),
+      selector_factor_(selector_factor),
       late_ot_(builder_.start_ot(builder_.start_level())),
-      late_correction_(builder_.send_correction(late_ot_, word, ring_bits)),
+      late_correction_(builder_.send_correction(late_ot_, word, ring_bits, selector_factor)),
       early_ots_{builder_.start_ot(formula.get_early_side())} {
   if (has_carry) {
     early_ots_.push_back(builder_.start_ot(formula.get_early_side()));
@@ -49,16 +51,21 @@ std::vector<Word> Selection::compute_candidates(Bit selector, Bit carry) {
   if (is_late) {
     partial = partial + selector * word_;
   }
+  if (selector_factor_) {
+    partial_selector_product_ = multiply_and_add(
+        selector, *selector_factor_, builder_.share_bit_product(late_correction_, builder_.read_opening(late_ot_)));
+  }
   const Word factor = word_ - (partial << 1);
   const Word share = is_late ? partial : partial + selector * factor;
+  selector_correction_ = builder_.send_correction(
+      early_ots_[0], parity_ot_ ? factor - convert_to_word(selector) : factor, ring_bits_, selector_factor_);
   if (!parity_ot_) {
-    const Correction correction = builder_.send_correction(early_ots_[0], factor, ring_bits_);
-    return {share + builder_.share_product(correction, openings[0]),
-            share + builder_.share_product(correction, openings[1])};
+    return {share + builder_.share_product(selector_correction_, openings[0]),
+            share + builder_.share_product(selector_correction_, openings[1])};
   }
 
   // For XOR shares of s, c and x = s ^ c: s c = s_0 c_0 + s_1 c_1 - s_0 s_1 - c_0 c_1 + x_0 x_1.
-  const std::array corrections{builder_.send_correction(early_ots_[0], factor - convert_to_word(selector), ring_bits_),
+  const std::array corrections{selector_correction_,
                                builder_.send_correction(early_ots_[1], -convert_to_word(carry), ring_bits_),
                                builder_.send_correction(*parity_ot_, convert_to_word(selector ^ carry), ring_bits_)};
   const Word local_share = share + convert_to_word(selector & carry);
@@ -90,6 +97,11 @@ Word Selection::compute_result(Bit selector, Bit carry, Word addend, unsigned ou
   }
   return extend_candidates(builder_, builder_.get_receiver(late_ot_), candidates, early_ots_, ring_bits_, output_bits) +
          builder_.share_one_word();
+}
+
+Bit Selection::share_selector_product() {
+  return partial_selector_product_ ^
+         builder_.share_bit_product(selector_correction_, builder_.read_opening(early_ots_[0]));
 }
 
 }  // namespace twinfer::protocol

@@ -13,6 +13,12 @@ namespace {
 constexpr size_t kMaxInputCount = 2;
 using InputWords = std::array<uint32_t, kMaxInputCount * kMaxPieceBlockCount * ring::kBlockElementCount>;
 
+struct alignas(64) RangeBitPlanes {
+  std::array<uint8_t, kMaxPieceBlockCount * kPlaneBytes> bytes;
+
+  MutableBytes get_blocks(ring::Range piece) { return std::span(bytes).first(piece.get_size() * kPlaneBytes); }
+};
+
 // What the gates of both modes have in common.
 struct GateStep {
   GateStep(PlanBuilder& builder, std::vector<Expression> gate_inputs, size_t state_bytes_per_block)
@@ -25,6 +31,14 @@ struct GateStep {
   size_t get_block_count() const { return count_blocks(inputs[0].shape.get_element_count()); }
   MutableBytes get_gate_state(PartyState& state) const {
     return view_mutable_bytes(state.tensors.get_buffer(state_buffer));
+  }
+
+  // Records what the last round of `piece` has written. `range_bits` may be empty.
+  void finish_piece(PartyState& state, ring::Range piece, std::span<const uint32_t> output, Bytes range_bits) const {
+    state.tensors.get_tensor_checksum(output_buffer).add_values(output);
+    if (!range_bits.empty()) {
+      state.range_sum.add_planes(gate_index, piece, inputs[0].shape.get_element_count(), range_bits);
+    }
   }
 
   std::vector<Dependency> list_input_dependencies() const {
@@ -179,8 +193,10 @@ void run_round(const GateStep& step, const Gate& gate, size_t round_index, Party
     } else {
       tile.input = evaluate_inputs(step, state, piece, input_words);
     }
+    RangeBitPlanes range_bits;
     if (is_last_round) {
       tile.output = state.tensors.get_blocks(step.output_buffer, piece);
+      tile.range_bits = gate.has_range_bit() ? range_bits.get_blocks(piece) : MutableBytes();
     } else {
       tile.message = select_units(message, relative_piece, get_message_bytes_per_block(gate, round_index));
     }
@@ -188,7 +204,7 @@ void run_round(const GateStep& step, const Gate& gate, size_t round_index, Party
                                     [&] { gate.evaluate_round(round_index, tile); });
     if (is_last_round) {
       state.chunks.consume_piece(step.material, piece);
-      state.tensors.get_tensor_checksum(step.output_buffer).add_values(tile.output);
+      step.finish_piece(state, piece, tile.output, tile.range_bits);
     }
   });
 }
@@ -208,14 +224,16 @@ void run_round(const GateStep& step, const PadRecord& record, size_t round_index
     if (round_index == side) {
       tile.input = evaluate_inputs(step, state, piece, input_words);
     }
+    RangeBitPlanes range_bits;
     if (round_index == gate.get_last_round_index(side)) {
       tile.output = state.tensors.get_blocks(step.output_buffer, piece);
+      tile.range_bits = gate.has_range_bit() ? range_bits.get_blocks(piece) : MutableBytes();
     }
     state.tensors.update_gate_state(step.state_buffer, tile.state, round_index == side, !tile.output.empty(),
                                     [&] { gate.evaluate_round(side, round_index, tile); });
     if (!tile.output.empty()) {
       state.chunks.consume_piece(record.pads, piece);
-      state.tensors.get_tensor_checksum(step.output_buffer).add_values(tile.output);
+      step.finish_piece(state, piece, tile.output, tile.range_bits);
     }
   });
 }

@@ -1,7 +1,9 @@
 #include "protocol/steps/pooling_steps.h"
 
 #include <algorithm>
+#include <set>
 
+#include "model/evaluator.h"
 #include "model/window.h"
 #include "protocol/steps/local_steps.h"
 #include "protocol/steps/nonlinear_steps.h"
@@ -145,6 +147,20 @@ bool should_clamp_after_pool(const model::Node& requantize_node, const model::No
          pool->window.rows.size == 3 && requantize->shift > 0 && requantize->input_bits < 32 &&
          requantize->input_bits - requantize->shift - requantize->activation_bits <= kMaxHeadroomBits &&
          requantize_node.shape.get_element_count() >= kMinReduction * pool_node.shape.get_element_count();
+}
+
+bool keeps_range_bit(const model::Node& requantize_node, const model::Node& pool_node) {
+  const model::RangeChecks checks = model::get_range_checks(std::get<model::Requantize>(requantize_node.operation));
+  const ring::Window& window = std::get<model::MaxPool>(pool_node.operation).window;
+  const auto covers_axis = [&](const Axis& axis) {
+    std::set<int32_t> covered;
+    for (const std::vector<int32_t>& sources :
+         list_window_sources(requantize_node.shape, axis, window, pool_node.shape, Padding::kRepeated)) {
+      covered.insert(sources.begin(), sources.end());
+    }
+    return covered.size() == requantize_node.shape.*axis.length;
+  };
+  return !checks.checks_lower && (!checks.checks_upper || (covers_axis(kColumns) && covers_axis(kRows)));
 }
 
 Expression apply_three_row_max_pool(PlanBuilder& builder, const ring::Window& window, const Expression& input,

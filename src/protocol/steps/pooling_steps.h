@@ -24,6 +24,10 @@ bool should_clamp_after_pool(const model::Node& requantize_node, const model::No
 // Whether such a pair of nodes needs no clamp at all. See apply_narrow_max_pool().
 bool is_narrow_pool(const model::Node& requantize_node, const model::Node& pool_node);
 
+// Whether the pool's unclamped outputs give the same out-of-range bit as its inputs. A maximum hides a value below a
+// lower limit, and one that is in no window. Requires a Requantize and a MaxPool.
+bool keeps_range_bit(const model::Node& requantize_node, const model::Node& pool_node);
+
 // The ring that holds the difference of two truncated values of one channel.
 inline unsigned get_difference_bits(const model::Requantize& requantize) {
   return (requantize.has_narrow_input ? requantize.activation_bits : requantize.input_bits - requantize.shift) + 1;

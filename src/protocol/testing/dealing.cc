@@ -1,5 +1,9 @@
 #include "protocol/testing/dealing.h"
 
+#include <fmt/ranges.h>
+
+#include "model/evaluator.h"
+#include "protocol/range_sum.h"
 #include "protocol/testing/ideal_bundle.h"
 
 namespace twinfer::protocol::testing {
@@ -47,8 +51,18 @@ std::array<BundleHalf, 2> deal_bundle(const std::shared_ptr<const Plan>& plan,
   return halves;
 }
 
-std::vector<int64_t> combine_outputs(const model::Program& program, std::span<const uint32_t> leader_share,
-                                     std::span<const uint32_t> follower_share) {
+std::ostream& operator<<(std::ostream& stream, const ScanResult& result) {
+  return stream << fmt::format("{}, is_out_of_range {}", result.outputs, result.is_out_of_range);
+}
+
+ScanResult evaluate_plaintext(const model::CompiledModel& model, std::span<const uint32_t> input) {
+  const model::Evaluation evaluation =
+      *model::Evaluator::create(model.manifest.program, model.parameters)->evaluate_with_clamp_count(input);
+  return {evaluation.logits_fixed_point, evaluation.is_out_of_range()};
+}
+
+ScanResult combine_outputs(const model::Program& program, std::span<const uint32_t> leader_share,
+                           std::span<const uint32_t> follower_share) {
   std::vector<int64_t> values;
   for (const model::Output& output : program.outputs) {
     const unsigned unused_bits = 32 - output.ring_bits;
@@ -57,7 +71,7 @@ std::vector<int64_t> combine_outputs(const model::Program& program, std::span<co
       values.push_back(static_cast<int32_t>(sum << unused_bits) >> unused_bits);
     }
   }
-  return values;
+  return {std::move(values), read_range_sum(leader_share) != read_range_sum(follower_share)};
 }
 
 std::array<std::shared_ptr<const OpenedWeights>, 2> open_weights(const PartyModels& models,

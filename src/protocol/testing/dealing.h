@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <ostream>
 #include <span>
 
 #include "base/ids.h"
@@ -24,9 +25,22 @@ std::array<BundleHalf, 2> deal_bundle(const std::shared_ptr<const Plan>& plan,
                                       const std::shared_ptr<const DealerWeightMask>& weight_mask, Party corrected_party,
                                       RandomSource& random);
 
-// The signed outputs.
-std::vector<int64_t> combine_outputs(const model::Program& program, std::span<const uint32_t> leader_share,
-                                     std::span<const uint32_t> follower_share);
+// What a client learns.
+struct ScanResult {
+  std::vector<int64_t> outputs;
+  bool is_out_of_range = false;
+
+  bool operator==(const ScanResult&) const = default;
+};
+
+std::ostream& operator<<(std::ostream& stream, const ScanResult& result);
+
+// By the plaintext evaluator.
+ScanResult evaluate_plaintext(const model::CompiledModel& model, std::span<const uint32_t> input);
+
+// The signed outputs, and whether the range sums differ.
+ScanResult combine_outputs(const model::Program& program, std::span<const uint32_t> leader_share,
+                           std::span<const uint32_t> follower_share);
 
 // Exchanges all masked weights.
 std::array<std::shared_ptr<const OpenedWeights>, 2> open_weights(const PartyModels& models,

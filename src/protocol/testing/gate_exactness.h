@@ -19,18 +19,28 @@ struct Specification {
   int64_t minimum = 0;  // The valid inputs, inclusive.
   int64_t maximum = 0;
   std::function<int64_t(int64_t)> compute_expected;
+  std::function<bool(int64_t)> is_out_of_range;  // Only for a gate with that bit.
 };
+
+inline constexpr std::array kRangeChecks{RangeCheck::kLower, RangeCheck::kUpper, RangeCheck::kBoth};
 
 inline Specification specify_requantize(const RequantizeWidths& widths) {
   const int64_t range_size = int64_t{1} << (widths.shift + widths.activation_bits);
   const int64_t half_ring = int64_t{1} << (widths.input_bits - 1);
-  return {
+  Specification specification{
       "requantize shift=" + std::to_string(widths.shift) + " activation_bits=" + std::to_string(widths.activation_bits),
       widths.input_bits,
       widths.output_bits,
       -(half_ring - 2 * range_size),
       half_ring - range_size - 1,
       [widths](int64_t x) { return std::clamp<int64_t>(x >> widths.shift, 0, 1 << widths.activation_bits); }};
+  if (const RangeCheck check = widths.range_check; check != RangeCheck::kNone) {
+    specification.description += " range_check=" + std::to_string(static_cast<int>(check));
+    specification.is_out_of_range = [=](int64_t x) {
+      return (check != RangeCheck::kUpper && x < 0) || (check != RangeCheck::kLower && x >= range_size);
+    };
+  }
+  return specification;
 }
 
 inline Specification specify_truncate(const TruncateWidths& widths) {
@@ -105,6 +115,18 @@ class GateExactnessTest : public ::testing::Test {
                 specification.compute_expected(inputs[index]) % (int64_t{1} << specification.output_bits))
           << specification.description << " input_bits=" << specification.input_bits
           << " output_bits=" << specification.output_bits << " x=" << inputs[index];
+    }
+    if (specification.is_out_of_range) {
+      expect_range_bits(specification, inputs, runner.reconstruct_range_bits());
+    }
+  }
+
+  static void expect_range_bits(const Specification& specification, const std::vector<int64_t>& inputs,
+                                const std::vector<uint32_t>& bits) {
+    ASSERT_GE(bits.size(), inputs.size());
+    for (size_t index = 0; index < inputs.size(); ++index) {
+      ASSERT_EQ(bits[index], specification.is_out_of_range(inputs[index]) ? 1 : 0)
+          << specification.description << " input_bits=" << specification.input_bits << " x=" << inputs[index];
     }
   }
 

@@ -43,6 +43,7 @@ GateRunner::GateRunner(const Gate& gate, const std::vector<int64_t>& inputs, uns
     party.prg = std::make_unique<ring::Prg>(random.generate_seed());
     party.input = RingArray(padded_count);
     party.output = RingArray::create_zeroed(padded_count / options.input_count);
+    party.range_bits = create_buffer(gate.has_range_bit() ? ring::kBlockBytesPerBit : 0);
     party.state = create_buffer(gate.get_state_bytes_per_block());
     for (const unsigned bit_count : gate.get_cost().online_bits_per_flight) {
       party.messages.push_back(create_buffer(bit_count * ring::kBlockBytesPerBit));
@@ -94,6 +95,7 @@ void GateRunner::evaluate_round(size_t party_index, size_t round_index) {
       tile.message = get_tile(party.messages[round_index], blocks, block_count_);
     } else {
       tile.output = get_tile(party.output, blocks, block_count_);
+      tile.range_bits = get_tile(party.range_bits, blocks, block_count_);
     }
     gate_.evaluate_round(round_index, tile);
   }
@@ -115,6 +117,16 @@ std::vector<uint32_t> GateRunner::reconstruct_outputs(unsigned output_bits) cons
         (parties_[0].output[index] + parties_[1].output[index] + offset) & (UINT32_MAX >> (32 - output_bits));
   }
   return outputs;
+}
+
+std::vector<uint32_t> GateRunner::reconstruct_range_bits() const {
+  std::vector<uint32_t> bits(element_count_);
+  RingArray shares(block_count_ * ring::kBlockElementCount);
+  for (const Party& party : parties_) {
+    ring::unpack_bits(party.range_bits, 1, shares);
+    std::ranges::transform(bits, shares, bits.begin(), std::bit_xor());
+  }
+  return bits;
 }
 
 }  // namespace twinfer::protocol::testing

@@ -40,6 +40,8 @@ class GateRunner {
 
   // The sum of the output shares and the offset modulo 2^output_bits, without the padding.
   std::vector<uint32_t> reconstruct_outputs(unsigned output_bits) const;
+  // The XOR of the shares of each element's out-of-range bit. Requires Gate::has_range_bit().
+  std::vector<uint32_t> reconstruct_range_bits() const;
   Bytes get_corrections() const { return corrections_; }
   Bytes get_message(size_t party_index, size_t flight_index) const {
     return parties_[party_index].messages[flight_index];
@@ -52,6 +54,7 @@ class GateRunner {
     Buffer state;
     std::vector<Buffer> messages;
     RingArray output;
+    Buffer range_bits;
   };
 
   const Gate& gate_;

@@ -7,7 +7,6 @@
 #include <random>
 
 #include "base/testing/seeded_random.h"
-#include "model/evaluator.h"
 #include "model/testing/test_models.h"
 #include "protocol/tensor_store.h"
 #include "protocol/testing/dealing.h"
@@ -79,8 +78,8 @@ ByRole<size_t> run_units_lazily(const Plan& plan, ByRole<ScanEvaluation*> partie
   return evaluation.get_sent_byte_counts();
 }
 
-std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mode,
-                                     std::array<RingArray, 2> input_shares, uint64_t seed, const LinkProfile& link) {
+ScanResult evaluate_shares(const model::CompiledModel& model, Mode mode, std::array<RingArray, 2> input_shares,
+                           uint64_t seed, const LinkProfile& link) {
   twinfer::testing::SeededRandom random(seed);
   const Party corrected_party = seed % 2 == 0 ? Party::kLeader : Party::kFollower;
   const WeightUse use = seed / 2 % 2 == 0 ? WeightUse::kRepeated : WeightUse::kOnce;
@@ -90,6 +89,7 @@ std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mod
   const auto weights = open_weights(models, mask_seeds);
   auto halves = deal_bundle(plan, std::make_shared<const DealerWeightMask>(*plan, mask_seeds[0], mask_seeds[1], use),
                             corrected_party, random);
+  const Seed range_key = random.generate_seed();
   ByRole<std::unique_ptr<ScanEvaluation>> parties;
   for (size_t party = 0; party < 2; ++party) {
     const std::vector<Buffer>& chunks = halves[party].chunks;
@@ -97,7 +97,7 @@ std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mod
     EXPECT_EQ(std::transform_reduce(chunks.begin(), chunks.end(), size_t{0}, std::plus(), std::ranges::size),
               plan->cost.bundle_bytes[role]);
     parties[role] = std::make_unique<ScanEvaluation>(models[party], weights[party], std::move(halves[party]),
-                                                     std::move(input_shares[party]));
+                                                     std::move(input_shares[party]), range_key);
   }
   EXPECT_EQ(plan->cost.dealer_bytes, mode == Mode::kDealer ? plan->cost.bundle_bytes[kRole1] : 0);
 
@@ -110,10 +110,8 @@ std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mod
 void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed, const LinkProfile& link) {
   SCOPED_TRACE(seed);
   twinfer::testing::SeededRandom random(~seed);
-  const model::Program& program = model.manifest.program;
-  const RingArray input = model::testing::generate_input(program, seed);
-  EXPECT_EQ(evaluate_shares(model, mode, share_values(input, random), seed, link),
-            *model::Evaluator::create(program, model.parameters)->evaluate_scan(input));
+  const RingArray input = model::testing::generate_input(model.manifest.program, seed);
+  EXPECT_EQ(evaluate_shares(model, mode, share_values(input, random), seed, link), evaluate_plaintext(model, input));
 }
 
 }  // namespace twinfer::protocol::testing

@@ -6,6 +6,7 @@
 
 #include "model/manifest.h"
 #include "protocol/scan_evaluation.h"
+#include "protocol/testing/dealing.h"
 
 namespace twinfer::protocol::testing {
 
@@ -13,13 +14,12 @@ namespace twinfer::protocol::testing {
 // a value that does not exist yet. Returns the bytes that each role has sent.
 ByRole<size_t> run_units_lazily(const Plan& plan, ByRole<ScanEvaluation*> parties, uint64_t seed);
 
-// The signed outputs for the given input shares, which are indexed by party. The seed selects the roles, the use of the
+// The result for the given input shares, which are indexed by party. The seed selects the roles, the use of the
 // weight mask and all randomness. Expects that the messages and the bundle have the sizes that the plan declares.
-std::vector<int64_t> evaluate_shares(const model::CompiledModel& model, Mode mode,
-                                     std::array<RingArray, 2> input_shares, uint64_t seed,
-                                     const LinkProfile& link = {});
+ScanResult evaluate_shares(const model::CompiledModel& model, Mode mode, std::array<RingArray, 2> input_shares,
+                           uint64_t seed, const LinkProfile& link = {});
 
-// Expects the outputs of the plaintext evaluator for a random input.
+// Expects the result of the plaintext evaluator for a random input.
 void expect_exact_result(const model::CompiledModel& model, Mode mode, uint64_t seed, const LinkProfile& link = {});
 
 }  // namespace twinfer::protocol::testing

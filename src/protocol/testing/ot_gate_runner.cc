@@ -85,7 +85,14 @@ OtGateRun run_ot_gate(const OtGate& gate, const BySide<std::vector<Words>>& inpu
       }
       RingArray output(round_index == gate.get_last_round_index(side) ? ring::kBlockElementCount : 0);
       Buffer message(gate.get_message_bytes_per_block(side, round_index));
-      gate.evaluate_round(side, round_index, {1, pads[side], states[side], input, received, message, output});
+      Buffer range_plane(!output.empty() && gate.has_range_bit() ? kPlaneBytes : 0);
+      gate.evaluate_round(side, round_index,
+                          {1, pads[side], states[side], input, received, message, output, range_plane});
+      if (!range_plane.empty()) {
+        BlockWords bits;
+        ring::unpack_bits(range_plane, 1, bits);
+        run.range_bits[side].insert(run.range_bits[side].end(), bits.begin(), bits.end());
+      }
       record_flight(gate, round_index, message, errors, run);
       run.outputs[side].insert(run.outputs[side].end(), output.begin(), output.end());
       received = std::move(message);

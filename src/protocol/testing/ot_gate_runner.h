@@ -21,6 +21,7 @@ struct SlotOts {
 struct OtGateRun {
   BySide<Words> outputs;
   std::vector<Words> messages;  // Indexed like OtGate::get_messages().
+  BySide<Words> range_bits;     // Empty unless OtGate::has_range_bit().
 };
 
 Words generate_words(size_t count, std::mt19937_64& generator);

@@ -28,7 +28,9 @@ Status BatchRunner::start_batch(BatchId id, Task on_finished) {
   std::vector<std::shared_ptr<const protocol::ChunkChecksums>> checksums;
   for (AdmittedScan& scan : batch.scans) {
     checksums.push_back(scan.bundle.checksums);
-    inputs.push_back({.input_share = scan.attempt->send_acceptance(), .bundle = std::move(scan.bundle)});
+    inputs.push_back({.input_share = scan.attempt->send_acceptance(),
+                      .bundle = std::move(scan.bundle),
+                      .range_key = derive_range_key(output_mask_key_, scan.bundle_id)});
   }
   auto send_outputs = [this, &batch, id, on_finished = std::move(on_finished)](std::vector<RingArray> outputs,
                                                                                uint64_t checksum) mutable {

@@ -11,8 +11,12 @@
 
 namespace twinfer::server {
 
-// Adds the bundle's mask to the leader's share, or subtracts it from the follower's, in each output's ring. Both
-// servers use the same `key`, which never leaves the pair.
+// The key of a scan's protocol::RangeSum. With one key for several scans, the difference of the two sums would
+// identify the clamped activations.
+Seed derive_range_key(const Seed& key, BundleId bundle_id);
+
+// Adds the bundle's mask to the leader's share, or subtracts it from the follower's, in each output's ring and in the
+// field of the range sum that ends `share`. Both servers use the same `key`, which never leaves the pair.
 void mask_output_share(const model::Program& program, const Seed& key, BundleId bundle_id, Party party,
                        std::span<uint32_t> share);
 

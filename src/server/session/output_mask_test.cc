@@ -5,6 +5,7 @@
 #include <set>
 
 #include "dealer/order.h"
+#include "protocol/range_sum.h"
 #include "ring/prg.h"
 #include "server/testing/pair_fixture.h"
 
@@ -14,14 +15,14 @@ namespace {
 constexpr uint32_t kElementCount = 100;
 constexpr unsigned kNarrowRingBits = 13;
 
-// Two outputs of kElementCount elements, with kNarrowRingBits and 32 bits.
+// Two outputs of kElementCount elements, with kNarrowRingBits and 32 bits, and a range sum.
 std::vector<uint32_t> mask_zeros(uint8_t key_byte, uint8_t bundle_byte, Party party) {
   model::Program program;
   program.nodes.emplace_back().shape = {1, 1, kElementCount};
   program.outputs = {{.tensor = 0, .ring_bits = kNarrowRingBits}, {.tensor = 0, .ring_bits = 32}};
   BundleId bundle_id;
   bundle_id.bytes[0] = bundle_byte;
-  std::vector<uint32_t> share(size_t{2} * kElementCount);
+  std::vector<uint32_t> share(size_t{2} * kElementCount + protocol::kRangeSumWordCount);
   mask_output_share(program, Seed{{key_byte}}, bundle_id, party, share);
   return share;
 }
@@ -34,6 +35,7 @@ TEST(OutputMaskTest, KeepsTheSumAndSetsNoBitAboveTheRing) {
     EXPECT_EQ((leader[index] + follower[index]) % (1U << kNarrowRingBits), 0);
     EXPECT_EQ(leader[kElementCount + index] + follower[kElementCount + index], 0);
   }
+  EXPECT_EQ(protocol::read_range_sum(leader), protocol::read_range_sum(follower));
 }
 
 TEST(OutputMaskTest, IsFreshForEachKeyBundleAndElement) {
@@ -42,11 +44,33 @@ TEST(OutputMaskTest, IsFreshForEachKeyBundleAndElement) {
        {mask_zeros(1, 1, Party::kLeader), mask_zeros(2, 1, Party::kLeader), mask_zeros(1, 2, Party::kLeader)}) {
     masks.insert(share.begin() + kElementCount, share.end());
   }
-  EXPECT_EQ(masks.size(), 3 * kElementCount);
+  EXPECT_EQ(masks.size(), 3 * (kElementCount + protocol::kRangeSumWordCount));
 }
 
 class OutputMaskPairTest : public testing::PairFixture {
  protected:
+  static constexpr size_t kScanCount = 3;
+
+  // Both servers' range sums for each of kScanCount evaluations of one input.
+  std::vector<std::pair<uint64_t, uint64_t>> collect_range_sums(size_t dealer_count) {
+    harness_.emplace(testing::HarnessOptions{.dealer_count = dealer_count});
+    version_id_ = harness_->publish_model(model_);
+    EXPECT_TRUE(harness_->wait_until_ready());
+    hospital_.emplace(*harness_, "hospital");
+    const RingArray input = model::testing::generate_input(model_.manifest.program, 1);
+    std::vector<std::pair<uint64_t, uint64_t>> sums;
+    for (size_t index = 0; index < kScanCount; ++index) {
+      run_for(std::chrono::seconds(5));
+      const AttemptId attempt_id = hospital_->submit_scan(version_id_, input);
+      EXPECT_TRUE(hospital_->wait_for_answers());
+      const testing::AttemptHistory& history = hospital_->get_history(attempt_id);
+      EXPECT_TRUE(history.has_outputs());
+      sums.emplace_back(history.answers[0].final_update.output().out_of_range_sum(),
+                        history.answers[1].final_update.output().out_of_range_sum());
+    }
+    return sums;
+  }
+
   void use_identity_model() {
     model::Program& program = model_.manifest.program;
     const size_t element_count = program.nodes[0].shape.get_element_count();
@@ -90,6 +114,25 @@ TEST_F(OutputMaskPairTest, TheDealerCannotPredictAnOutputShare) {
   std::ranges::for_each(prediction, [](uint32_t& word) { word &= 0x1FF; });
   EXPECT_NE(history.answers[0].output_share, prediction);
   EXPECT_NE(history.answers[1].output_share, prediction);
+}
+
+TEST_F(OutputMaskPairTest, OneClampedScanGivesAnotherDifferenceOfTheSumsEachTime) {
+  model_ = model::testing::set_clips(std::move(model_), false);
+  std::set<uint64_t> differences;
+  for (const auto& [leader_sum, follower_sum] : collect_range_sums(1)) {
+    differences.insert(leader_sum ^ follower_sum);
+  }
+  EXPECT_THAT(differences, ::testing::AllOf(::testing::SizeIs(kScanCount), ::testing::Each(::testing::Ne(0))));
+}
+
+// A model of Clips has no out-of-range bits, so the unmasked sums are 0.
+TEST_F(OutputMaskPairTest, TheSumsOfAScanInRangeAreEqualAndFresh) {
+  std::set<uint64_t> sums;
+  for (const auto& [leader_sum, follower_sum] : collect_range_sums(0)) {
+    EXPECT_EQ(leader_sum, follower_sum);
+    sums.insert(leader_sum);
+  }
+  EXPECT_EQ(sums.size(), kScanCount);
 }
 
 // Without dealers, the identity model's unmasked output shares are the input shares.
