@@ -17,7 +17,7 @@ function(add_test_mutant name module test_name source original replacement)
   add_dependencies(mutants ${target})
   add_test(NAME ${target} COMMAND ${target} --gtest_filter=*.${test_name}*)
   set_tests_properties(${target} PROPERTIES FIXTURES_REQUIRED mutants
-                       PASS_REGULAR_EXPRESSION "FAILED  . [A-Za-z]+\\.${test_name}")
+                       PASS_REGULAR_EXPRESSION "FAILED  . [A-Za-z/]+\\.${test_name}")
 endfunction()
 
 include(lattice.cmake)

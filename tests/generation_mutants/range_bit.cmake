@@ -1,5 +1,5 @@
 add_test_mutant(fixed_range_key server OneClampedScanGivesAnotherDifference server/session/output_mask.cc
-                "key.bytes, bundle_id.bytes});\n}" "key.bytes});\n}")
+                "), key.bytes, bundle_id.bytes}" "), key.bytes}")
 add_test_mutant(unmasked_range_sum server TheSumsOfAScanInRangeAreEqualAndFresh server/session/output_mask.cc
                 "share[index] ^= masks[index]" "share[index] ^= 0")
 add_test_mutant(reused_range_bit_pad protocol EachReceivedBitHasItsOwnMask protocol/ot_gates/ot_gate_builder.cc

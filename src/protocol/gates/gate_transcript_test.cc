@@ -204,7 +204,7 @@ TEST(GateTranscriptTest, CostsEqualTheDocumentedOnes) {
     EXPECT_EQ(gate.get_cost().dealer_bits, dealer_bits);
   };
   expect_cost(*create_requantize_gate({28, 12, 10, 28}), {27, 10, 3}, 273);
-  expect_cost(*create_requantize_gate({28, 12, 10, 28, RangeCheck::kUpper}), {27, 11, 4}, 0);
+  expect_cost(*create_requantize_gate({28, 12, 10, 28, RangeCheck::kUpper}), {27, 11, 4}, 286);
   expect_cost(*create_truncate_gate({11, 15}), {11, 4, 1}, 54);
   expect_cost(*create_truncate_gate({8, 24, 27}), {8, 2, 2}, 83);
   expect_cost(*create_truncate_gate({5, 27, 32}, kFewestFlights), {32}, 997);

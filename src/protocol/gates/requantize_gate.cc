@@ -30,7 +30,8 @@ RangeBits compute_range_bits(GateBuilder& builder, const MaskedInput& input, con
   PolynomialVariables variables;
   Comparison low(variables, Relation::kGreaterOrEqual);
   low.append_digits(builder, input, 0, digits.low);
-  Comparison range(variables, Relation::kGreater);
+  // Without a borrow, is_in_range can be is_inside itself.
+  Comparison range(variables, widths.shift > 0 ? Relation::kGreater : Relation::kGreaterOrEqual);
   range.append_digits(builder, input, widths.shift, digits.middle);
 
   const unsigned high_offset = widths.shift + widths.activation_bits;

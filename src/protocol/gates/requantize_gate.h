@@ -40,7 +40,7 @@ struct RangeBits {
   SharedBit is_in_range;
   SharedBit is_positive;
   SharedBit has_no_borrow;
-  std::optional<SharedBit> is_at_limit;  // Required with a RangeCheck and a shift.
+  std::optional<SharedBit> is_at_limit;  // Required with a RangeCheck, unless is_in_range is is_inside.
 };
 
 // The flights between the first and the last. The top bit of c is the input's next_bit_share.

@@ -160,22 +160,25 @@ Word describe_requantize(OtGateBuilder& builder, const OtRequantizeDigits& digit
   const Bit is_in_range = share_form(formula, range_form);
   const Bit is_non_negative = share_form(formula, high_form) ^ top_bit ^ builder.share_one_bit();
 
-  // In the selection's level.
+  // The selection multiplies one factor by the carry. Several take a formula in its level.
+  std::optional<Bit> carry_factor;
   Formula limit_formula(builder, 1 - formula.get_early_side());
-  std::vector<Form> limit_inputs;
-  for (const Form& factor : limit_factors) {
-    limit_inputs.push_back(limit_formula.add_input(formula.share_form(factor)));
-  }
-  if (!limit_inputs.empty()) {
-    limit_inputs.push_back(limit_formula.add_input(low_carry));
-  }
-  const Word result = selection.compute_result(is_in_range, low_carry,
-                                               convert_to_word(is_non_negative) << activation_bits, output_bits);
-  if (range_check != RangeCheck::kNone) {
-    Bit range_bit = parity_condition ? is_non_negative ^ selection.share_selector_product() : is_in_range;
-    if (!limit_inputs.empty()) {
-      range_bit = range_bit ^ limit_formula.share_form(limit_formula.multiply_forms(limit_inputs));
+  Form limit_product;
+  if (limit_factors.size() == 1) {
+    carry_factor = formula.share_form(limit_factors[0]);
+  } else if (!limit_factors.empty()) {
+    std::vector<Form> inputs{limit_formula.add_input(low_carry)};
+    for (const Form& factor : limit_factors) {
+      inputs.push_back(limit_formula.add_input(formula.share_form(factor)));
     }
+    limit_product = limit_formula.multiply_forms(inputs);
+  }
+  const Word result = selection.compute_result(
+      is_in_range, low_carry, convert_to_word(is_non_negative) << activation_bits, output_bits, carry_factor);
+  if (range_check != RangeCheck::kNone) {
+    const Bit products = selection.share_bit_products();
+    const Bit range_bit =
+        (parity_condition ? is_non_negative : is_in_range) ^ products ^ limit_formula.share_form(limit_product);
     builder.set_range_bit(range_check == RangeCheck::kUpper ? range_bit : range_bit ^ builder.share_one_bit());
   }
   return result;

@@ -48,7 +48,7 @@ class FieldPlanner {
     std::vector<Candidate>& candidates = candidates_[{bit_count, levels}];
     if (candidates.empty()) {
       for (const CarryDigits& digits : list_candidates(bit_count, levels)) {
-        OtGateBuilder builder(0, 1);
+        OtGateBuilder builder(0, 2);
         describe_(builder, digits, levels);
         candidates.push_back({digits, builder.get_cost()});
       }
@@ -87,7 +87,7 @@ OtRequantizeDigits choose_requantize_digits(const RequantizeWidths& widths, Guar
     return describe_requantize(builder, {{}, digits, {2}}, field_levels, 1);
   });
   static FieldPlanner checked_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
-    return describe_requantize(builder, {{1}, digits, {2}}, field_levels, 1, GuardBit::kAbsent, RangeCheck::kUpper);
+    return describe_requantize(builder, {{1}, digits, {2}}, field_levels, 1, GuardBit::kPresent, RangeCheck::kUpper);
   });
   static FieldPlanner high_planner([](OtGateBuilder& builder, const CarryDigits& digits, CarryLevels field_levels) {
     return describe_requantize(builder, {{}, {1}, digits}, field_levels, 1);

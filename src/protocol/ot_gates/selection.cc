@@ -32,7 +32,8 @@ Selection::Selection(Formula& formula, Word word, unsigned ring_bits, bool has_c
       selector_factor_(selector_factor),
       late_ot_(builder_.start_ot(builder_.start_level())),
       late_correction_(builder_.send_correction(late_ot_, word, ring_bits, selector_factor)),
-      early_ots_{builder_.start_ot(formula.get_early_side())} {
+      early_ots_{builder_.start_ot(formula.get_early_side())},
+      partial_bit_products_(builder_.get_constant_bit(false)) {
   if (has_carry) {
     early_ots_.push_back(builder_.start_ot(formula.get_early_side()));
     const Bit parity = builder_.get_choice(early_ots_[0]) ^ builder_.get_choice(early_ots_[1]);
@@ -52,22 +53,27 @@ std::vector<Word> Selection::compute_candidates(Bit selector, Bit carry) {
     partial = partial + selector * word_;
   }
   if (selector_factor_) {
-    partial_selector_product_ = multiply_and_add(
+    partial_bit_products_ = multiply_and_add(
         selector, *selector_factor_, builder_.share_bit_product(late_correction_, builder_.read_opening(late_ot_)));
   }
   const Word factor = word_ - (partial << 1);
   const Word share = is_late ? partial : partial + selector * factor;
-  selector_correction_ = builder_.send_correction(
-      early_ots_[0], parity_ot_ ? factor - convert_to_word(selector) : factor, ring_bits_, selector_factor_);
+  std::vector<Correction>& corrections = early_corrections_;
   if (!parity_ot_) {
-    return {share + builder_.share_product(selector_correction_, openings[0]),
-            share + builder_.share_product(selector_correction_, openings[1])};
+    corrections = {builder_.send_correction(early_ots_[0], factor, ring_bits_, selector_factor_)};
+    return {share + builder_.share_product(corrections[0], openings[0]),
+            share + builder_.share_product(corrections[0], openings[1])};
   }
 
   // For XOR shares of s, c and x = s ^ c: s c = s_0 c_0 + s_1 c_1 - s_0 s_1 - c_0 c_1 + x_0 x_1.
-  const std::array corrections{selector_correction_,
-                               builder_.send_correction(early_ots_[1], -convert_to_word(carry), ring_bits_),
-                               builder_.send_correction(*parity_ot_, convert_to_word(selector ^ carry), ring_bits_)};
+  corrections = {
+      builder_.send_correction(early_ots_[0], factor - convert_to_word(selector), ring_bits_, selector_factor_),
+      builder_.send_correction(early_ots_[1], -convert_to_word(carry), ring_bits_, carry_factor_),
+      builder_.send_correction(*parity_ot_, convert_to_word(selector ^ carry), ring_bits_)};
+  if (carry_factor_) {
+    late_carry_ = builder_.commit_bit(builder_.get_receiver(late_ot_), carry);
+    partial_bit_products_ = multiply_and_add(carry, *carry_factor_, partial_bit_products_);
+  }
   const Word local_share = share + convert_to_word(selector & carry);
   std::vector<Word> candidates;
   for (const Bit carry_opening : openings) {
@@ -81,7 +87,9 @@ std::vector<Word> Selection::compute_candidates(Bit selector, Bit carry) {
   return candidates;
 }
 
-Word Selection::compute_result(Bit selector, Bit carry, Word addend, unsigned output_bits) {
+Word Selection::compute_result(Bit selector, Bit carry, Word addend, unsigned output_bits,
+                               std::optional<Bit> carry_factor) {
+  carry_factor_ = carry_factor;
   const bool is_extended = output_bits > ring_bits_;
   // The extension's domain starts at -1.
   const Word offset = is_extended ? addend - builder_.share_one_word() : addend;
@@ -99,9 +107,14 @@ Word Selection::compute_result(Bit selector, Bit carry, Word addend, unsigned ou
          builder_.share_one_word();
 }
 
-Bit Selection::share_selector_product() {
-  return partial_selector_product_ ^
-         builder_.share_bit_product(selector_correction_, builder_.read_opening(early_ots_[0]));
+Bit Selection::share_bit_products() {
+  Bit share = partial_bit_products_;
+  for (size_t index = 0; index < early_ots_.size(); ++index) {
+    if (early_corrections_[index].bit_message_index) {
+      share = share ^ builder_.share_bit_product(early_corrections_[index], builder_.read_opening(early_ots_[index]));
+    }
+  }
+  return carry_factor_ ? share ^ builder_.multiply_bit(late_carry_, *carry_factor_) : share;
 }
 
 }  // namespace twinfer::protocol

@@ -25,9 +25,10 @@ class Selection {
   Selection(Formula& formula, Word word, unsigned ring_bits, bool has_carry, std::optional<Bit> selector_factor = {});
 
   // Ignores `carry` unless `has_carry`. If output_bits > ring_bits, requires a result in [0, 2^(ring_bits - 1)].
-  Word compute_result(Bit selector, Bit carry, Word addend, unsigned output_bits);
-  // XOR shares of selector & selector_factor, for two bits and no OT. Follows compute_result().
-  Bit share_selector_product();
+  Word compute_result(Bit selector, Bit carry, Word addend, unsigned output_bits, std::optional<Bit> carry_factor = {});
+  // XOR shares of (selector & selector_factor) ^ (carry & carry_factor), where an absent factor is 0. The first term
+  // takes two bits, and the second three bits and one OT. Follows compute_result().
+  Bit share_bit_products();
 
  private:
   // This side's share for each value that the openings of `early_ots_` can take.
@@ -37,13 +38,15 @@ class Selection {
   Word word_;
   unsigned ring_bits_;
   std::optional<Bit> selector_factor_;
+  std::optional<Bit> carry_factor_;
   OtIndex late_ot_;                 // For the share of the selector at the formula's late side.
   Correction late_correction_;      // The early side's word.
   std::vector<OtIndex> early_ots_;  // For the early side's shares of the selector and of the carry.
   // Committed to the XOR of the choices of `early_ots_`, so that their openings also derandomize it.
   std::optional<OtIndex> parity_ot_;
-  Correction selector_correction_;  // On the first of `early_ots_`.
-  Bit partial_selector_product_;    // Without the term of `selector_correction_`.
+  std::vector<Correction> early_corrections_;  // On `early_ots_`, and then on `parity_ot_`.
+  Commitment late_carry_;                      // Only with a carry factor.
+  Bit partial_bit_products_;                   // The terms that need no message of the last flight.
 };
 
 }  // namespace twinfer::protocol
