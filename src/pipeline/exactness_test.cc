@@ -67,7 +67,7 @@ class OverlapTest : public ::testing::TestWithParam<std::tuple<unsigned, protoco
  protected:
   const unsigned overlaps_ = std::get<0>(GetParam());
   const protocol::Mode mode_ = std::get<1>(GetParam());
-  const model::CompiledModel model_ = model::testing::build_residual_model(1);
+  const model::CompiledModel model_ = model::testing::set_clips(model::testing::build_residual_model(1), false);
 };
 
 TEST_P(OverlapTest, OutputsAreExactForAllTileSizesBatchSizesAndWeightMaskUses) {
@@ -84,7 +84,7 @@ TEST_P(OverlapTest, OutputsAreExactForAllTileSizesBatchSizesAndWeightMaskUses) {
 }
 
 TEST_P(OverlapTest, OutputsAreExactForAllThreadCounts) {
-  const model::CompiledModel model = model::testing::build_residual_model(2, 64, 16);
+  const model::CompiledModel model = model::testing::set_clips(model::testing::build_residual_model(2, 64, 16), false);
   for (const size_t thread_count : {1, 2, 5}) {
     run_batches(model,
                 {.engine = create_options(overlaps_, 1024),
@@ -138,7 +138,7 @@ class ExactnessTest : public ::testing::TestWithParam<protocol::Mode> {};
 INSTANTIATE_TEST_SUITE_P(BothModes, ExactnessTest, kModes);
 
 TEST_P(ExactnessTest, OutputsAreExactForAllInstructionSets) {
-  const model::CompiledModel model = model::testing::build_residual_model(3, 48, 24);
+  const model::CompiledModel model = model::testing::set_clips(model::testing::build_residual_model(3, 48, 24), false);
   ring::testing::for_each_target([&] {
     run_batches(model, {.mode = GetParam()}, 1, protocol::WeightUse::kRepeated);
     run_batches(model, {.mode = GetParam()}, 1, protocol::WeightUse::kOnce);

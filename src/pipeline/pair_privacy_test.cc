@@ -77,7 +77,8 @@ class PairPrivacyTest : public ::testing::TestWithParam<size_t> {
     });
   }
 
-  const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16, {1, 1, 2});
+  const model::CompiledModel model_ =
+      model::testing::set_clips(model::testing::build_residual_model(1, 64, 16, {1, 1, 2}), false);
 };
 
 TEST_P(PairPrivacyTest, AllThatAServerSendsIsUniformAndNeverRepeats) {

@@ -213,7 +213,7 @@ class PrivacyTest : public ::testing::TestWithParam<size_t> {
     return testing::count_repeated_pieces({received_payloads_.begin(), received_payloads_.end()});
   }
 
-  const model::CompiledModel model_ = model::testing::build_residual_model(1, 64, 16);
+  const model::CompiledModel model_ = model::testing::set_clips(model::testing::build_residual_model(1, 64, 16), false);
   EnginePair pair_{model_, {.engine = {.tile_element_count = 2048}, .seed = GetParam()}};
   const WeightMask mask_ = pair_.announce_weight_mask();
   std::vector<SharedScan> scans_;  // The observed party holds the corrections, so it receives the larger half.

@@ -21,7 +21,7 @@ struct VersionRange {
 
 struct ProtocolVersions {
   VersionRange client{10, 10};
-  VersionRange peer{1, 2};
+  VersionRange peer{1, 3};
   VersionRange dealer{1, 2};
 
   const VersionRange& get_range(Protocol protocol) const {

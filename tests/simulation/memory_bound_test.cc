@@ -40,7 +40,9 @@ double expect_allocations_within_bounds(const model::CompiledModel& model, Durat
 
 TEST(MemoryBoundTest, BoundFallsAndCoversAResidualNetwork) {
   for (const Duration duration : {1us, 10us, 1000us}) {
-    EXPECT_LT(expect_allocations_within_bounds(model::testing::build_residual_model(1, 64, 16), duration), 0.75);
+    EXPECT_LT(expect_allocations_within_bounds(
+                  model::testing::set_clips(model::testing::build_residual_model(1, 64, 16), false), duration),
+              0.75);
   }
 }
 

@@ -225,7 +225,7 @@ TEST(OtGateCostTest, GatesHaveTheDocumentedCosts) {
   expect_cost(create_ot_requantize_gate({28, 12, 10, 28}, GuardBit::kPresent, kSmallBundles), {28, 145, 52, 19}, 44,
               {331, 466});
   constexpr RequantizeWidths kChecked{28, 12, 10, 28, RangeCheck::kUpper};
-  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent), {30, 128, 75, 20}, 54, {355, 450});
+  expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent), {30, 128, 75, 20}, 54, {355, 449});
   expect_cost(create_ot_requantize_gate(kChecked, GuardBit::kPresent, kFewestFlights), {41, 277, 35}, 41, {490, 640});
   expect_cost(create_ot_reduce_gate(8, 24, kFewestFlights), {8, 40, 15}, 9, {77, 94});
   expect_cost(create_ot_truncate_gate({8, 24, 27}), {8, 19, 9, 29}, 14, {68, 99});

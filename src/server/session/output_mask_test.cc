@@ -5,6 +5,7 @@
 #include <set>
 
 #include "dealer/order.h"
+#include "model/evaluator.h"
 #include "protocol/range_sum.h"
 #include "ring/prg.h"
 #include "server/testing/pair_fixture.h"
@@ -52,12 +53,11 @@ class OutputMaskPairTest : public testing::PairFixture {
   static constexpr size_t kScanCount = 3;
 
   // Both servers' range sums for each of kScanCount evaluations of one input.
-  std::vector<std::pair<uint64_t, uint64_t>> collect_range_sums(size_t dealer_count) {
+  std::vector<std::pair<uint64_t, uint64_t>> collect_range_sums(const RingArray& input, size_t dealer_count) {
     harness_.emplace(testing::HarnessOptions{.dealer_count = dealer_count});
     version_id_ = harness_->publish_model(model_);
     EXPECT_TRUE(harness_->wait_until_ready());
     hospital_.emplace(*harness_, "hospital");
-    const RingArray input = model::testing::generate_input(model_.manifest.program, 1);
     std::vector<std::pair<uint64_t, uint64_t>> sums;
     for (size_t index = 0; index < kScanCount; ++index) {
       run_for(std::chrono::seconds(5));
@@ -117,9 +117,13 @@ TEST_F(OutputMaskPairTest, TheDealerCannotPredictAnOutputShare) {
 }
 
 TEST_F(OutputMaskPairTest, OneClampedScanGivesAnotherDifferenceOfTheSumsEachTime) {
-  model_ = model::testing::set_clips(std::move(model_), false);
+  model_ = model::testing::set_clips(model::testing::build_residual_model(1), false);
+  const RingArray input = model::testing::generate_input(model_.manifest.program, 1);
+  ASSERT_TRUE(model::Evaluator::create(model_.manifest.program, model_.parameters)
+                  ->evaluate_with_clamp_count(input)
+                  ->is_out_of_range());
   std::set<uint64_t> differences;
-  for (const auto& [leader_sum, follower_sum] : collect_range_sums(1)) {
+  for (const auto& [leader_sum, follower_sum] : collect_range_sums(input, 1)) {
     differences.insert(leader_sum ^ follower_sum);
   }
   EXPECT_THAT(differences, ::testing::AllOf(::testing::SizeIs(kScanCount), ::testing::Each(::testing::Ne(0))));
@@ -127,8 +131,9 @@ TEST_F(OutputMaskPairTest, OneClampedScanGivesAnotherDifferenceOfTheSumsEachTime
 
 // A model of Clips has no out-of-range bits, so the unmasked sums are 0.
 TEST_F(OutputMaskPairTest, TheSumsOfAScanInRangeAreEqualAndFresh) {
+  const RingArray input = model::testing::generate_input(model_.manifest.program, 1);
   std::set<uint64_t> sums;
-  for (const auto& [leader_sum, follower_sum] : collect_range_sums(0)) {
+  for (const auto& [leader_sum, follower_sum] : collect_range_sums(input, 0)) {
     EXPECT_EQ(leader_sum, follower_sum);
     sums.insert(leader_sum);
   }
