@@ -17,9 +17,10 @@ function(add_test_mutant name module test_name source original replacement)
   add_dependencies(mutants ${target})
   add_test(NAME ${target} COMMAND ${target} --gtest_filter=*.${test_name}*)
   set_tests_properties(${target} PROPERTIES FIXTURES_REQUIRED mutants
-                       PASS_REGULAR_EXPRESSION "FAILED  . [A-Za-z]+\\.${test_name}")
+                       PASS_REGULAR_EXPRESSION "FAILED  . [A-Za-z/]+\\.${test_name}")
 endfunction()
 
 include(lattice.cmake)
 include(ot.cmake)
+include(range_bit.cmake)
 include(supply.cmake)
