@@ -28,8 +28,6 @@ Margins select_margins(const GraphNode& node) {
 
 // The smallest mean peak of a ReLU that is rarely active, relative to the magnitude of its input.
 constexpr double kMinInputFraction = 0.1;
-// A constant channel or a white region attains its bound, and a value that rounds to the limit withholds the scores.
-constexpr double kMinRangeMargin = 1.25;
 
 // For each channel of each activation, its input and each output, the largest magnitude over all inputs.
 Result<std::vector<ChannelVector>> measure_peaks(const Graph& graph, const CalibrationInputs& inputs) {
@@ -67,7 +65,7 @@ ChannelVector compute_limits(const GraphNode& node, const ChannelVector& peak, c
   return peak_factor * peak + mean_factor * (mean_peak > 0 ? mean_peak : 1);
 }
 
-// No range needs to exceed by much what the weights allow, which is little more than the peaks in the first layer.
+// No range needs to exceed what the weights allow, which is little more than the peaks in the first layer.
 void limit_to_bounds(const Graph& graph, Ranges& ranges) {
   FloatBounds bounds(graph, 0, ranges[0][0]);
   for (NodeIndex index = 1; index < graph.nodes.size(); ++index) {
@@ -77,7 +75,7 @@ void limit_to_bounds(const Graph& graph, Ranges& ranges) {
       const ChannelVector needed =
           node.kind == NodeKind::kRelu ? input.maxima : ChannelVector(2 * input.maxima.max(-input.minima));
       // A very narrow range would widen the proved ring.
-      ranges[index] = ranges[index].min((kMinRangeMargin * needed).max(ranges[index].minCoeff() / 10));
+      ranges[index] = ranges[index].min((kBoundMargin * needed).max(ranges[index].minCoeff() / 10));
     }
     bounds.update_node(index, ranges[index]);
   }
