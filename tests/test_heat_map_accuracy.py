@@ -125,7 +125,9 @@ def test_sparse_map_is_precise(operator, compute_results, compute_expected_maps)
     logits = builder.add_node("Sub", logits, builder.add_constant(np.quantile(values, 0.99)))
     mask = builder.add_node(operator, builder.add_node("Mul", logits, builder.add_constant(6 / values.std())))
     expected = compute_expected_maps(builder, mask)
-    results, expected, empty_maps = split_empty_maps(compute_results(builder, add_scores(builder, stem), mask), expected)
+    results, expected, empty_maps = split_empty_maps(
+        compute_results(builder, add_scores(builder, stem), mask), expected
+    )
     assert (empty_maps < 0.1).all()
     assert measure_relative_errors(results, expected)[expected.max(axis=(2, 3)) >= 0.1].max() <= MAP_TOLERANCE
 

@@ -82,7 +82,16 @@ def test_compiler_counts_the_images_without_a_score(compilation):
 def test_infer_and_reference_agree_and_exit_with_0(run_twinfer, start_cluster, model, scans, tmp_path, dealer_count):
     with start_cluster(dealers=dealer_count, round_trip_ms=0) as cluster:
         cluster.publish_model(model)
-        infer = ["infer", *scans, "--cluster", cluster.file, "--model", "chest", "--overlay-directory", tmp_path / "png"]
+        infer = [
+            "infer",
+            *scans,
+            "--cluster",
+            cluster.file,
+            "--model",
+            "chest",
+            "--overlay-directory",
+            tmp_path / "png",
+        ]
         for command in (infer, ["reference", model, *scans]):
             process = run_twinfer(*command, "--json")
             (tmp_path / command[0]).write_text(process.stdout)
@@ -115,7 +124,9 @@ def test_study_has_a_row_without_scores_and_does_not_repeat_it(run_twinfer, gate
         rows = sorted(csv.DictReader(file), key=lambda row: row["scan"])
     for is_out_of_range, row in zip(IMAGES, rows, strict=True):
         assert (row["status"], row["error"].startswith("is_out_of_range: ")) == ("succeeded", is_out_of_range)
-        assert {not value for name, value in row.items() if name.startswith(("score_", "finding_"))} == {is_out_of_range}
+        assert {not value for name, value in row.items() if name.startswith(("score_", "finding_"))} == {
+            is_out_of_range
+        }
 
 
 @pytest.mark.parametrize("is_out_of_range", IMAGES)

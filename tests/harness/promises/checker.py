@@ -43,7 +43,14 @@ from harness.promises.timeline import Interval, Timeline
 TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
 RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
 REPORT_KEYS = ("scores", "findings")
-RESULT_KEYS: tuple[str, ...] = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
+RESULT_KEYS: tuple[str, ...] = (
+    *REPORT_KEYS,
+    "logits",
+    "logits_fixed_point",
+    "heat_maps",
+    "heat_maps_fixed_point",
+    "heat_map_regions",
+)
 RESULT_KEYS += ("is_out_of_range", "empty_heat_maps")
 MAX_THUMBNAIL_DISTANCE = 2  # The spool stores the scan as near-lossless JPEG-LS.
 FINAL_STATUSES = {
