@@ -54,6 +54,7 @@ std::deque<std::pair<wire::SignedRecord, RecordSource>> list_new_records(const w
 ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, RandomSource& random,
                                  const config::NodeConfig& config, ModelStore& store)
     : loop_(loop), network_(network), random_(random), config_(config), store_(store) {
+  store_.get_registers().set_cluster(config.cluster);
   start_catch_up();
 }
 
@@ -79,6 +80,7 @@ void ModelReplicator::start_catch_up() {
     sources.erase(sources.begin() + static_cast<ptrdiff_t>(random_.generate_uint64() % sources.size()));
   }
   store_.set_catching_up(true);
+  store_.get_registers().set_catching_up(true);
   catch_up_ = std::make_unique<CatchUp>();
   for (size_t index = 0; index < sources.size(); ++index) {
     request_records(index, *sources[index]);
@@ -103,10 +105,12 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
   const auto handle_inventory = [this, close_link](const wire::VendorResponse& response, Buffer) {
     for (const auto& [record, record_source] : list_new_records(response.inventory(), catch_up_->seen_records)) {
       // The rounds repeat a failed record, and log it.
-      store_.apply_record(
+      store_.get_records().apply_record(
           record, [](const Status& /*status*/) {}, record_source);
     }
     catch_up_->offered.mutable_names()->MergeFrom(response.inventory().names());
+    catch_up_->offered.mutable_registers()->MergeFrom(response.inventory().registers());
+    catch_up_->has_answer = true;
     close_link();
   };
   const auto request_inventory = [this, link_index, handle_inventory] {
@@ -121,11 +125,24 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
 
 void ModelReplicator::finish_catch_up() {
   // The store runs this after the records.
-  store_.copy_names(catch_up_->offered, lifetime_.bind_callback([this](const Status& /*status*/) {
+  store_.get_records().copy_names(catch_up_->offered, lifetime_.bind_callback([this](const Status& /*status*/) {
     store_.set_catching_up(false);
     schedule_round(0s);
   }));
+  if (catch_up_->has_answer) {
+    copy_registers(catch_up_->offered);
+  }
   catch_up_.reset();
+}
+
+void ModelReplicator::copy_registers(const wire::ModelInventory& offered) {
+  store_.get_registers().copy_states(offered, lifetime_.bind_callback([this](const Status& status) {
+    if (status.is_ok()) {
+      store_.get_registers().set_catching_up(false);
+    } else {
+      spdlog::warn("cannot copy the ballots of another server: {}", status.get_error().message);
+    }
+  }));
 }
 
 void ModelReplicator::schedule_round(Duration mean_delay) {
@@ -137,6 +154,7 @@ void ModelReplicator::schedule_round(Duration mean_delay) {
 void ModelReplicator::start_round() {
   const std::vector<const config::Endpoint*> sources = list_sources();
   if (sources.empty()) {
+    store_.get_registers().set_catching_up(false);
     schedule_round(kRoundInterval);
     return;
   }
@@ -182,7 +200,7 @@ void ModelReplicator::compare_inventories(const wire::ModelInventory& own, const
 // Records and names go first, so that no share is served without its retirement or its restriction.
 void ModelReplicator::copy_next_item() {
   if (!round_->missing_records.empty()) {
-    store_.apply_record(
+    store_.get_records().apply_record(
         std::move(round_->missing_records.front().first), round_->lifetime.bind_callback([this](const Status& status) {
           if (!status.is_ok()) {
             spdlog::warn("ignoring a lifecycle record of {}: {}", round_->source_name, status.get_error().message);
@@ -193,9 +211,10 @@ void ModelReplicator::copy_next_item() {
     round_->missing_records.pop_front();
     return;
   }
-  store_.copy_names(round_->offered, round_->lifetime.bind_callback([this](const Status& status) {
+  store_.get_records().copy_names(round_->offered, round_->lifetime.bind_callback([this](const Status& status) {
     status.is_ok() ? copy_next_share() : fail_round(status.get_error());
   }));
+  copy_registers(round_->offered);
 }
 
 // A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first,
@@ -204,10 +223,10 @@ void ModelReplicator::copy_next_share() {
   std::map<std::tuple<size_t, bool, bool, ModelVersionId>, const wire::StoredVersion*> candidates;
   for (const wire::StoredVersion& version : round_->offered.versions()) {
     const auto version_id = ModelVersionId::parse_bytes(version.version_id());
-    if (version_id.is_ok() && store_.lacks_version(version.model_name(), *version_id) &&
+    if (version_id.is_ok() && store_.get_shares().lacks_version(version.model_name(), *version_id) &&
         version.share_byte_count() > 0 &&
-        (!version.is_retired() || store_.is_retained(version.model_name(), *version_id))) {
-      const bool is_active = store_.is_activated(version.model_name(), *version_id);
+        (!version.is_retired() || store_.get_shares().is_retained(version.model_name(), *version_id))) {
+      const bool is_active = store_.get_records().is_activated(version.model_name(), *version_id);
       candidates[{failure_counts_[*version_id], !is_active, version.is_retired(), *version_id}] = &version;
     }
   }
@@ -222,15 +241,15 @@ void ModelReplicator::copy_next_share() {
 void ModelReplicator::copy_share(const std::string& model_name, ModelVersionId version_id, size_t byte_count) {
   round_->version_id = version_id;
   round_->byte_count = byte_count;
-  store_.begin_upload(model_name, version_id, byte_count, /*is_copy=*/true,
-                      round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
-                        if (!progress.is_ok()) {
-                          fail_round(progress.get_error());
-                          return;
-                        }
-                        round_->requested_byte_count = progress->received_byte_count();
-                        request_chunks();
-                      }));
+  store_.get_shares().begin_upload(model_name, version_id, byte_count, /*is_copy=*/true,
+                                   round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+                                     if (!progress.is_ok()) {
+                                       fail_round(progress.get_error());
+                                       return;
+                                     }
+                                     round_->requested_byte_count = progress->received_byte_count();
+                                     request_chunks();
+                                   }));
 }
 
 void ModelReplicator::request_chunks() {
@@ -251,23 +270,24 @@ void ModelReplicator::request_chunks() {
 }
 
 void ModelReplicator::store_chunk(size_t offset, Buffer chunk) {
-  store_.write_chunk(round_->version_id, offset, std::move(chunk),
-                     round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
-                       --round_->pending_chunk_count;
-                       progress.is_ok() ? request_chunks() : fail_round(progress.get_error());
-                     }));
+  store_.get_shares().write_chunk(round_->version_id, offset, std::move(chunk),
+                                  round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+                                    --round_->pending_chunk_count;
+                                    progress.is_ok() ? request_chunks() : fail_round(progress.get_error());
+                                  }));
 }
 
 void ModelReplicator::finish_share() {
-  store_.finish_upload(round_->version_id, /*vendor_organisation=*/std::nullopt,
-                       round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
-                         if (!progress.is_ok()) {
-                           fail_round(progress.get_error());
-                           return;
-                         }
-                         failure_counts_.erase(round_->version_id);
-                         copy_next_share();
-                       }));
+  store_.get_shares().finish_upload(
+      round_->version_id, /*vendor_organisation=*/std::nullopt,
+      round_->lifetime.bind_callback([this](const Result<wire::UploadProgress>& progress) {
+        if (!progress.is_ok()) {
+          fail_round(progress.get_error());
+          return;
+        }
+        failure_counts_.erase(round_->version_id);
+        copy_next_share();
+      }));
 }
 
 }  // namespace twinfer::model_store

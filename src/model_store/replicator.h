@@ -1,4 +1,4 @@
-// Copies the shares and lifecycle records that this server lacks from the other servers of its own operator.
+// Copies the shares, lifecycle records and ballots that this server lacks from the other servers of its own operator.
 #pragma once
 
 #include <deque>
@@ -12,7 +12,9 @@ namespace twinfer::model_store {
 
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
 // log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
-// servers at once, since any one of them may have been down too. Used on the server's event loop.
+// servers at once, since any one of them may have been down too. The server serves after a timeout, but votes only
+// after it has copied the records and ballots of another server, if its operator has any. Used on the server's event
+// loop.
 class ModelReplicator {
  public:
   // The references outlive the replicator. Each round reads the current cluster from `config`.
@@ -36,7 +38,8 @@ class ModelReplicator {
   struct CatchUp {
     std::map<size_t, std::unique_ptr<transport::ModelStoreLink>> links;  // Those that have not answered.
     std::set<std::string> seen_records;
-    wire::ModelInventory offered;  // Only the names.
+    wire::ModelInventory offered;  // Only the names and the registers.
+    bool has_answer = false;
     Lifetime lifetime;
   };
 
@@ -45,6 +48,7 @@ class ModelReplicator {
   void request_records(size_t link_index, const config::Endpoint& source);
   void schedule_catch_up_timeout(Duration remaining_time);
   void finish_catch_up();
+  void copy_registers(const wire::ModelInventory& offered);
   void schedule_round(Duration mean_delay);
   void start_round();
   void fail_round(const Error& error);

@@ -9,6 +9,8 @@ namespace {
 
 // A peer that does not read its responses is disconnected.
 constexpr size_t kMaxQueuedResponseBytes = 8 * model::kUploadChunkBytes;
+// Holds 4,096 retirements of one name, each with 8 KiB of signatures and certificates.
+constexpr size_t kMaxProposalBytes = size_t{32} << 20;
 
 wire::VendorResponse make_response(const Error& error) {
   wire::VendorResponse response;
@@ -22,6 +24,7 @@ void set_value(wire::VendorResponse& response, const Result<wire::UploadProgress
 void set_value(wire::VendorResponse& response, const Result<wire::ModelInventory>& inventory) {
   *response.mutable_inventory() = *inventory;
 }
+void set_value(wire::VendorResponse& response, const Result<wire::Vote>& vote) { *response.mutable_vote() = *vote; }
 void set_value(wire::VendorResponse& response, const Status& /*status*/) { response.set_is_record_durable(true); }
 
 Result<std::shared_ptr<const ServedModel>> find_queried_model(const ModelCatalog& catalog,
@@ -79,7 +82,7 @@ void ModelService::accept_connection(std::unique_ptr<transport::Connection> conn
   }
   const uint64_t peer_id = next_peer_id_++;
   connection->start_receiving(
-      {.max_payload_bytes = model::kUploadChunkBytes},
+      {.max_header_bytes = kMaxProposalBytes, .max_payload_bytes = model::kUploadChunkBytes},
       {.on_message = [this, peer_id](transport::Message message) { handle_message(peer_id, std::move(message)); },
        .on_closed = [this, peer_id](const Error& /*error*/) { peers_.erase(peer_id); }});
   peers_[peer_id].connection = std::move(connection);
@@ -103,47 +106,60 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     return make_error(ErrorCode::kPermissionDenied, "{} may not {} models", peer.to_string(),
                       request.has_read_chunk() ? "read" : "change");
   }
-  const bool has_conflict = announce_change(peers_.at(peer_id), request.announced_change());
-  auto on_done = peers_.at(peer_id).lifetime.bind_callback([this, peer_id, has_conflict](const auto& result) {
+  const bool is_change =
+      request.has_apply_record() || request.has_prepare() || request.has_accept() || request.has_commit();
+  auto on_done = peers_.at(peer_id).lifetime.bind_callback([this, peer_id, peer, is_change](const auto& result) {
     wire::VendorResponse response;
-    response.set_has_conflicting_change(has_conflict);
     if (result.is_ok()) {
       set_value(response, result);
     } else {
+      if (is_change) {
+        spdlog::warn("cannot apply a lifecycle record from {}: {}", peer.to_string(), result.get_error().message);
+      }
       response = make_response(result.get_error());
     }
     send_response(peer_id, response);
   });
   if (request.has_begin_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
-    store_.begin_upload(request.begin_upload().model_name(), version_id, request.begin_upload().byte_count(),
-                        /*is_copy=*/false, on_done);
+    store_.get_shares().begin_upload(request.begin_upload().model_name(), version_id,
+                                     request.begin_upload().byte_count(),
+                                     /*is_copy=*/false, on_done);
   } else if (request.has_upload_chunk()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.upload_chunk().version_id()));
-    store_.write_chunk(version_id, request.upload_chunk().byte_count(), std::move(payload), on_done);
+    store_.get_shares().write_chunk(version_id, request.upload_chunk().byte_count(), std::move(payload), on_done);
   } else if (request.has_finish_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.finish_upload().version_id()));
-    store_.finish_upload(version_id, peer.organisation, on_done);
+    store_.get_shares().finish_upload(version_id, peer.organisation, on_done);
   } else if (request.has_apply_record()) {
-    store_.apply_record(request.apply_record(), [peer, on_done](const Status& status) mutable {
-      if (!status.is_ok()) {
-        spdlog::warn("cannot apply a lifecycle record from {}: {}", peer.to_string(), status.get_error().message);
-      }
-      on_done(status);
-    });
+    TWINFER_ASSIGN_OR_RETURN(const auto record, model::parse_lifecycle_record(request.apply_record()));
+    if (record.kind != model::RecordKind::kClaim) {
+      return make_error(ErrorCode::kInvalidArgument, "{} needs prepare, accept and commit",
+                        model::describe_record(record));
+    }
+    store_.get_records().apply_record(request.apply_record(), on_done);
+  } else if (request.has_prepare()) {
+    store_.get_registers().promise_ballot(request.prepare(), peer.organisation, on_done);
+  } else if (request.has_accept()) {
+    store_.get_registers().accept_proposal(request.accept(), peer.organisation, on_done);
+  } else if (request.has_commit()) {
+    store_.get_records().commit_records(
+        request.commit(), [this, organisation = peer.organisation, on_done](const Status& status) mutable {
+          status.is_ok() ? on_done(Result<wire::ModelInventory>(store_.get_inventory(organisation))) : on_done(status);
+        });
   } else if (request.has_read_chunk()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.read_chunk().version_id()));
-    store_.read_chunk(version_id, request.read_chunk().byte_count(),
-                      peers_.at(peer_id).lifetime.bind_callback([this, peer_id](Result<Buffer> chunk) {
-                        wire::VendorResponse response;
-                        response.set_has_chunk(true);
-                        chunk.is_ok() ? send_response(peer_id, response, *std::move(chunk))
-                                      : send_response(peer_id, make_response(chunk.get_error()));
-                      }));
+    store_.get_shares().read_chunk(version_id, request.read_chunk().byte_count(),
+                                   peers_.at(peer_id).lifetime.bind_callback([this, peer_id](Result<Buffer> chunk) {
+                                     wire::VendorResponse response;
+                                     response.set_has_chunk(true);
+                                     chunk.is_ok() ? send_response(peer_id, response, *std::move(chunk))
+                                                   : send_response(peer_id, make_response(chunk.get_error()));
+                                   }));
   } else if (request.has_version_id_to_prepare()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.version_id_to_prepare()));
     wire::VendorResponse response;
-    const bool is_available = store_.is_owner(peer.organisation, version_id);
+    const bool is_available = store_.get_shares().is_owner(peer.organisation, version_id);
     const bool is_prepared = is_available && prepare_activation_(version_id);
     // Final, even if the pair serves nothing.
     const bool is_abandoned = !is_prepared && (!is_available || abandon_preparation_(version_id));
@@ -160,20 +176,6 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
   return {};
 }
 
-bool ModelService::announce_change(Peer& peer, const wire::LifecycleRecord& change) {
-  const identity::Identity& identity = peer.connection->get_peer();
-  const Result<ModelVersionId> version_id = ModelVersionId::parse_bytes(change.version_id());
-  if (identity.role != identity::Role::kVendor || !version_id.is_ok() ||
-      !store_.is_owner(identity.organisation, *version_id)) {
-    return false;
-  }
-  peer.announced_change = change;
-  return std::ranges::any_of(peers_, [&](const auto& entry) {
-    const wire::LifecycleRecord& other = entry.second.announced_change;
-    return other.version_id() == change.version_id() && other.kind() != change.kind();
-  });
-}
-
 void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload) {
   transport::Connection& connection = *peers_.at(peer_id).connection;
   if (connection.get_queued_byte_count() > kMaxQueuedResponseBytes) {
@@ -187,11 +189,8 @@ void ModelService::send_response(uint64_t peer_id, const wire::VendorResponse& r
 
 void ModelService::restart_idle_timer(uint64_t peer_id) {
   Peer& peer = peers_.at(peer_id);
-  const bool is_retiring =
-      static_cast<model::RecordKind>(peer.announced_change.kind()) == model::RecordKind::kRetirement;
   peer.idle_timer.cancel_callbacks();
-  loop_.post_after(is_retiring ? kRetirementIdleTimeout : kIdleTimeout,
-                   peer.idle_timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
+  loop_.post_after(kIdleTimeout, peer.idle_timer.bind_callback([this, peer_id] { peers_.erase(peer_id); }));
 }
 
 ModelQueryResponse answer_model_query(const ModelCatalog& catalog, const wire::ModelQuery& query) {

@@ -15,9 +15,6 @@ class ModelService {
  public:
   static constexpr size_t kMaxConnectionCount = 16;  // Of each role.
   static constexpr Duration kIdleTimeout = std::chrono::minutes(5);
-  // Of a connection that has announced a retirement, which blocks a rollback to its version. A running command sends
-  // its record at most 10 s after a majority has answered.
-  static constexpr Duration kRetirementIdleTimeout = std::chrono::seconds(30);
 
   // `prepare_activation` returns whether the vendor need not wait any longer. `abandon_preparation` returns
   // whether the pair cannot get bundles of the version, however long the vendor waits.
@@ -47,15 +44,12 @@ class ModelService {
  private:
   struct Peer {
     std::unique_ptr<transport::Connection> connection;
-    wire::LifecycleRecord announced_change;
     Lifetime idle_timer;
     Lifetime lifetime;
   };
 
   void handle_message(uint64_t peer_id, transport::Message message);
   Status start_request(uint64_t peer_id, const wire::VendorRequest& request, Buffer payload);
-  // Returns whether another peer has announced a conflicting change.
-  bool announce_change(Peer& peer, const wire::LifecycleRecord& change);
   void send_response(uint64_t peer_id, const wire::VendorResponse& response, Buffer payload = {});
   void restart_idle_timer(uint64_t peer_id);
 

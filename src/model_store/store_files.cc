@@ -10,18 +10,29 @@ namespace {
 
 constexpr const char* kRecordTemporaryName = "record.tmp";
 constexpr model::Format kOwnerFormat{"owner file", "TWINOWNR", 2};
+constexpr model::Format kBallotFormat{"ballot file", "TWINBALT", 1};
+
+std::string encode_checksummed_file(const model::Format& format, const std::string& contents) {
+  const std::string header = model::encode_header(format, contents);
+  const model::Digest digest = model::compute_digest({model::view_as_bytes(header)});
+  return header + std::string(model::view_as_text(digest));
+}
+
+Result<std::string> parse_checksummed_file(const model::Format& format, const std::string& file) {
+  TWINFER_ASSIGN_OR_RETURN(const auto container, model::parse_container(format, model::view_as_bytes(file)));
+  std::string contents(model::view_as_text(container.header));
+  if (file != encode_checksummed_file(format, contents)) {
+    return make_error(ErrorCode::kDataLoss, "its checksum is wrong");
+  }
+  return contents;
+}
 
 // Version 1 is the bare name.
 Result<std::string> parse_owner_file(const std::string& file) {
   if (identity::validate_name(file).is_ok()) {
     return file;
   }
-  TWINFER_ASSIGN_OR_RETURN(const auto container, model::parse_container(kOwnerFormat, model::view_as_bytes(file)));
-  std::string owner(model::view_as_text(container.header));
-  if (file != encode_owner_file(owner)) {
-    return make_error(ErrorCode::kDataLoss, "its checksum is wrong");
-  }
-  return owner;
+  return parse_checksummed_file(kOwnerFormat, file);
 }
 
 Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, const std::string& name, Party party) {
@@ -38,7 +49,7 @@ Result<std::pair<model::ModelShare, size_t>> read_share_file(ModelDisk& disk, co
   return std::pair(*std::move(share), file.size());
 }
 
-// Ignores a file of another kind than a record or an owner.
+// Ignores a file of another kind than a record, an owner or a ballot.
 Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContents& contents) {
   const std::string stem = std::filesystem::path(name).stem();
   if (name.ends_with(".restriction")) {
@@ -56,16 +67,24 @@ Status read_metadata_file(ModelDisk& disk, const std::string& name, StoreContent
     TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
     TWINFER_ASSIGN_OR_RETURN(const std::string owner, parse_owner_file(file));
     contents.names.owners.emplace(stem, owner);
+  } else if (name.ends_with(".ballot")) {
+    TWINFER_ASSIGN_OR_RETURN(const std::string file, disk.read_file(name));
+    TWINFER_ASSIGN_OR_RETURN(const std::string message, parse_checksummed_file(kBallotFormat, file));
+    wire::RegisterState state;
+    if (!state.ParseFromString(message) || state.model_name() != stem) {
+      return make_error(ErrorCode::kDataLoss, "it is no register state of model {}", stem);
+    }
+    contents.registers.emplace(stem, std::move(state));
   }
   return {};
 }
 
 }  // namespace
 
-std::string encode_owner_file(const std::string& owner) {
-  const std::string header = model::encode_header(kOwnerFormat, owner);
-  const model::Digest digest = model::compute_digest({model::view_as_bytes(header)});
-  return header + std::string(model::view_as_text(digest));
+std::string encode_owner_file(const std::string& owner) { return encode_checksummed_file(kOwnerFormat, owner); }
+
+std::string encode_ballot_file(const wire::RegisterState& state) {
+  return encode_checksummed_file(kBallotFormat, state.SerializeAsString());
 }
 
 Result<LoadedShare> load_share(ModelDisk& disk, const std::string& name, Party party, protocol::Mode mode,

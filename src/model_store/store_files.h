@@ -13,6 +13,8 @@ inline std::string get_retention_name(ModelVersionId version_id) { return versio
 // Holds the organisation that last signed a valid record of the model.
 inline std::string get_owner_file_name(const std::string& model_name) { return model_name + ".owner"; }
 std::string encode_owner_file(const std::string& owner);
+inline std::string get_ballot_file_name(const std::string& model_name) { return model_name + ".ballot"; }
+std::string encode_ballot_file(const wire::RegisterState& state);
 
 struct LoadedShare {
   std::shared_ptr<const ServedModel> model;
@@ -30,6 +32,7 @@ struct StoreContents {
   std::vector<wire::SignedRecord> records;
   std::vector<LoadedShare> shares;
   model::NameStates names;
+  std::map<std::string, wire::RegisterState> registers;  // By model name.
 };
 
 // Logs and skips each corrupt or unreadable file.

@@ -223,7 +223,7 @@ Status ClientService::handle_message(uint64_t client_id, const transport::Messag
     return {};
   }
   if (request.has_lifecycle_record()) {
-    server_.model_store.apply_forwarded_record(request.lifecycle_record(), server_.config.node.cluster);
+    server_.model_store.get_records().apply_forwarded_record(request.lifecycle_record(), server_.config.node.cluster);
     return {};
   }
   if (request.has_pending_versions()) {

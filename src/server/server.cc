@@ -166,7 +166,7 @@ void Server::set_cluster(config::ClusterConfig cluster) {
   config_.location = cluster.find_server(config_.node.identity.name).value_or(config_.location);
   config_.node.cluster = std::move(cluster);
   dealer_client_.set_dealers(config_.location, config_.node.cluster.dealers);
-  model_store_.verify_records();
+  model_store_.get_records().verify_records();
   client_service_.handle_cluster_change();
 }
 

@@ -22,12 +22,6 @@ class ModelStoreLink {
   // Requires on_connected.
   void send_request(const wire::VendorRequest& request, Payload payload, ResponseCallback on_response);
   size_t get_pending_count() const { return pending_.size(); }
-  // For a link that stays open without requests.
-  void ignore_failure() {
-    on_failed_ = [](const Error& /*error*/) {};
-  }
-  void set_failure_callback(Callback<void(Error)> on_failed) { on_failed_ = std::move(on_failed); }
-  bool is_open() const { return connection_ != nullptr; }
 
  private:
   void handle_message(Message message);

@@ -28,7 +28,7 @@ void LifecycleCatchUp::handle_record(const wire::SignedRecord& record) {
     return;
   }
   ++pending_record_count_;
-  store_.apply_record(record, lifetime_.bind_callback([this](const Status& status) {
+  store_.get_records().apply_record(record, lifetime_.bind_callback([this](const Status& status) {
     --pending_record_count_;
     if (status.is_ok()) {
       return;

@@ -1,0 +1,87 @@
+// The proposer of a model name's CASPaxos register, whose value is the name's set of signed records. The acceptor is
+// model_store/register_store.h.
+//
+// 1. Prepare on a majority, and merge the value with the highest accepted ballot with the records in force.
+// 2. Check the change against that value, add its records, and have a majority accept the result.
+// 3. Commit, which puts the value in force. Servers, clients and gateways pass on only committed records.
+//
+// So a confirmed change never yields to a command that was already sending when it started.
+#pragma once
+
+#include "client/quorum_call.h"
+
+namespace twinfer::client {
+
+// The references must outlive their users.
+struct VendorContext {
+  std::string organisation;
+  const identity::Signer& signer;  // Of `organisation`.
+  const identity::SignatureVerifier& verifier;
+  wire::ClusterScope scope;
+};
+
+struct RegisterValue {
+  model::RecordSet records;   // Also has those of other names.
+  uint64_t max_sequence = 0;  // A new activation or restriction must exceed it.
+  // Of `records`: those of another command that a server has accepted, and that no answering server has in force.
+  std::vector<model::LifecycleRecord> adopted_records;
+};
+
+// Used on `loop`, one change at a time.
+class RegisterProposer {
+ public:
+  using ReportCallback = Callback<void(Result<ServerReport>)>;
+  // Returns the records to sign and add, or refuses the change. Called again after a preemption.
+  using Update = std::function<Result<std::vector<model::LifecycleRecord>>(const RegisterValue&)>;
+
+  RegisterProposer(EventLoop& loop, QuorumCall& call, const VendorContext& vendor)
+      : loop_(loop), call_(call), vendor_(vendor) {}
+
+  // Confirms the change once its records are in force on a majority, and QuorumCall::check_copies() passes. The call's
+  // servers then have their inventories. If `update` refuses, it still commits the adopted records.
+  void change_register(std::string model_name, Update update, ReportCallback on_done);
+
+ private:
+  struct Change {
+    std::string model_name;
+    Update update;
+    ReportCallback on_done;
+    int attempt_count = 0;
+    uint64_t ballot_number = 0;  // The highest that this command has used or seen.
+    // The servers in each voter's cluster file.
+    std::set<std::set<std::string>> server_sets;
+    std::map<size_t, wire::Vote> votes;  // Of the current phase, by server index.
+    wire::Proposal proposal;
+    std::vector<model::LifecycleRecord> new_records;
+    std::optional<Error> refusal;
+    bool has_sent_value = false;
+    std::set<std::string> first_records;  // Encoded. The value that the first accept replaced.
+    std::set<std::string> own_records;    // Encoded. All that this command has signed.
+    bool is_superseded = false;
+  };
+
+  void send_prepare();
+  // Calls `on_granted` if a majority grants `request`, and otherwise retries or fails.
+  void collect_votes(const wire::VendorRequest& request, Task on_granted);
+  void handle_vote(QuorumCall::Server& server, const wire::Vote& vote);
+  void retry_or_fail(const Error& cause, const ServerReport& report);
+  // Needs a majority of the vendor's servers and of each of `server_sets`, so that two cluster files cannot give
+  // disjoint majorities.
+  Status check_majority(const std::set<std::string>& server_names) const;
+  // Adds to `ineffective_records` the accepted records that are revoked or unverifiable.
+  RegisterValue merge_votes(std::vector<wire::SignedRecord>& ineffective_records) const;
+  // Fails if another command has changed what `new_records` replace, after this one first sent a value.
+  Status check_not_overtaken(const RegisterValue& value, const std::vector<model::LifecycleRecord>& new_records) const;
+  void send_accept();
+  void send_commit();
+  Status check_records_in_force(const wire::ModelInventory& inventory);
+  void finish_change(Result<ServerReport> report);
+
+  EventLoop& loop_;
+  QuorumCall& call_;
+  const VendorContext& vendor_;
+  Change change_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::client

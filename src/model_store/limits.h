@@ -1,0 +1,27 @@
+// The limits of one server's model store.
+#pragma once
+
+#include <cmath>
+#include <functional>
+
+#include "model_store/catalog.h"
+
+namespace twinfer::model_store {
+
+struct ModelStoreLimits {
+  size_t max_version_count = 32;
+  // Of all share files. A prepared version takes a small multiple of its file's size in memory.
+  size_t max_share_bytes = size_t{2} << 30;
+  size_t max_partial_upload_count = 4;
+  // Of retirements, of other records and of registers, each. It does not apply to those of a stored version.
+  size_t max_record_count = 4096;
+  size_t max_queued_operation_count = 8192;
+  size_t max_forwarded_record_count = 32;  // Queued, of all hospitals.
+  protocol::Mode mode = protocol::Mode::kDealer;
+  PlanLimits plan;
+  ModelCheck check_model = [](const ServedModels& /*models*/) { return Status(); };
+  // The present limit for all chunks that are written or read. Called on the event loop.
+  std::function<double()> get_transfer_bytes_per_s = [] { return HUGE_VAL; };
+};
+
+}  // namespace twinfer::model_store

@@ -1,0 +1,85 @@
+// One server's model shares: uploads, copies and deletion. The catalog shows only verified and durable shares.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "model_store/disk_queue.h"
+#include "model_store/limits.h"
+#include "model_store/store_files.h"
+#include "publish.pb.h"
+
+namespace twinfer::model_store {
+
+// An upload may come from any source, since the version id authenticates its contents.
+class ShareStore {
+ public:
+  using ProgressCallback = Callback<void(Result<wire::UploadProgress>)>;
+
+  ShareStore(EventLoop& loop, DiskQueue& queue, Party party, ModelCatalog& catalog, const ModelStoreLimits& limits)
+      : loop_(loop), queue_(queue), party_(party), catalog_(catalog), limits_(limits) {}
+
+  void add_loaded_share(const LoadedShare& share);
+
+  // Reports how much of the share file, which has `byte_count` bytes, is already here. Verifies a stored file.
+  void begin_upload(const std::string& model_name, ModelVersionId version_id, size_t byte_count, bool is_copy,
+                    ProgressCallback on_done);
+  void write_chunk(ModelVersionId version_id, size_t offset, Buffer chunk, ProgressCallback on_done);
+  // Verifies the share, makes it durable and adds it to the catalog. Discards a share that fails verification, is
+  // retired, or has a name that `vendor_organisation` does not own. That is empty for a copy from this operator, which
+  // may be of a retained version.
+  void finish_upload(ModelVersionId version_id, std::optional<std::string> vendor_organisation,
+                     ProgressCallback on_done);
+
+  // Replaces a version whose memory may be corrupt by the contents of its file. If that fails too, the version is not
+  // served until it is copied or published again.
+  void reload_version(ModelVersionId version_id);
+
+  // Up to model::kUploadChunkBytes of a stored share file.
+  void read_chunk(ModelVersionId version_id, size_t offset, Callback<void(Result<Buffer>)> on_done);
+  // Whether the version has no intact share file, and is either retained or not retired.
+  bool lacks_version(const std::string& model_name, ModelVersionId version_id) const;
+  // Whether the version is retired without force. Its share then stays, since no server can know that it has no
+  // accepted request: a gateway can be down or disconnected for any time.
+  bool is_retained(const std::string& model_name, ModelVersionId version_id) const;
+  // False for a version that is not stored.
+  bool is_owner(const std::string& organisation, ModelVersionId version_id) const;
+  // Adds the stored versions.
+  void list_versions(wire::ModelInventory& inventory, bool is_for_vendor) const;
+
+  // Deletes each stored version whose retirement is forced.
+  void update_retention();
+  void delete_version(ModelVersionId version_id);
+  // The deleted versions whose files the caller must remove.
+  std::set<ModelVersionId> take_deleted_version_ids() { return std::exchange(deleted_version_ids_, {}); }
+
+ private:
+  // Delays `on_done` until `byte_count` more bytes are within the transfer rate.
+  template <typename T>
+  Callback<void(Result<T>)> pace_completion(size_t byte_count, Callback<void(Result<T>)> on_done);
+  void evict_lru_upload();
+  // If the version's share file is lost or corrupt, lets an upload or a copy replace it. The catalog keeps the version.
+  void verify_stored_share(ModelVersionId version_id);
+  void commit_share(LoadedShare share, ProgressCallback on_done);
+  // With `is_copy`, a retained version passes.
+  Status check_not_retired(const std::string& model_name, ModelVersionId version_id, bool is_copy) const;
+  Status check_share(const model::ModelVersion& version, const std::optional<std::string>& vendor_organisation) const;
+  Status check_capacity(size_t byte_count) const;
+  Status check_upload_begun(ModelVersionId version_id) const;
+  bool report_if_stored(ModelVersionId version_id, ProgressCallback& on_done) const;
+
+  EventLoop& loop_;
+  DiskQueue& queue_;
+  Party party_;
+  ModelCatalog& catalog_;
+  const ModelStoreLimits& limits_;
+
+  std::map<ModelVersionId, size_t> share_byte_counts_;
+  std::map<ModelVersionId, size_t> upload_byte_counts_;  // Announced by begin_upload().
+  std::map<ModelVersionId, TimePoint> upload_activity_times_;
+  std::set<ModelVersionId> deleted_version_ids_;  // Their files are still on the disk.
+  TimePoint transfer_end_time_;
+  Lifetime lifetime_;
+};
+
+}  // namespace twinfer::model_store
