@@ -1,209 +1,12 @@
-// The production publisher, model service and store on a simulated network and simulated disks.
-#include <gmock/gmock.h>
-
-#include "base/testing/error_matcher.h"
-#include "base/testing/seeded_random.h"
-#include "base/testing/simulated_event_loop.h"
-#include "client/publisher.h"
-#include "config/cluster_scope.h"
-#include "identity/testing/fake_signature.h"
-#include "model/testing/test_models.h"
-#include "model_store/replicator.h"
-#include "model_store/service.h"
-#include "model_store/testing/simulated_model_disk.h"
-#include "server/testing/pausable_event_loop.h"
-#include "transport/testing/simulated_network.h"
+// Publications, records in force, owners and replication. model_register_test.cc has the order of changes.
+#include "model_lifecycle_fixture.h"
 
 namespace twinfer {
 namespace {
 
-using namespace std::chrono_literals;
-using client::ServerReport;
-using identity::Role;
-using model::RecordKind;
-using Shares = std::array<model::ModelShare, 2>;
 using ::testing::HasSubstr;
 
-constexpr uint64_t kSecondMs = 1000;
-
-class ModelLifecycleTest : public ::testing::Test {
- protected:
-  struct Process {
-    model_store::ModelCatalog catalog;
-    std::unique_ptr<testing::SimulatedExecutor> executor;
-    std::unique_ptr<transport::Network> network;
-    std::unique_ptr<model_store::ModelStore> store;
-    std::unique_ptr<model_store::ModelService> service;
-    std::unique_ptr<transport::Listener> listener;
-    config::NodeConfig config;
-    std::unique_ptr<model_store::ModelReplicator> replicator;
-  };
-
-  explicit ModelLifecycleTest(size_t server_count = 6) : server_count_(server_count) {
-    for (size_t index = 0; index < server_count_; ++index) {
-      const std::string name = fmt::format("server{}", index);
-      pairs_[index / 2].servers[index % 2] = {{name, 1}, {Role::kServer, fmt::format("operator{}", index % 2), name}};
-      disks_[index] = std::make_shared<model_store::testing::SimulatedModelDisk>();
-      restart_server(index);
-    }
-    use_vendor(vendor_);
-  }
-
-  void use_vendor(const identity::Identity& vendor) {
-    publisher_.reset();
-    signer_.emplace(vendor);
-    network_ = internet_.create_network("vendor", vendor);
-    publisher_ =
-        std::make_unique<client::Publisher>(loop_, *network_, pairs_, vendor.organisation, *signer_, vendor_verifier_);
-  }
-  // Applies `verifier_` as a reloaded cluster file.
-  void reload_servers() {
-    for (const auto& process : processes_) {
-      process->store->verify_records();
-    }
-    loop_.run_for(10ms);
-  }
-
-  void start_process(size_t index) {
-    const config::Endpoint& endpoint = pairs_[index / 2].servers[index % 2];
-    processes_[index] = std::make_unique<Process>();
-    Process& process = *processes_[index];
-    process.executor = std::make_unique<testing::SimulatedExecutor>(loop_);
-    process.network = internet_.create_network(endpoint.address.host, endpoint.identity);
-    process.store = std::make_unique<model_store::ModelStore>(
-        loop_, *process.executor, disks_[index], verifier_, static_cast<Party>(index % 2), process.catalog,
-        model_store::ModelStoreLimits{.max_record_count = max_record_count_,
-                                      .get_transfer_bytes_per_s = [this] { return transfer_bytes_per_s_; }});
-    process.service = std::make_unique<model_store::ModelService>(
-        loop_, *process.store, endpoint.identity.organisation,
-        [this, index](ModelVersionId) { return loop_.get_time() >= preparation_times_[index]; },
-        [this](ModelVersionId) { return !has_bundles_; });
-    process.listener = *process.network->listen_at(
-        endpoint.address, [&process](auto connection) { process.service->accept_connection(std::move(connection)); });
-  }
-  void restart_server(size_t index) {
-    start_process(index);
-    loop_.run_for(1ms);
-  }
-  void start_replication(size_t index) {
-    Process& process = *processes_[index];
-    process.config = {.identity = pairs_[index / 2].servers[index % 2].identity, .cluster = {.pairs = pairs_}};
-    process.replicator = std::make_unique<model_store::ModelReplicator>(loop_, *process.network, random_,
-                                                                        process.config, *process.store);
-  }
-  // Returns the error that ends the request.
-  std::string request_chunk(const identity::Identity& peer, size_t index, const Shares& shares) {
-    const auto network = internet_.create_network("reader", peer);
-    std::unique_ptr<transport::ModelStoreLink> link;
-    return wait_for_result<std::string>([&](auto on_done) {
-      const auto send_request = [&, on_done] {
-        wire::VendorRequest request;
-        request.mutable_read_chunk()->set_version_id(shares[0].version->id.to_bytes());
-        link->send_request(request, {}, [on_done](const auto&, Buffer) { on_done(""); });
-      };
-      link = std::make_unique<transport::ModelStoreLink>(loop_, *network, pairs_[index / 2].servers[index % 2], 1s,
-                                                         send_request,
-                                                         [on_done](const Error& error) { on_done(error.message); });
-    });
-  }
-  void cut_power() {
-    for (size_t index = 0; index < server_count_; ++index) {
-      processes_[index].reset();
-      disks_[index]->lose_power();
-      restart_server(index);
-    }
-  }
-
-  template <typename T, typename Start>
-  T wait_for_result(Start start) {
-    std::optional<T> result;
-    start([&](T value) { result.emplace(std::move(value)); });
-    loop_.run_until([&] { return result.has_value(); }, 10min);
-    TWINFER_CHECK(result.has_value());
-    return std::move(*result);
-  }
-  Result<ServerReport> publish_version(const Shares& shares) {
-    return wait_for_result<Result<ServerReport>>([&](auto on_done) { publisher_->publish_version(shares, on_done); });
-  }
-  client::ModelListing list_models() {
-    return *wait_for_result<Result<client::ModelListing>>([&](auto on_done) { publisher_->list_models(on_done); });
-  }
-  Result<ServerReport> change_version(RecordKind kind, const Shares& shares, uint64_t sequence = 0,
-                                      bool is_forced = false) {
-    const client::ModelListing listing = list_models();
-    return wait_for_result<Result<ServerReport>>([&](auto on_done) {
-      publisher_->change_version(listing, {kind, "", sequence, shares[0].version->id, is_forced}, on_done);
-    });
-  }
-  Result<ServerReport> force_retirement(const Shares& shares) {
-    return change_version(RecordKind::kRetirement, shares, 0, /*is_forced=*/true);
-  }
-  Result<ServerReport> renew_records(const client::ModelListing& listing, bool includes_revoked = false) {
-    return wait_for_result<Result<ServerReport>>(
-        [&](auto on_done) { publisher_->renew_records(listing, includes_revoked, on_done); });
-  }
-  Status apply_record(const model::LifecycleRecord& record, const identity::Identity& signer) {
-    const auto signed_record = model::sign_lifecycle_record(record, identity::testing::FakeSigner(signer));
-    return wait_for_result<Status>([&](auto on_done) { processes_[0]->store->apply_record(signed_record, on_done); });
-  }
-  // Publishes both versions, and activates the first.
-  void publish_versions() {
-    ASSERT_TRUE(publish_version(first_).is_ok() && publish_version(second_).is_ok());
-    ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
-  }
-  bool has_share_file(size_t index, const Shares& shares) const {
-    return disks_[index]->files.contains(shares[0].version->id.to_hex() + ".share");
-  }
-  Result<ServerReport> restrict_model(const std::set<std::string>& hospital_names) {
-    const client::ModelListing listing = list_models();
-    return wait_for_result<Result<ServerReport>>([&](auto on_done) {
-      publisher_->change_version(
-          listing, {.kind = RecordKind::kRestriction, .model_name = "tiny", .hospital_names = hospital_names}, on_done);
-    });
-  }
-  Status check_access(size_t index, const std::string& hospital_name) const {
-    return processes_[index]->catalog.get_records().check_access("tiny", hospital_name);
-  }
-  void replace_disk(size_t index) {
-    disks_[index] = std::make_shared<model_store::testing::SimulatedModelDisk>();
-    restart_server(index);
-    start_replication(index);
-  }
-  void set_isolated(std::initializer_list<size_t> indices, bool is_isolated) {
-    for (const size_t index : indices) {
-      internet_.set_isolated(fmt::format("server{}", index), is_isolated);
-    }
-  }
-  bool is_serving(size_t index, const Shares& shares, bool names_version = false) const {
-    wire::ModelQuery query;
-    query.set_version_id(names_version ? shares[0].version->id.to_bytes() : "");
-    query.set_model_name(shares[0].version->manifest.name);
-    return model_store::answer_model_query(processes_[index]->catalog, query).answer.version_id() ==
-           shares[0].version->id.to_bytes();
-  }
-
-  const size_t server_count_;
-  const Shares first_ = *model::share_model(model::testing::build_tiny_model(1), Seed{});
-  const Shares second_ = *model::share_model(model::testing::build_tiny_model(2), Seed{});
-  const identity::Identity vendor_{Role::kVendor, "vendor", "vendor"};
-  const identity::Identity renewed_vendor_{Role::kVendor, "vendor", "renewed"};
-  const identity::Identity other_vendor_{Role::kVendor, "other-vendor", "other"};
-  std::optional<identity::testing::FakeSigner> signer_;
-  identity::testing::FakeSignatureVerifier verifier_;  // The servers' cluster file.
-  identity::testing::FakeSignatureVerifier vendor_verifier_;
-  double transfer_bytes_per_s_ = HUGE_VAL;
-  std::vector<TimePoint> preparation_times_{server_count_};
-  bool has_bundles_ = true;
-  size_t max_record_count_ = model_store::ModelStoreLimits().max_record_count;
-  testing::SeededRandom random_{1};
-  testing::SimulatedEventLoop loop_;
-  transport::testing::SimulatedInternet internet_{loop_};
-  std::vector<config::PairEntry> pairs_{server_count_ / 2};
-  std::vector<std::shared_ptr<model_store::testing::SimulatedModelDisk>> disks_{server_count_};
-  std::vector<std::unique_ptr<Process>> processes_{server_count_};
-  std::unique_ptr<transport::Network> network_;
-  std::unique_ptr<client::Publisher> publisher_;
-};
+class ModelLifecycleTest : public ::testing::Test, protected LifecycleCluster {};
 
 TEST_F(ModelLifecycleTest, ActivationThatReplacesAVersionWaitsForTheLeadersUpToThirtySeconds) {
   preparation_times_[2] = loop_.get_time() + 10s;
@@ -255,7 +58,7 @@ TEST_F(ModelLifecycleTest, AVersionIsUnavailableAndNotUnknownWhileItIsLoadedOrCo
   disks_[0]->files.erase(first_[0].version->id.to_hex() + ".share");
   restart_server(0);
   expect_query_errors(ErrorCode::kUnavailable);
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, first_).is_ok());
+  ASSERT_TRUE(apply_record({RecordKind::kRetirement, "tiny", 9, first_[0].version->id}, vendor_).is_ok());
   expect_query_errors(ErrorCode::kNotFound);
 }
 
@@ -266,7 +69,7 @@ TEST_F(ModelLifecycleTest, ARenewalSkipsOtherVendorsRecordsAndUndoesNoLaterActiv
   EXPECT_THAT(renew_records(listing).get_error().message, HasSubstr("nothing to renew"));
   use_vendor(renewed_vendor_);
   ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000).is_ok());
-  EXPECT_THAT(renew_records(listing).get_error().message, HasSubstr("another record supersedes"));
+  EXPECT_TRUE(renew_records(listing).is_ok());
   EXPECT_TRUE(is_serving(0, second_));
 
   ASSERT_TRUE(renew_records(list_models()).is_ok());
@@ -318,8 +121,7 @@ TEST_F(ModelLifecycleTest, ARollbackWinsOverARevokedRecordOfAnySequence) {
 TEST_F(ModelLifecycleTest, ASupersededChangeFailsAndNamesTheRecordInForce) {
   publish_versions();
   const client::ModelListing listing = list_models();
-  ASSERT_TRUE(
-      apply_record({RecordKind::kActivation, "tiny", 1000 * kSecondMs, second_[0].version->id}, vendor_).is_ok());
+  apply_before_commit({RecordKind::kActivation, "tiny", 1000 * kSecondMs, second_[0].version->id});
   const auto report = wait_for_result<Result<ServerReport>>(
       [&](auto on_done) { publisher_->change_version(listing, {.version_id = first_[0].version->id}, on_done); });
   EXPECT_THAT(report.get_error().message, HasSubstr(second_[0].version->id.to_hex() + " is in force"));
@@ -361,8 +163,9 @@ TEST_F(ModelLifecycleTest, OnlyTheOwnerOfANameChangesItUntilTheClusterFileAssign
 
 TEST_F(ModelLifecycleTest, ARetiredShareOutlastsAnyOutageOfAGatewayUntilAForcedRetirement) {
   publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
   EXPECT_EQ(change_version(RecordKind::kRetirement, first_)->retaining_server_count, server_count_);
-  EXPECT_FALSE(is_serving(0, first_));
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true));
   // Release 0.2.0 had begun the retention on this server.
   const std::string retention_name = model_store::get_retention_name(first_[0].version->id);
   disks_[0]->durable_files[retention_name] = "1";
@@ -401,7 +204,7 @@ TEST_F(ModelLifecycleTest, ANewServerStoresOneFileForEachPastRetirement) {
   publish_versions();
   for (uint8_t index = 1; index <= 100; ++index) {
     const auto record = model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 9, {{index}}}, *signer_);
-    processes_[2]->store->apply_record(record, [](const Status& /*status*/) {});
+    processes_[2]->store->get_records().apply_record(record, [](const Status& /*status*/) {});
   }
   loop_.run_for(1s);
   replace_disk(0);
@@ -412,15 +215,16 @@ TEST_F(ModelLifecycleTest, ANewServerStoresOneFileForEachPastRetirement) {
 
 TEST_F(ModelLifecycleTest, AServerWithAFullDiskDeletesARetiredShareAndSavesTheRecordLater) {
   publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
   disks_[0]->is_full = true;
   EXPECT_THAT(change_version(RecordKind::kRetirement, first_)->failures.at(0).message, HasSubstr("the disk is full"));
   EXPECT_EQ(force_retirement(second_)->failures.size(), 1);
   EXPECT_TRUE(has_share_file(0, first_));
-  EXPECT_FALSE(is_serving(0, first_) || has_share_file(0, second_));
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true) || has_share_file(0, second_));
   disks_[0]->is_full = false;
   loop_.run_for(1s);
   cut_power();
-  EXPECT_FALSE(is_serving(0, first_) || has_share_file(0, second_));
+  EXPECT_FALSE(is_serving(0, first_, /*names_version=*/true) || has_share_file(0, second_));
 }
 
 TEST_F(ModelLifecycleTest, ConfirmationNeedsTwoServersOfEachParty) {
@@ -461,8 +265,9 @@ TEST_F(ModelLifecycleTest, RollbackWinsAndRetirementIsPermanent) {
   std::vector records(partner_inventory.records().begin(), partner_inventory.records().end());
   records.push_back(old_record);
   for (const wire::SignedRecord& record : records) {
-    ASSERT_TRUE(
-        wait_for_result<Status>([&](auto on_done) { processes_[0]->store->apply_record(record, on_done); }).is_ok());
+    ASSERT_TRUE(wait_for_result<Status>([&](auto on_done) {
+                  processes_[0]->store->get_records().apply_record(record, on_done);
+                }).is_ok());
   }
   for (size_t index = 0; index < server_count_; ++index) {
     EXPECT_TRUE(is_serving(index, first_));
@@ -545,7 +350,7 @@ TEST_F(ModelLifecycleTest, AHospitalsRecordAppliesOnlyInTheClusterForWhichTheVen
                                         *signer_, config::create_cluster_scope(target));
   };
   const auto is_applied = [&](const wire::SignedRecord& record) {
-    processes_[0]->store->apply_forwarded_record(record, cluster);
+    processes_[0]->store->get_records().apply_forwarded_record(record, cluster);
     loop_.run_for(1s);
     return is_serving(0, second_);
   };
@@ -584,7 +389,7 @@ TEST_F(ModelLifecycleTest, ATransferSuspendsNoModelWhoseRestrictionHadEnded) {
   const wire::ModelInventory earlier_inventory = processes_[2]->store->get_inventory();
   verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
   reload_servers();
-  processes_[0]->store->copy_names(earlier_inventory, [](const Status& /*status*/) {});
+  processes_[0]->store->get_records().copy_names(earlier_inventory, [](const Status& /*status*/) {});
   loop_.run_for(1s);
   EXPECT_TRUE(check_access(0, "south").is_ok());
   cut_power();
@@ -778,7 +583,7 @@ TEST_F(ModelLifecycleTest, AVersionThatIsRetiredDuringItsPreparationIsNotActivat
   publish_versions();
   preparation_times_[0] = loop_.get_time() + 10s;
   loop_.post_after(5s, [&] {
-    processes_[1]->store->apply_record(
+    processes_[1]->store->get_records().apply_record(
         model::sign_lifecycle_record({RecordKind::kRetirement, "tiny", 9, second_[0].version->id}, *signer_),
         [](const Status& /*status*/) {});
   });
@@ -786,135 +591,9 @@ TEST_F(ModelLifecycleTest, AVersionThatIsRetiredDuringItsPreparationIsNotActivat
   EXPECT_TRUE(is_serving(0, first_));
 }
 
-TEST_F(ModelLifecycleTest, ARetirementFailsIfItsVersionWasActivatedAfterTheListing) {
-  publish_versions();
-  const client::ModelListing listing = list_models();
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
-  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                               on_done);
-  });
-  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "is active"));
-  EXPECT_TRUE(is_serving(0, second_));
-}
-
-class CrossingCommandsTest : public ModelLifecycleTest, public ::testing::WithParamInterface<int> {};
-
-TEST_P(CrossingCommandsTest, AnActivationAndARetirementOfOneVersionLeaveTheModelInService) {
-  publish_versions();
-  internet_.set_default_conditions({.delay = 15ms});
-  const auto other_network = internet_.create_network("other machine", vendor_);
-  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
-  const client::ModelListing listing = list_models();
-  std::map<RecordKind, bool> successes;
-  const auto start_change = [&](client::Publisher& publisher, RecordKind kind, Duration delay) {
-    loop_.post_after(delay, [&, kind] {
-      publisher.change_version(listing, {.kind = kind, .version_id = second_[0].version->id},
-                               [&, kind](const Result<ServerReport>& report) { successes[kind] = report.is_ok(); });
-    });
-  };
-  start_change(*publisher_, RecordKind::kActivation, 100ms);
-  start_change(other_publisher, RecordKind::kRetirement, GetParam() * 1ms);
-  loop_.run_for(10s);
-  ASSERT_EQ(successes.size(), 2);
-  EXPECT_FALSE(successes[RecordKind::kActivation] && successes[RecordKind::kRetirement]);
-  EXPECT_TRUE(is_serving(0, successes[RecordKind::kActivation] ? second_ : first_));
-  // No announcement outlasts its command.
-  EXPECT_EQ(change_version(RecordKind::kActivation, second_).is_ok(), !successes[RecordKind::kRetirement]);
-}
-
-INSTANTIATE_TEST_SUITE_P(RetirementStartMs, CrossingCommandsTest, ::testing::Range(0, 600, 20));
-
-TEST_F(ModelLifecycleTest, ARetirementWhoseAnnouncementsEndedChangesNothing) {
-  publish_versions();
-  const client::ModelListing listing = list_models();
-  set_isolated({5}, true);  // The announcement waits for this server.
-  for (const size_t reset_count : {5, 4}) {
-    loop_.post_after(1s, [=, this] {
-      for (size_t index = 0; index < reset_count; ++index) {
-        internet_.reset_connections("vendor", fmt::format("server{}", index));
-      }
-    });
-    const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-      publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                                 on_done);
-    });
-    EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "repeat it"));
-    EXPECT_FALSE(list_models().versions.at(second_[0].version->id).is_retired);
-  }
-}
-
-TEST_F(ModelLifecycleTest, ADisconnectedRetirementBlocksARollbackForAtMostThirtySeconds) {
-  publish_versions();
-  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
-  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
-  const client::ModelListing listing = list_models();
-  set_isolated({5}, true);  // The announcement waits for this server.
-  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                                 [](const Result<ServerReport>& report) { EXPECT_FALSE(report.is_ok()); });
-  loop_.run_for(1s);
-  set_isolated({5}, false);
-  internet_.set_isolated("other machine", true);
-  EXPECT_THAT(change_version(RecordKind::kActivation, second_),
-              IsError(ErrorCode::kFailedPrecondition, "another command is retiring"));
-  loop_.run_for(30s);
-  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
-  internet_.set_isolated("other machine", false);
-  loop_.run_for(2min);
-  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
-}
-
-// The partition delays the record as a suspension of the command does.
-TEST_F(ModelLifecycleTest, DISABLED_ADelayedRetirementYieldsToARollbackThatMissedAServer) {
-  publish_versions();
-  const auto other_network = internet_.create_network("other machine", renewed_vendor_);
-  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
-  const client::ModelListing listing = list_models();
-  set_isolated({5}, true);
-  other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                                 [](const Result<ServerReport>& /*report*/) {});
-  loop_.run_for(1s);
-  set_isolated({5}, false);
-  internet_.set_isolated("other machine", true);
-  for (size_t index = 0; index < 4; ++index) {
-    restart_server(index);
-  }
-  internet_.set_partitioned("vendor", "server4", true);
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
-  internet_.set_partitioned("vendor", "server4", false);
-  internet_.set_isolated("other machine", false);
-  loop_.run_for(2min);
-  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
-}
-
-TEST_F(ModelLifecycleTest, AnAnnouncedRecordIsNotRepeatedOverANewConnection) {
-  publish_versions();
-  internet_.set_default_conditions({.delay = 100ms});
-  const client::ModelListing listing = list_models();
-  std::set<std::string> reset_names;
-  internet_.set_message_observer([&](const auto& sender, const auto& receiver, transport::Message& message) {
-    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record() &&
-        reset_names.insert(receiver.name).second) {
-      loop_.post([this, name = receiver.name] { internet_.reset_connections("vendor", name); });
-    }
-  });
-  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                               on_done);
-  });
-  EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
-}
-
 TEST_F(ModelLifecycleTest, ARetirementFailsIfACommandOfAnEarlierReleaseActivatesItsVersionMeanwhile) {
   publish_versions();
-  internet_.set_message_observer([&](const auto& sender, const auto& /*receiver*/, transport::Message& message) {
-    if (sender == vendor_ && message.parse_header<wire::VendorRequest>()->has_apply_record()) {
-      processes_[0]->store->apply_record(
-          model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 1000 * kSecondMs, second_[0].version->id},
-                                       *signer_),
-          [](const Status& /*status*/) {});
-    }
-  });
+  apply_before_commit({RecordKind::kActivation, "tiny", 1000 * kSecondMs, second_[0].version->id});
   EXPECT_THAT(change_version(RecordKind::kRetirement, second_),
               IsError(ErrorCode::kFailedPrecondition, "both activated and retired"));
 }
@@ -980,56 +659,6 @@ TEST_F(ModelLifecycleTest, AShortOutageOfEveryPairConfirmsNoActivation) {
   }
 }
 
-TEST_F(ModelLifecycleTest, AStaleMinorityNeitherRetiresTheActiveVersionNorRenewsAReplacedRecord) {
-  publish_versions();
-  set_isolated({4, 5}, true);
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
-  set_isolated({4, 5}, false);
-  set_isolated({0, 1, 2, 3}, true);
-  EXPECT_THAT(change_version(RecordKind::kRetirement, second_), IsError(ErrorCode::kUnavailable, "is not retired"));
-  EXPECT_THAT(force_retirement(second_), IsError(ErrorCode::kUnavailable, "is not retired"));
-  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kUnavailable, "nothing is renewed"));
-  set_isolated({0, 1, 2, 3}, false);
-  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
-}
-
-TEST_F(ModelLifecycleTest, AMinoritysChangesUndoNoLaterConfirmedOneWhateverTheClocks) {
-  publish_versions();
-  set_isolated({0, 1, 2, 3}, true);
-  for (const uint64_t clock_s : {300, 301, 302}) {
-    ASSERT_THAT(change_version(RecordKind::kActivation, second_, clock_s * kSecondMs),
-                IsError(ErrorCode::kUnavailable, "not confirmed"));
-  }
-  EXPECT_TRUE(is_serving(4, second_));
-  set_isolated({0, 1, 2, 3}, false);
-  set_isolated({4, 5}, true);
-  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
-  set_isolated({4, 5}, false);
-  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
-}
-
-TEST_F(ModelLifecycleTest, AChangeThatHasSeenOnlyAMinoritysRecordsIsNotConfirmed) {
-  publish_versions();
-  set_isolated({0, 1, 2, 3}, true);
-  const client::ModelListing listing = list_models();
-  set_isolated({0, 1, 2, 3}, false);
-  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny"}, on_done);
-  });
-  EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "not confirmed"));
-}
-
-TEST_F(ModelLifecycleTest, DISABLED_AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService) {
-  publish_versions();
-  set_isolated({0, 1, 2, 3}, true);
-  ASSERT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
-  set_isolated({0, 1, 2, 3}, false);
-  set_isolated({4, 5}, true);
-  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
-  set_isolated({4, 5}, false);
-  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
-}
-
 TEST_F(ModelLifecycleTest, AReloadVerifiesNoThousandRecordsInOneTask) {
   struct CountingVerifier final : identity::SignatureVerifier {
     Result<identity::RecordSigner> identify_signer(std::string_view record, std::string_view signature) const override {
@@ -1050,7 +679,7 @@ TEST_F(ModelLifecycleTest, AReloadVerifiesNoThousandRecordsInOneTask) {
   model_store::ModelStore store(loop_, executor, disk, verifier, Party::kLeader, catalog);
   loop_.run_for(1s);
   verifier.verification_count = 0;
-  store.verify_records();
+  store.get_records().verify_records();
   loop_.run_until([&] { return verifier.verification_count > 0; }, 1s);
   EXPECT_LT(verifier.verification_count, 1000);
 }
@@ -1064,49 +693,12 @@ TEST_F(ModelLifecycleTest, ARetirementLeavesTheActivationToItsOwnCertificate) {
   EXPECT_FALSE(is_serving(0, first_));
 }
 
-TEST_P(CrossingCommandsTest, ARetirementUndoesNoActivationOfAThirdVersion) {
-  publish_versions();
-  const Shares third = *model::share_model(model::testing::build_tiny_model(3), Seed{});
-  ASSERT_TRUE(publish_version(third).is_ok());
-  internet_.set_default_conditions({.delay = 15ms});
-  const auto other_network = internet_.create_network("other machine", vendor_);
-  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
-  const client::ModelListing listing = list_models();
-  bool is_activated = false;
-  loop_.post_after(100ms, [&] {
-    publisher_->change_version(listing, {.version_id = third[0].version->id},
-                               [&](const Result<ServerReport>& report) { is_activated = report.is_ok(); });
-  });
-  loop_.run_for(GetParam() * 1ms);
-  const auto retirement = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
-                                   on_done);
-  });
-  loop_.run_for(10s);
-  EXPECT_TRUE(is_activated && is_serving(0, third));
-  EXPECT_EQ(list_models().versions.at(second_[0].version->id).is_retired, retirement.is_ok());
-}
-
 TEST_F(ModelLifecycleTest, AServerReportsAnActivatedVersionThatIsRetiredWithoutForce) {
   publish_versions();
   ASSERT_TRUE(apply_record({RecordKind::kRetirement, "tiny", 1, first_[0].version->id}, vendor_).is_ok());
   EXPECT_THAT(processes_[0]->catalog.list_unserved_names(), ::testing::ElementsAre("tiny"));
   ASSERT_TRUE(force_retirement(first_).is_ok());
   EXPECT_TRUE(processes_[0]->catalog.list_unserved_names().empty());
-}
-
-TEST_F(ModelLifecycleTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
-  publish_versions();
-  const client::ModelListing listing = list_models();
-  set_isolated({0, 1, 2, 3}, true);
-  std::ignore = wait_for_result<Result<ServerReport>>([&](auto on_done) {
-    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", 300 * kSecondMs}, on_done);
-  });
-  set_isolated({0, 1, 2, 3}, false);
-  set_isolated({4, 5}, true);
-  ASSERT_TRUE(restrict_model({"north"}).is_ok());
-  set_isolated({4, 5}, false);
-  EXPECT_FALSE(list_models().records.check_access("tiny", "south").is_ok());
 }
 
 TEST_F(ModelLifecycleTest, AServerReplacesTheCorruptOwnerFileOfANameWithoutIntactRecords) {
@@ -1264,11 +856,12 @@ TEST_F(ModelLifecycleTest, AForcedRetirementDeletesARetainedShareThatWasCorruptA
 TEST_F(ModelLifecycleTest, ANewUploadEvictsTheUploadThatHasBeenIdleLongest) {
   model_store::ModelStore& store = *processes_[0]->store;
   for (uint8_t index = 9; index > 0; --index) {
-    store.begin_upload("tiny", ModelVersionId{{index}}, 100, /*is_copy=*/false, [](const auto& /*progress*/) {});
+    store.get_shares().begin_upload("tiny", ModelVersionId{{index}}, 100, /*is_copy=*/false,
+                                    [](const auto& /*progress*/) {});
     loop_.run_for(1s);
   }
   EXPECT_TRUE(wait_for_result<Result<wire::UploadProgress>>([&](auto on_done) {
-                store.write_chunk(ModelVersionId{{2}}, 0, Buffer::create_zeroed(10), on_done);
+                store.get_shares().write_chunk(ModelVersionId{{2}}, 0, Buffer::create_zeroed(10), on_done);
               }).is_ok());
 }
 
@@ -1280,16 +873,18 @@ TEST_F(ModelLifecycleTest, DISABLED_AModelStaysInServiceAfterARevocation) {
   EXPECT_TRUE(is_serving(0, first_));
 }
 
-class FourPairLifecycleTest : public ModelLifecycleTest {
+class FourPairLifecycleTest : public ::testing::Test, protected LifecycleCluster {
  protected:
-  FourPairLifecycleTest() : ModelLifecycleTest(8) {}
+  FourPairLifecycleTest() : LifecycleCluster(8) {}
 };
 
 TEST_F(FourPairLifecycleTest, TwoDisjointSetsOfServersCannotBothConfirmARecord) {
   publish_versions();
   set_isolated({4, 5, 6, 7}, true);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kUnavailable, "no majority"));
+  set_isolated({4}, false);
   ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000 * kSecondMs).is_ok());
-  set_isolated({4, 5, 6, 7}, false);
+  set_isolated({5, 6, 7}, false);
   set_isolated({0, 1, 2, 3}, true);
   EXPECT_THAT(change_version(RecordKind::kActivation, first_, 10), IsError(ErrorCode::kUnavailable, "no majority"));
   set_isolated({3}, false);

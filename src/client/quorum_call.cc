@@ -22,6 +22,8 @@ Error describe_failures(std::string summary, const ServerReport& report) {
   return {ErrorCode::kUnavailable, std::move(summary)};
 }
 
+bool is_majority(size_t count, size_t server_count) { return 2 * count > server_count; }
+
 QuorumCall::QuorumCall(EventLoop& loop, transport::Network& network, const std::vector<config::PairEntry>& pairs)
     : loop_(loop), network_(network) {
   for (const config::PairEntry& pair : pairs) {
@@ -89,7 +91,7 @@ std::set<std::string> QuorumCall::list_successful_names() const {
   return names;
 }
 
-bool QuorumCall::has_majority() const { return 2 * list_successful_names().size() > servers_.size(); }
+bool QuorumCall::has_majority() const { return is_majority(list_successful_names().size(), servers_.size()); }
 
 Status QuorumCall::check_copies(const ServerReport& report) const {
   // Servers copy only from their own operator.

@@ -15,6 +15,9 @@ namespace twinfer::client {
 // kUnavailable, with the first few failures of `report`.
 Error describe_failures(std::string summary, const ServerReport& report);
 
+// More than half. Two majorities of whole pairs then share two servers, so one lost disk is harmless.
+bool is_majority(size_t count, size_t server_count);
+
 // Used on `loop`, one call at a time. The servers keep their state until the next call.
 class QuorumCall {
  public:
@@ -40,7 +43,6 @@ class QuorumCall {
   const std::vector<Server>& get_servers() const { return servers_; }
   std::vector<ServerInventory> list_inventories() const { return {servers_.begin(), servers_.end()}; }
   std::set<std::string> list_successful_names() const;
-  // More than half. Two majorities then share two servers, so one lost disk is harmless.
   bool has_majority() const;
   // Fails unless two servers of each operator have succeeded, or its only one. That one is not needed if two servers of
   // its partner's operator and two of its party have.

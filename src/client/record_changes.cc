@@ -45,6 +45,12 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
       return make_error(ErrorCode::kFailedPrecondition, "version {} is active{}", change.version_id.to_hex(),
                         was_activated ? "; activate another version first, or pass --force to stop serving the model"
                                       : " by now, so it is not retired");
+    } else if (value.has_ineffective_activation && !change.is_forced) {
+      return make_error(
+          ErrorCode::kFailedPrecondition,
+          "the last activation of model {} is unfinished, and its certificate is no longer valid; activate "
+          "a version first",
+          change.model_name);
     }
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t sequence, get_next_sequence(change.model_name, value.max_sequence));

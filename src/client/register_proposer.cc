@@ -91,7 +91,7 @@ Status RegisterProposer::check_majority(const std::set<std::string>& server_name
   for (const std::set<std::string>& server_set : server_sets) {
     const size_t count =
         std::ranges::count_if(server_set, [&](const auto& name) { return server_names.contains(name); });
-    if (2 * count <= server_set.size()) {
+    if (!is_majority(count, server_set.size())) {
       return make_error(ErrorCode::kUnavailable, "{} of {} servers are no majority{}", count, server_set.size(),
                         server_set == own_set ? "" : " of the pairs that a server lists; use the current cluster file");
     }
@@ -105,12 +105,13 @@ void RegisterProposer::retry_or_fail(const Error& cause, const ServerReport& rep
     responder_names.insert(call_.get_servers()[index].endpoint.identity.name);
     change_.ballot_number = std::max(change_.ballot_number, vote.promised_number());
   }
-  if (change_.attempt_count == kMaxPrepareCount || !check_majority(responder_names).is_ok()) {
+  if (const Status responders = check_majority(responder_names);
+      !responders.is_ok() || change_.attempt_count == kMaxPrepareCount) {
+    const std::string& message = (responders.is_ok() ? cause : responders.get_error()).message;
     finish_change(describe_failures(
         !change_.has_sent_value
-            ? fmt::format("nothing is changed: {}", cause.message)
-            : fmt::format("not confirmed: {}; a later command may complete the change, so repeat this one",
-                          cause.message),
+            ? fmt::format("nothing is changed: {}", message)
+            : fmt::format("not confirmed: {}; a later command may complete the change, so repeat this one", message),
         report));
     return;
   }
@@ -148,13 +149,18 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
       value.adopted_records.push_back(*model::parse_lifecycle_record(signed_record));
     }
   }
-  // Such a record may be committed on a server that did not answer, and would supersede one with a lower sequence.
+  // Such a record may be committed on a server that did not answer, so it stays until a later one replaces it.
   std::erase_if(ineffective_records, [&](const wire::SignedRecord& signed_record) {
     const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
-    if (!record.is_ok() || record->sequence <= value.max_sequence || record->sequence > model::kMaxRevokedSequence) {
+    if (!record.is_ok() || !record->is_replaceable() || record->sequence > model::kMaxRevokedSequence) {
       return true;
     }
-    value.max_sequence = record->sequence;
+    const auto entry = value.records.get_records().find(model::get_record_key(*record));
+    if (entry != value.records.get_records().end() && entry->second.sequence >= record->sequence) {
+      return true;
+    }
+    value.max_sequence = std::max(value.max_sequence, record->sequence);
+    value.has_ineffective_activation |= record->kind == model::RecordKind::kActivation;
     return false;
   });
   return value;

@@ -25,6 +25,8 @@ struct RegisterValue {
   uint64_t max_sequence = 0;  // A new activation or restriction must exceed it.
   // Of `records`: those of another command that a server has accepted, and that no answering server has in force.
   std::vector<model::LifecycleRecord> adopted_records;
+  // The latest activation is accepted, not in force and no longer valid. The one that it replaced is then unknown.
+  bool has_ineffective_activation = false;
 };
 
 // Used on `loop`, one change at a time.

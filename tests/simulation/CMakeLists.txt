@@ -33,6 +33,11 @@ target_link_libraries(simulated_lifecycle_test_objects PUBLIC twinfer_simulation
 add_executable(simulated_lifecycle_test)
 target_link_libraries(simulated_lifecycle_test PRIVATE simulated_lifecycle_test_objects)
 
+add_library(simulated_register_test_objects OBJECT register_history.cc simulated_register_test.cc)
+target_link_libraries(simulated_register_test_objects PUBLIC twinfer_simulation GTest::gmock_main)
+add_executable(simulated_register_test)
+target_link_libraries(simulated_register_test PRIVATE simulated_register_test_objects)
+
 add_executable(fleet_model_test fleet_model_test.cc)
 target_link_libraries(fleet_model_test PRIVATE twinfer_admission_testing GTest::gmock_main)
 
@@ -51,6 +56,7 @@ endforeach()
 add_test(NAME simulated_backlog_near_capacity COMMAND simulated_load_test --gtest_random_seed=3
          --gtest_filter=*InsteadOfExpiring/Mask4096Seed0)
 add_test(NAME simulated_lifecycle_test COMMAND simulated_lifecycle_test)
+twinfer_add_sharded_test(simulated_register_test 2 simulated_register_test)
 twinfer_add_expected_failure(simulated_lifecycle_test APairThatIsCutOffFromAllOtherPairsFollowsAConfirmedChange)
 twinfer_add_expected_failure(simulation_test ABitThatFlipsDuringATaskGivesNoWrongResult)
 twinfer_add_expected_failure(simulation_test FailedCheckSurvivesACrashWithAFailingDisk)
@@ -68,8 +74,8 @@ add_test(NAME simulation_seeds COMMAND simulate --seed-count 2000 --max-oversize
 set_tests_properties(simulation_batch_crashes simulated_lifecycle_test PROPERTIES COST 2)
 
 # Mutation tests. Each links a copy of one product source with a protection removed or a bug planted, and expects
-# `test_name` (a test of simulation_test.cc, "seeds" or "lifecycle") to report a violation of `promise`. The product's
-# sources have no switch for this. CTest builds the mutants.
+# `test_name` (a test of simulation_test.cc, "seeds", "lifecycle" or "register") to report a violation of `promise`. The
+# product's sources have no switch for this. CTest builds the mutants.
 add_custom_target(mutants)
 add_test(NAME build_mutants COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target mutants)
 set_tests_properties(build_mutants PROPERTIES FIXTURES_SETUP mutants)
@@ -86,6 +92,9 @@ function(add_mutant name test_name promise source original replacement)
   elseif(test_name STREQUAL "lifecycle")
     target_link_libraries(mutant_${name} PRIVATE simulated_lifecycle_test_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.StaleServers*)
+  elseif(test_name STREQUAL "register")
+    target_link_libraries(mutant_${name} PRIVATE simulated_register_test_objects)
+    add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.RandomCommands*)
   else()
     target_link_libraries(mutant_${name} PRIVATE simulation_test_objects)
     add_test(NAME mutant_${name} COMMAND mutant_${name} --gtest_filter=*.${test_name}*)
@@ -154,6 +163,14 @@ add_mutant(last_activation_wins lifecycle "one version" model/record_set.cc
            "get_precedence(record) > get_precedence(entry->second)"
            "get_precedence(record) > get_precedence(entry->second) || (record.kind == RecordKind::kActivation && \
 !record.signer.is_revoked && record.sequence != entry->second.sequence)")
+add_mutant(half_suffices register "ordered changes" client/quorum_call.cc "2 * count > server_count" "2 * count >= server_count")
+add_mutant(unadopted_value register "ordered changes" client/register_proposer.cc
+           "vote.accepted_number() > latest_vote->accepted_number()" "false")
+add_mutant(overtaking_retry register "ordered changes" client/register_proposer.cc "change_.has_sent_value &&" "false &&")
+add_mutant(unsynced_promise register "ordered changes" model_store/register_store.cc
+           "*state.mutable_promised_ballot() = ballot"
+           "if (vote.kind() == wire::Vote::KIND_GRANTED) { *state.mutable_promised_ballot() = ballot$<SEMICOLON> \
+states_[claim.model_name] = state$<SEMICOLON> } on_done(vote)$<SEMICOLON> return {}")
 # Uses the other version's weights under this version's plan, since the plans' widths may differ.
 add_mutant(mixed_version ActivationUnderLoad "exact" server/session/session_model.cc
            "[served = std::move(served),"

@@ -1,4 +1,4 @@
-"""Expected failures of the vendor's commands, on real processes."""
+"""The vendor's commands during outages, on real processes."""
 
 import json
 import signal
@@ -47,7 +47,6 @@ def list_active_versions(cluster):
     return [entry["model_version"] for entry in versions if entry["state"] == "active"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         old_version, new_version = map(cluster.publish_model, models)
@@ -60,13 +59,12 @@ def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_c
         assert list_active_versions(cluster) == [new_version]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_later_of_two_activations_without_a_majority_stays(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         smaller_version, greater_version = sorted(map(cluster.publish_model, models))
         run_model_command(cluster, "activate", smaller_version)
         cluster.stop_nodes(MAJORITY_NAMES, signal.SIGKILL)
-        run_model_command(cluster, "activate", greater_version, check=False)
+        assert "nothing is changed" in run_model_command(cluster, "activate", greater_version, check=False).stderr
         cluster.stop_nodes(MINORITY_NAMES, signal.SIGKILL)
         cluster.restart_nodes(get_server_names(1))
         run_model_command(cluster, "activate", smaller_version, check=False)
@@ -74,7 +72,6 @@ def test_later_of_two_activations_without_a_majority_stays(start_cluster, models
         assert list_active_versions(cluster) == [smaller_version]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restriction_without_a_majority_yields_to_a_confirmed_renewal(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         cluster.publish_model(models[0])

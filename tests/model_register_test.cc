@@ -1,0 +1,391 @@
+// The order of a vendor's changes. simulation/simulated_register_test.cc has random schedules.
+#include "model_lifecycle_fixture.h"
+
+namespace twinfer {
+namespace {
+
+using wire::VendorRequest;
+
+class ModelRegisterTest : public ::testing::Test, protected LifecycleCluster {
+ protected:
+  explicit ModelRegisterTest(size_t server_count = 6) : LifecycleCluster(server_count) {}
+
+  // Runs `change` on another machine until that is about to send its first request of `kind`, and suspends it there.
+  void suspend_change(const model::LifecycleRecord& change, VendorRequest::KindCase kind,
+                      const identity::Identity& vendor) {
+    other_publisher_.reset();
+    other_signer_.emplace(vendor);
+    other_network_ = internet_.create_network("other machine", vendor, other_loop_);
+    other_publisher_.emplace(other_loop_, *other_network_, pairs_, vendor.organisation, *other_signer_,
+                             vendor_verifier_);
+    const client::ModelListing listing = list_models();
+    other_publisher_->change_version(listing, change,
+                                     [this](Result<ServerReport> report) { other_report_ = std::move(report); });
+    ASSERT_TRUE(loop_.run_until([&] { return count_votes(vendor, kind) > server_count_ / 2; }, 1min));
+    other_loop_.set_paused(true);
+    loop_.run_for(10ms);
+  }
+  // The servers that have durably granted the phase before `kind` to `vendor`.
+  size_t count_votes(const identity::Identity& vendor, VendorRequest::KindCase kind) const {
+    return std::ranges::count_if(processes_, [&](const auto& process) {
+      const wire::ModelInventory inventory = process->store->get_inventory();
+      return std::ranges::any_of(inventory.registers(), [&](const wire::RegisterState& state) {
+        const auto ballot = model::verify_lifecycle_record(
+            kind == VendorRequest::kAccept ? state.promised_ballot() : state.accepted_ballot(), verifier_);
+        return ballot.is_ok() && ballot->signer.identity == vendor;
+      });
+    });
+  }
+  Result<ServerReport> resume_change() {
+    other_loop_.set_paused(false);
+    loop_.run_until([this] { return other_report_.has_value(); }, 10min);
+    return other_report_.value_or(make_error(ErrorCode::kDeadlineExceeded, "the command has not ended"));
+  }
+  Result<wire::VendorResponse> send_request(size_t index, const VendorRequest& request) {
+    std::unique_ptr<transport::ModelStoreLink> link;
+    return wait_for_result<Result<wire::VendorResponse>>([&](auto on_done) {
+      link = std::make_unique<transport::ModelStoreLink>(
+          loop_, *network_, pairs_[index / 2].servers[index % 2], 1s,
+          [&, on_done] {
+            link->send_request(request, {}, [on_done](const auto& response, Buffer) { on_done(response); });
+          },
+          [on_done](const Error& error) { on_done(error); });
+    });
+  }
+  Result<wire::VendorResponse> send_prepare(size_t index, uint64_t ballot_number) {
+    VendorRequest request;
+    *request.mutable_prepare() = model::sign_lifecycle_record({RecordKind::kClaim, "tiny", ballot_number}, *signer_);
+    return send_request(index, request);
+  }
+
+  const model::LifecycleRecord second_activation_{.version_id = second_[0].version->id};
+  const model::LifecycleRecord second_retirement_{.kind = RecordKind::kRetirement,
+                                                  .version_id = second_[0].version->id};
+  server::testing::PausableEventLoop other_loop_{loop_};
+  std::optional<identity::testing::FakeSigner> other_signer_;
+  std::unique_ptr<transport::Network> other_network_;
+  std::optional<client::Publisher> other_publisher_;
+  std::optional<Result<ServerReport>> other_report_;
+};
+
+TEST_F(ModelRegisterTest, ARetirementFailsIfItsVersionWasActivatedAfterTheListing) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                               on_done);
+  });
+  EXPECT_THAT(report, IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
+TEST_F(ModelRegisterTest, AStaleMinorityNeitherRetiresTheActiveVersionNorRenewsAReplacedRecord) {
+  publish_versions();
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({4, 5}, false);
+  set_isolated({0, 1, 2, 3}, true);
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_), IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  EXPECT_THAT(force_retirement(second_), IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  set_isolated({0, 1, 2, 3}, false);
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+}
+
+TEST_F(ModelRegisterTest, AMinoritysChangesUndoNoLaterConfirmedOneWhateverTheClocks) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  for (const uint64_t clock_s : {300, 301, 302}) {
+    ASSERT_THAT(change_version(RecordKind::kActivation, second_, clock_s * kSecondMs),
+                IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  }
+  EXPECT_TRUE(is_serving(4, first_));
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
+TEST_F(ModelRegisterTest, AChangeThatHasSeenOnlyAMinoritysRecordsIsNotConfirmed) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  const client::ModelListing listing = list_models();
+  set_isolated({0, 1, 2, 3}, false);
+  const auto report = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny"}, on_done);
+  });
+  EXPECT_THAT(report, IsError(ErrorCode::kUnavailable, "nothing is changed"));
+}
+
+TEST_F(ModelRegisterTest, AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService) {
+  publish_versions();
+  set_isolated({0, 1, 2, 3}, true);
+  ASSERT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_TRUE(list_models().versions.at(first_[0].version->id).is_active);
+}
+
+TEST_F(ModelRegisterTest, AnInterruptedChangeWithAWrongClockUndoesNoLaterConfirmedOne) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  set_isolated({0, 1, 2, 3}, true);
+  std::ignore = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    publisher_->change_version(listing, {RecordKind::kRestriction, "tiny", 300 * kSecondMs}, on_done);
+  });
+  set_isolated({0, 1, 2, 3}, false);
+  set_isolated({4, 5}, true);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  set_isolated({4, 5}, false);
+  EXPECT_FALSE(list_models().records.check_access("tiny", "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, AnUnforcedRetirementOfTheActiveVersionIsRefused) {
+  publish_versions();
+  EXPECT_THAT(change_version(RecordKind::kRetirement, first_), IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+TEST_F(ModelRegisterTest, ADelayedRetirementYieldsToARollbackThatMissedAServer) {
+  publish_versions();
+  suspend_change(second_retirement_, VendorRequest::kAccept, renewed_vendor_);
+  cut_power();
+  internet_.set_partitioned("vendor", "server4", true);
+  const TimePoint start_time = loop_.get_time();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  EXPECT_LT(loop_.get_time() - start_time, 30s);
+  internet_.set_partitioned("vendor", "server4", false);
+  EXPECT_THAT(resume_change(), IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(list_models().versions.at(second_[0].version->id).is_active);
+  EXPECT_TRUE(is_serving(4, second_, /*names_version=*/true));
+}
+
+TEST_F(ModelRegisterTest, AnAcceptedValueIsNotInForceUntilTheNextCommandCommitsIt) {
+  publish_versions();
+  suspend_change(second_retirement_, VendorRequest::kCommit, renewed_vendor_);
+  cut_power();
+  EXPECT_TRUE(is_serving(0, second_, /*names_version=*/true));
+  EXPECT_FALSE(list_models().versions.at(second_[0].version->id).is_retired);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kFailedPrecondition, "is retired"));
+  EXPECT_EQ(processes_[0]->catalog.find_retirement(*second_[0].version)->signer.identity, renewed_vendor_);
+  EXPECT_TRUE(resume_change().is_ok() && is_serving(0, first_));
+}
+
+TEST_F(ModelRegisterTest, ARepeatedProposalUndoesNoChangeThatWasConfirmedMeanwhile) {
+  publish_versions();
+  suspend_change({.kind = RecordKind::kRestriction, .model_name = "tiny", .sequence = 300 * kSecondMs},
+                 VendorRequest::kAccept, renewed_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  EXPECT_THAT(resume_change(), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  EXPECT_FALSE(list_models().records.check_access("tiny", "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, ARenewalSignsNoRecordThatItHasAdopted) {
+  publish_versions();
+  const identity::Identity stolen{Role::kVendor, "vendor", "stolen"};
+  suspend_change(second_activation_, VendorRequest::kCommit, stolen);
+  EXPECT_THAT(renew_records(list_models()), IsError(ErrorCode::kFailedPrecondition, "unfinished"));
+  EXPECT_EQ(processes_[0]->catalog.get_records().find_activation("tiny")->signer.identity, stolen);
+}
+
+TEST_F(ModelRegisterTest, AnAcceptedRecordOfARevokedCertificateNeverTakesEffect) {
+  publish_versions();
+  suspend_change(second_activation_, VendorRequest::kCommit, renewed_vendor_);
+  verifier_.revoked_names = {renewed_vendor_.name};  // The vendor's own cluster file is stale.
+  reload_servers();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  EXPECT_THAT(change_version(RecordKind::kRetirement, second_),
+              IsError(ErrorCode::kFailedPrecondition, "activate a version first"));
+  ASSERT_TRUE(renew_records(list_models(), /*includes_revoked=*/true).is_ok());
+  EXPECT_FALSE(resume_change().is_ok());
+  EXPECT_TRUE(is_serving(0, first_));
+  EXPECT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+}
+
+TEST_F(ModelRegisterTest, ARenewalOfRevokedRecordsRetiresNoActiveVersion) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  verifier_.revoked_names = {vendor_.name};
+  reload_servers();
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  ASSERT_TRUE(renew_records(list_models(), /*includes_revoked=*/true).is_ok());
+  EXPECT_TRUE(is_serving(0, second_));
+}
+
+TEST_F(ModelRegisterTest, TheBallotsOfAnInvalidCertificateUseUpNoNumbers) {
+  publish_versions();
+  int certificate_index = 0;
+  for (std::set<std::string>* invalid_names : {&verifier_.revoked_names, &verifier_.untrusted_names}) {
+    const identity::Identity stolen{Role::kVendor, "vendor", fmt::format("stolen{}", ++certificate_index)};
+    use_vendor(stolen);
+    for (size_t index = 0; index < server_count_; ++index) {
+      ASSERT_EQ(send_prepare(index, UINT64_MAX)->vote().kind(), wire::Vote::KIND_GRANTED);
+    }
+    use_vendor(vendor_);
+    EXPECT_THAT(restrict_model({"north"}), IsError(ErrorCode::kFailedPrecondition, "revoke the certificate"));
+    invalid_names->insert(stolen.name);
+    EXPECT_TRUE(restrict_model({"north"}).is_ok());
+  }
+}
+
+TEST_F(ModelRegisterTest, OnlyTheOwnerOfANameGetsAPromiseOrItsAcceptedValue) {
+  publish_versions();
+  suspend_change({.kind = RecordKind::kRestriction, .model_name = "tiny", .hospital_names = {"north"}},
+                 VendorRequest::kCommit, renewed_vendor_);
+  const auto has_restriction = [](const auto& message) {
+    return message.SerializeAsString().find("north") != std::string::npos;
+  };
+  ASSERT_TRUE(has_restriction(*send_prepare(0, 100)));
+  EXPECT_FALSE(has_restriction(processes_[0]->store->get_inventory(vendor_.organisation)));
+  VendorRequest replay;
+  *replay.mutable_prepare() = model::sign_lifecycle_record({RecordKind::kClaim, "tiny", 200}, *signer_);
+  use_vendor(other_vendor_);
+  EXPECT_THAT(send_request(0, replay), IsError(ErrorCode::kPermissionDenied, "no claim of organisation other-vendor"));
+  EXPECT_THAT(send_prepare(0, 200), IsError(ErrorCode::kFailedPrecondition, "belongs to organisation vendor"));
+
+  verifier_.assigned_owners = {{"tiny", other_vendor_.organisation}};
+  verifier_.untrusted_names = {renewed_vendor_.name};
+  reload_servers();
+  const Result<wire::VendorResponse> response = send_prepare(0, 200);
+  EXPECT_EQ(response->vote().kind(), wire::Vote::KIND_GRANTED);
+  EXPECT_FALSE(has_restriction(*response));
+}
+
+TEST_F(ModelRegisterTest, AServerTakesOnlyAClaimOutsideTheRegister) {
+  publish_versions();
+  VendorRequest request;
+  *request.mutable_apply_record() =
+      model::sign_lifecycle_record({RecordKind::kActivation, "tiny", 9, second_[0].version->id}, *signer_);
+  EXPECT_THAT(send_request(0, request), IsError(ErrorCode::kInvalidArgument, "needs prepare"));
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+TEST_F(ModelRegisterTest, AnEmptyOldOrCorruptDiskVotesOnlyAfterItHasCopiedTheBallots) {
+  publish_versions();
+  const auto old_files = disks_[0]->files;
+  suspend_change(second_retirement_, VendorRequest::kCommit, renewed_vendor_);
+  ASSERT_EQ(send_prepare(2, 100)->vote().kind(), wire::Vote::KIND_GRANTED);
+  auto corrupt_files = disks_[0]->files;
+  corrupt_files.at("tiny.ballot").back() ^= 1;
+  for (const auto& files : {std::map<std::string, std::string>(), old_files, corrupt_files}) {
+    for (const char* source : {"server2", "server4"}) {
+      internet_.set_partitioned("server0", source, true);
+    }
+    disks_[0]->files = disks_[0]->durable_files = files;
+    restart_server(0);
+    start_replication(0);
+    loop_.run_for(20s);
+    EXPECT_EQ(send_prepare(0, 101)->vote().kind(), wire::Vote::KIND_CATCHING_UP);
+    internet_.set_partitioned("server0", "server2", false);
+    loop_.run_for(1min);
+    EXPECT_EQ(send_prepare(0, 100)->vote().kind(), wire::Vote::KIND_PREEMPTED);
+    EXPECT_EQ(send_prepare(0, 101)->vote().accepted_value().records_size(), 1);
+  }
+}
+
+TEST_F(ModelRegisterTest, AServerWithAFullDiskGrantsNoVote) {
+  publish_versions();
+  for (const size_t index : {0, 1, 2}) {
+    disks_[index]->is_full = true;
+  }
+  EXPECT_THAT(restrict_model({"north"}), IsError(ErrorCode::kUnavailable, "server2: the disk is full"));
+  EXPECT_TRUE(check_access(0, "south").is_ok() && check_access(5, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, AMajorityOfAnOutdatedClusterFileChangesNothing) {
+  publish_versions();
+  start_replication(0);
+  loop_.run_for(1s);
+  pairs_.resize(1);
+  use_vendor(vendor_);
+  EXPECT_THAT(restrict_model({"north"}), IsError(ErrorCode::kUnavailable, "use the current cluster file"));
+  EXPECT_TRUE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, ASurvivingPairTakesARollbackOnceItsClusterFileOmitsTheOthers) {
+  publish_versions();
+  set_isolated({2, 3, 4, 5}, true);
+  start_replication(0);
+  start_replication(1);
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  EXPECT_TRUE(is_serving(0, first_) && is_serving(1, first_));
+  pairs_.resize(1);
+  processes_[0]->config.cluster.pairs = processes_[1]->config.cluster.pairs = pairs_;
+  use_vendor(vendor_);
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok() && is_serving(0, second_));
+}
+
+class SinglePairRegisterTest : public ModelRegisterTest {
+ protected:
+  SinglePairRegisterTest() : ModelRegisterTest(2) {}
+};
+
+TEST_F(SinglePairRegisterTest, AChangeNeedsBothServersAndOutlastsTheLossOfOneDisk) {
+  publish_versions();
+  set_isolated({1}, true);
+  EXPECT_THAT(restrict_model({"north"}), IsError(ErrorCode::kUnavailable, "nothing is changed"));
+  set_isolated({1}, false);
+  suspend_change(second_retirement_, VendorRequest::kCommit, renewed_vendor_);
+  replace_disk(0);
+  ASSERT_TRUE(publish_version(second_).is_ok());
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kFailedPrecondition, "is retired"));
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+class CrossingCommandsTest : public ModelRegisterTest, public ::testing::WithParamInterface<int> {};
+
+TEST_P(CrossingCommandsTest, AnActivationAndARetirementOfOneVersionLeaveTheModelInService) {
+  publish_versions();
+  internet_.set_default_conditions({.delay = 15ms});
+  const auto other_network = internet_.create_network("other machine", vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  std::map<RecordKind, bool> successes;
+  const auto start_change = [&](client::Publisher& publisher, RecordKind kind, Duration delay) {
+    loop_.post_after(delay, [&, kind] {
+      publisher.change_version(listing, {.kind = kind, .version_id = second_[0].version->id},
+                               [&, kind](const Result<ServerReport>& report) { successes[kind] = report.is_ok(); });
+    });
+  };
+  start_change(*publisher_, RecordKind::kActivation, 100ms);
+  start_change(other_publisher, RecordKind::kRetirement, GetParam() * 1ms);
+  loop_.run_for(10s);
+  ASSERT_EQ(successes.size(), 2);
+  EXPECT_NE(successes[RecordKind::kActivation], successes[RecordKind::kRetirement]);
+  EXPECT_TRUE(is_serving(0, successes[RecordKind::kActivation] ? second_ : first_));
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_).is_ok(), !successes[RecordKind::kRetirement]);
+}
+
+TEST_P(CrossingCommandsTest, ARetirementUndoesNoActivationOfAThirdVersion) {
+  publish_versions();
+  const Shares third = *model::share_model(model::testing::build_tiny_model(3), Seed{});
+  ASSERT_TRUE(publish_version(third).is_ok());
+  internet_.set_default_conditions({.delay = 15ms});
+  const auto other_network = internet_.create_network("other machine", vendor_);
+  client::Publisher other_publisher(loop_, *other_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  const client::ModelListing listing = list_models();
+  bool is_activated = false;
+  loop_.post_after(100ms, [&] {
+    publisher_->change_version(listing, {.version_id = third[0].version->id},
+                               [&](const Result<ServerReport>& report) { is_activated = report.is_ok(); });
+  });
+  loop_.run_for(GetParam() * 1ms);
+  const auto retirement = wait_for_result<Result<ServerReport>>([&](auto on_done) {
+    other_publisher.change_version(listing, {.kind = RecordKind::kRetirement, .version_id = second_[0].version->id},
+                                   on_done);
+  });
+  loop_.run_for(10s);
+  EXPECT_TRUE(is_activated && is_serving(0, third));
+  EXPECT_EQ(list_models().versions.at(second_[0].version->id).is_retired, retirement.is_ok());
+}
+
+INSTANTIATE_TEST_SUITE_P(RetirementStartMs, CrossingCommandsTest, ::testing::Range(0, 600, 20));
+
+}  // namespace
+}  // namespace twinfer
