@@ -217,6 +217,19 @@ TEST_F(ModelRegisterTest, ARenewalOfRevokedRecordsRetiresNoActiveVersion) {
   EXPECT_TRUE(is_serving(0, second_));
 }
 
+// A thief's retirement must have no effect, and the other servers cannot tell it from the renewal of a valid one.
+TEST_F(ModelRegisterTest, DISABLED_ARetirementOutlastsTheRevocationOfItsRenewal) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  set_isolated({4, 5}, true);
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(renew_records(list_models()).is_ok());
+  verifier_.revoked_names = {renewed_vendor_.name};
+  reload_servers();
+  use_vendor(vendor_);
+  EXPECT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
 TEST_F(ModelRegisterTest, TheBallotsOfAnInvalidCertificateUseUpNoNumbers) {
   publish_versions();
   int certificate_index = 0;

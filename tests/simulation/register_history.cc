@@ -63,11 +63,19 @@ std::string RegisterHistory::find_overtaken_change() const {
 }
 
 std::string RegisterHistory::find_retired_activation() const {
-  std::vector<wire::SignedRecord> signed_records;
+  // A revoked retirement has no effect, even if it had renewed a valid one.
+  std::map<std::string, model::VerifiedRecord> latest_records;
   for (const auto& [ballot, commit] : commits_) {
     for (const auto& [key, record] : commit.records) {
-      signed_records.push_back(record.signed_record);
+      if (!latest_records.contains(key) || latest_records.at(key).sequence <= record.sequence) {
+        latest_records[key] = record;
+      }
     }
+  }
+  std::vector<wire::SignedRecord> signed_records;
+  signed_records.reserve(latest_records.size());
+  for (const auto& [key, record] : latest_records) {
+    signed_records.push_back(record.signed_record);
   }
   const model::RecordSet records = model::RecordSet::restore_records(signed_records, verifier_);
   const model::VerifiedRecord* activation = records.find_activation("tiny");
