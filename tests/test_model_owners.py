@@ -288,7 +288,7 @@ def test_accepted_scans_outlive_a_retirement_unless_it_is_forced(start_cluster, 
 
 
 def test_a_server_that_cannot_write_deletes_a_retired_share(start_cluster, models):
-    with start_cluster(**CLUSTER_FLAGS) as cluster:
+    with start_cluster(**CLUSTER_FLAGS, pairs=2) as cluster:
         old_version, _ = (cluster.publish_model(model) for model in models)
         directory = get_model_directory(cluster, "pair0-party0")
         (directory / "record.tmp").mkdir()  # Every write of a record now fails.

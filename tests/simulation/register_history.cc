@@ -62,8 +62,7 @@ std::string RegisterHistory::find_overtaken_change() const {
   return "";
 }
 
-std::string RegisterHistory::find_retired_activation() const {
-  // A revoked retirement has no effect, even if it had renewed a valid one.
+std::map<std::string, model::VerifiedRecord> RegisterHistory::list_latest_records() const {
   std::map<std::string, model::VerifiedRecord> latest_records;
   for (const auto& [ballot, commit] : commits_) {
     for (const auto& [key, record] : commit.records) {
@@ -72,9 +71,12 @@ std::string RegisterHistory::find_retired_activation() const {
       }
     }
   }
+  return latest_records;
+}
+
+std::string RegisterHistory::find_retired_activation() const {
   std::vector<wire::SignedRecord> signed_records;
-  signed_records.reserve(latest_records.size());
-  for (const auto& [key, record] : latest_records) {
+  for (const auto& [key, record] : list_latest_records()) {
     signed_records.push_back(record.signed_record);
   }
   const model::RecordSet records = model::RecordSet::restore_records(signed_records, verifier_);
@@ -95,12 +97,16 @@ std::string RegisterHistory::find_order_violation() const {
 }
 
 std::string RegisterHistory::find_undone_change(const model::RecordSet& server_records) const {
+  const std::map<std::string, model::VerifiedRecord> latest_records = list_latest_records();
   for (const model::VerifiedRecord* confirmed : list_confirmed_records()) {
-    const std::string& signer_name = confirmed->signer.identity.name;
-    const auto entry = server_records.get_records().find(model::get_record_key(*confirmed));
+    const std::string key = model::get_record_key(*confirmed);
+    const std::string& signer_name =
+        (confirmed->is_replaceable() ? *confirmed : latest_records.at(key)).signer.identity.name;
+    const auto entry = server_records.get_records().find(key);
     if (!verifier_.revoked_names.contains(signer_name) &&
         (entry == server_records.get_records().end() || entry->second.sequence < confirmed->sequence)) {
-      return fmt::format("a server lacks {} of {}", model::describe_record(*confirmed), signer_name);
+      return fmt::format("a server lacks {} of {}", model::describe_record(*confirmed),
+                         confirmed->signer.identity.name);
     }
   }
   return "";

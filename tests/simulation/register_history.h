@@ -37,6 +37,8 @@ class RegisterHistory {
   std::string find_overtaken_change() const;
   std::string find_retired_activation() const;
   std::vector<const model::VerifiedRecord*> list_confirmed_records() const;
+  // By key. A retirement or a claim ends with the certificate of its latest renewal.
+  std::map<std::string, model::VerifiedRecord> list_latest_records() const;
 
   const identity::testing::FakeSignatureVerifier& verifier_;
   std::set<std::string> sending_names_;

@@ -49,6 +49,45 @@ class LifecycleSimulation {
     check_confirmed_changes();
   }
 
+  // Two commands run at once and are killed, before a third one is confirmed.
+  void interrupt_commands() {
+    const ModelVersionId version_id = publish_version().get_description().id;
+    start_fault();
+    {
+      std::array<Process, 2> processes{Process(environment_, {identity::Role::kVendor, "vendor", "first"}),
+                                       Process(environment_, {identity::Role::kVendor, "vendor", "second"})};
+      std::list<client::Publisher> publishers;
+      const auto listing =
+          wait_for_result<client::ModelListing>([&](auto on_done) { publisher_->list_models(on_done); });
+      for (Process& process : processes) {
+        model::LifecycleRecord change{.sequence = generator_.draw_index(1'000'000'000), .version_id = version_id};
+        if (!publishers.empty()) {
+          change = {RecordKind::kRestriction, "tiny", change.sequence, {}, false, {"north", "east"}};
+        }
+        publishers
+            .emplace_back(process.loop, process.network, cluster_.get_config().pairs, "vendor", *signer_,
+                          cluster_.get_verifier())
+            .change_version(*listing, change, [](const Result<client::ServerReport>& /*report*/) {});
+      }
+      offer_load(generator_.draw_duration(1s));
+    }
+    activate_version(*versions_[generator_.draw_index(versions_.size())]);
+    restrict_model(!exclusion_time_);
+    check_confirmed_changes();
+  }
+
+  // The surviving pair restarts, so that it finds no server to catch up from.
+  void lose_all_pairs_but_one() {
+    const size_t pair_index = generator_.draw_index(cluster_.get_config().pairs.size());
+    for (size_t index = 0; index < cluster_.get_servers().size(); ++index) {
+      cluster_.kill_server(index, DiskLoss::kUnsyncedWrites);
+    }
+    cluster_.start_server(2 * pair_index);
+    cluster_.start_server(2 * pair_index + 1);
+    result_count_ = 0;
+    offer_load(20s);
+  }
+
   // The pair and the hospital reach each other, and nothing else.
   void change_model_during_partition() {
     for (const std::string name : {"pair2-party0", "pair2-party1", "south"}) {
@@ -307,6 +346,17 @@ void run_seeds(uint64_t first_seed, uint64_t seed_count) {
 TEST_F(SimulationTest, ConfirmedChangesHoldAndFailNoAcceptedRequest) { run_seeds(0, kSeedCount); }
 
 TEST_F(SimulationTest, StaleServersUndoNoChange) { run_seeds(kSeedCount, kStaleServerSeedCount); }
+
+TEST_F(SimulationTest, OnePairServesAfterKilledCommandsAndTheLossOfAllOtherPairs) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    LifecycleSimulation simulation(seed);
+    simulation.interrupt_commands();
+    simulation.interrupt_commands();
+    simulation.lose_all_pairs_but_one();
+    simulation.wait_for_results();
+  }
+}
 
 // A second machine of the simulation's vendor. Each command returns whether it is confirmed.
 class VendorCommands {

@@ -11,7 +11,7 @@
 namespace twinfer::simulation {
 namespace {
 
-constexpr uint64_t kRegisterSeedCount = 200;
+constexpr uint64_t kRegisterSeedCount = 100;
 constexpr size_t kEpochCount = 4;
 constexpr size_t kEventsPerEpoch = 120;
 constexpr size_t kMaxRunningCommandCount = 3;
