@@ -125,12 +125,6 @@ Status run_change(const ChangeOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
   const bool retires = options.kind == model::RecordKind::kRetirement;
-  if (retires && !options.is_forced && listing.versions.contains(version_id) &&
-      listing.versions.at(version_id).is_active) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "version {} is active; activate another version first, or pass --force to stop serving the model",
-                      options.version);
-  }
   TWINFER_ASSIGN_OR_RETURN(
       const auto report,
       runtime->change_version(
