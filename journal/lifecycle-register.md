@@ -45,7 +45,7 @@ The vendor's command is the proposer, so servers need no new link. Clients, gate
 
 ## Costs and limits
 
-- A surviving minority serves, but takes no rollback until its cluster file omits the other pairs. Two pairs no longer confirm anything with one pair down.
+- A surviving minority serves, but takes no rollback until its cluster file omits the other pairs. One of two pairs is such a minority.
   A single pair with a full disk cannot retire a version to free it.
 - A change takes four calls after the listing (a prepare that finds the ballot number, prepare, accept, commit), where it took three. The first three
   end with the first majority, so a stalled server delays only the listing and the confirmation. Wall times were not measured.
