@@ -255,11 +255,11 @@ def test_a_restricted_model_serves_only_the_named_hospitals(start_cluster, model
         # An accepted request has its version, so it is the servers that refuse its attempts, after their restart.
         restrict_model("--all-hospitals")
         assert gateway.send_request("/v1/models/linear/infer", scans[0].read_bytes()).status == 200
-        cluster.kill_node("pair0-party1")
+        cluster.kill_node("pair0-shaper")
         request_id = gateway.submit_scan(scans[1], model="linear").json["request_id"]
-        restrict_model("--hospitals", "hospital1", check=False)
-        cluster.kill_node("pair0-party0")
-        cluster.restart_nodes(get_server_names(0))
+        restrict_model("--hospitals", "hospital1")
+        cluster.stop_nodes(get_server_names(0), signal.SIGKILL)
+        cluster.restart_nodes(["pair0-shaper", *get_server_names(0)])
         assert refusal in gateway.wait_for_result(request_id)["error"]
         for name in get_server_names(0):
             assert cluster.get_metric(name, 'twinfer_refused_attempts_total{cause="restricted"}') > 0
