@@ -554,7 +554,7 @@ def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet,
     fleet.add_pair(1)
     fleet.start_nodes("pair0-party0", "pair0-party1", "pair1-party0", "pair1-party1", "ward")
     clients = Clients(fleet, run_previous, tmp_path, compile_deep_model(run_previous, tmp_path, "linear", 3))
-    address, scan = fleet.variables["ward"]["ADDRESS"], (clients.scans / "000.png").read_bytes()
+    scan = (clients.scans / "000.png").read_bytes()
     certificate, key = map(str, fleet.get_client_flags("status")[3::2])
     for name in fleet.node_names:
         fleet.install_binary(name, new_binary)
@@ -575,11 +575,11 @@ def test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request(fleet,
     # The gateway still has these requests when it restarts.
     paused_pid = int((fleet.root / "pair1-party0/pid").read_text())
     os.kill(paused_pid, signal.SIGSTOP)
-    request_ids = [send_http_request(address, "/v1/models/linear/requests", scan).json["request_id"] for _ in range(8)]
+    request_ids = [fleet.send_gateway_request("/v1/models/linear/requests", scan).json["request_id"] for _ in range(8)]
     fleet.run_section("Restart a node", "ward")
     os.kill(paused_pid, signal.SIGCONT)
     for request_id in request_ids:
-        result = send_http_request(address, f"/v1/requests/{request_id}?wait_s=60").json
+        result = fleet.send_gateway_request(f"/v1/requests/{request_id}?wait_s=60").json
         assert result.get("logits_fixed_point") == clients.expected_logits[0], result
 
     wait_until(lambda: not clients.query_gateways(), 60)
