@@ -128,11 +128,13 @@ std::vector<std::vector<PipelineChange>> list_pipeline_steps(const CompileOption
     return *std::ranges::find(changes, description, &PipelineChange::description);
   };
   const imaging::Preprocessing& preprocessing = declared.preprocessing;
-  // TorchXRayVision's read_xray_dcm() or normalize(), XRayCenterCrop and XRayResizer.
+  // TorchXRayVision's XRayCenterCrop and XRayResizer, without and with its read_xray_dcm() or normalize().
   steps.push_back(
-      {find_change("--windowing bit-depth"), find_change("--input-range=-1024,1024 --mean 0 --deviation 1"),
-       find_change("--resize xrv-center-crop"),
+      {find_change("--resize xrv-center-crop"),
        create_filter_change(preprocessing, ResizeFilter::kSkimage, kFloatingPointInputBits, kMiddlePadLevel)});
+  steps.push_back(steps.back());
+  steps.back().insert(steps.back().end(), {find_change("--windowing bit-depth"),
+                                           find_change("--input-range=-1024,1024 --mean 0 --deviation 1")});
   // MONAI's LoadImage and Resize, without and with ScaleIntensity before or after it.
   std::vector<PipelineChange> monai = {
       create_filter_change(preprocessing, ResizeFilter::kTorchArea, kFloatingPointInputBits)};

@@ -6,6 +6,7 @@
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
 #include "model/evaluator.h"
+#include "model/validation_record.h"
 
 namespace twinfer::compiler {
 namespace {
@@ -117,12 +118,12 @@ std::string format_accuracy_report(const AccuracyReport& report) {
                                    ? "The rings are too narrow for nearly empty Sigmoid maps: those far below their "
                                      "usual magnitude can miss their tolerance.\n"
                                    : "";
-  if (report.distinct_image_count < kMinImageCountForAccuracy) {
+  if (report.distinct_image_count < model::kMinCalibrationImageCount) {
     return map_note + fmt::format(
                           "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
                           "least {} real scans "
                           "before any real use.\n",
-                          report.distinct_image_count, kMinImageCountForAccuracy);
+                          report.distinct_image_count, model::kMinCalibrationImageCount);
   }
   return map_note + fmt::format(
                         "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "

@@ -46,9 +46,6 @@ struct MapMisses {
 // The map output with the highest miss rate. The rate is 0 without heat maps.
 MapMisses find_worst_map(std::span<const ScanError> errors);
 
-// With fewer, the measured errors and the predicted miss rate say too little about other scans to be reported.
-inline constexpr size_t kMinImageCountForAccuracy = 100;
-
 struct AccuracyReport {
   double tolerance = 0;
   size_t distinct_image_count = 0;  // Including the held-out ones.
