@@ -80,7 +80,7 @@ On a pair without dealers, `infer` and a gateway with a 12-bit DICOM file equall
 
 ## Finding the cause
 
-The search had about 40 changes, and evaluated each hypothesis on six scans. The new settings add 15.
+The search had 34 changes, and evaluated each hypothesis on six scans. The new settings add 15.
 
 - A filter and its arithmetic are one change, since neither alone reduces the difference.
 - A library's defaults are one step. A first version had TorchXRayVision's only together with its input range. For another range, the

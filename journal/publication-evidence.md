@@ -3,7 +3,7 @@
 ## The problem
 
 Two omissions of a vendor gave wrong scores after a warning only. The design study compiled a ResNet-18 on 16 low-contrast images, and it missed
-the tolerance on 1 of 155 ordinary scans. And without `--expected-scores`, a [wrong resize](floating-point-inputs.md) moved scores by up to 0.68.
+the tolerance on 1 of 155 ordinary scans. And without `--expected-scores`, [wrong preprocessing](floating-point-inputs.md) moved scores by up to 0.68.
 
 ## The decision
 

@@ -80,6 +80,15 @@ def test_sum_of_an_image_and_its_transpose_is_refused(get_refusal, tmp_path):
     assert "add_1 (Add)" in get_refusal(path)
 
 
+def test_thousands_of_transpositions_are_refused(get_refusal, tmp_path):
+    """Each one takes time in proportion to the graph before it."""
+    builder, tensor = GraphBuilder(), "image"
+    for _ in range(8000):
+        tensor = transpose_image(builder, tensor)
+    path = builder.save_model(tmp_path / "model.onnx", builder.add_classifier(tensor, channel_count=1))
+    assert "exchanges rows and columns too often" in get_refusal(path)
+
+
 def test_the_resize_follows_the_transposition(run_twinfer, tmp_path):
     """Pillow rounds after its horizontal pass, so the order shows."""
     model = IdentityModel(run_twinfer, tmp_path, "--transpose", height=HEIGHT, width=WIDTH)
