@@ -301,6 +301,17 @@ TEST_F(ModelRegisterTest, AnEmptyOldOrCorruptDiskVotesOnlyAfterItHasCopiedTheBal
   }
 }
 
+TEST_F(ModelRegisterTest, DirectoriesWithoutBallotFilesKeepTheirRecordsInTheRegister) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_, 300 * kSecondMs).is_ok());
+  for (const auto& disk : disks_) {
+    disk->durable_files.erase("tiny.ballot");
+  }
+  cut_power();
+  EXPECT_THAT(change_version(RecordKind::kRetirement, first_), IsError(ErrorCode::kFailedPrecondition, "is active"));
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok() && is_serving(0, second_));
+}
+
 TEST_F(ModelRegisterTest, AServerWithAFullDiskGrantsNoVote) {
   publish_versions();
   for (const size_t index : {0, 1, 2}) {
