@@ -172,12 +172,12 @@ std::string format_accuracy_report(const AccuracyReport& report) {
     notes +=
         "The rings are too narrow for nearly empty Sigmoid maps: those far below their usual magnitude get no cells.\n";
   }
-  if (report.distinct_image_count < kMinImageCountForAccuracy) {
+  if (report.distinct_image_count < model::kMinCalibrationImageCount) {
     return notes + fmt::format(
                        "The accuracy is unknown: {} distinct images are too few to measure it. Calibrate on at "
                        "least {} real scans "
                        "before any real use.\n",
-                       report.distinct_image_count, kMinImageCountForAccuracy);
+                       report.distinct_image_count, model::kMinCalibrationImageCount);
   }
   return notes + fmt::format(
                      "Against float32, with the tolerance {}:\n{}{}  predicted miss rate {:.1e}: the fraction of "
