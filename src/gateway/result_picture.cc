@@ -23,7 +23,7 @@ constexpr size_t kMaxListedLabelCount = 20;
 constexpr size_t kMaxRankedLabelCount = 1024;
 constexpr size_t kMaxPanelCount = 16;
 constexpr size_t kScoreLength = 9;
-constexpr size_t kFindingLength = 9;
+constexpr size_t kFindingLength = 10;
 // Orange, sky blue, purple, yellow and green, after Okabe and Ito's palette for colour-blind readers.
 constexpr std::array<imaging::Colour, 5> kLayerColours = {
     {{255, 140, 0}, {60, 180, 255}, {240, 110, 190}, {240, 228, 66}, {0, 200, 140}}};
@@ -78,7 +78,7 @@ TextRow create_result_note(const model::Manifest& manifest, bool is_out_of_range
 std::string format_score(double score, std::optional<bool> finding) {
   const std::string decimal = fmt::format("{:.3f}", score);
   const std::string number = decimal.size() <= kScoreLength ? decimal : fmt::format("{:.1e}", score);
-  return (!finding ? "" : *finding ? "positive " : "negative ") + number;
+  return (!finding ? "" : *finding ? "positive  " : "negative  ") + number;
 }
 
 // The rows that can replace each other in add_findings().

@@ -518,6 +518,7 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
 
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches) {
   std::vector<TombstoneBatch> exclusion_batches;
+  exclusion_batches.reserve(matches.exclusions.size());
   for (const auto& [id, exclusion] : matches.exclusions) {
     exclusion_batches.push_back(create_exclusion_erasure(database, id, exclusion));
   }
