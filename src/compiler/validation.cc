@@ -7,6 +7,7 @@
 #include "compiler/float_evaluator.h"
 #include "compiler/heat_maps.h"
 #include "model/evaluator.h"
+#include "model/validation_record.h"
 
 namespace twinfer::compiler {
 namespace {
