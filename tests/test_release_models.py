@@ -17,7 +17,7 @@ MODEL_DIRECTORY = REPOSITORY / "tests/data/models_0_1_0"
 @pytest.mark.parametrize("dealer_count", [1, 0])
 def test_only_a_model_with_an_ambiguous_window_is_refused(run_twinfer, start_cluster, tmp_path, dealer_count):
     """The servers clamp the input of `shortcut`, whose normalised range is no power of two."""
-    models, scans = shutil.copytree(MODEL_DIRECTORY, tmp_path / "models"), write_scans(tmp_path / "scans", 2)
+    models, scans = shutil.copytree(MODEL_DIRECTORY, tmp_path / "models"), write_scans(tmp_path / "scans", 6)
     with start_cluster(dealers=dealer_count, round_trip_ms=0) as cluster:
         for name in ("pool", "dilation", "convolution"):
             model = models / f"ambiguous_{name}.twm"
@@ -28,9 +28,9 @@ def test_only_a_model_with_an_ambiguous_window_is_refused(run_twinfer, start_clu
                 assert "must compile model chest again" in result.stdout + result.stderr
         cluster.publish_model(models / "shortcut.twm")
         actual = run_twinfer("infer", scans, "--cluster", cluster.file, "--model", "chest", "--json").stdout
-        assert parse_logits(actual) == parse_logits(
-            run_twinfer("reference", models / "shortcut.twm", scans, "--json").stdout
-        )
+        expected = parse_logits(run_twinfer("reference", models / "shortcut.twm", scans, "--json").stdout)
+        assert parse_logits(actual) == expected
+        assert 0 < expected.count(None) <= len(expected) - 2  # Those are out of range.
 
 
 def test_drawn_wires_stay_within_the_tolerance_or_get_no_score(run_twinfer, tmp_path):
