@@ -21,12 +21,20 @@ def create_scan(seed=0, **attributes):
     return create_image_dataset(np.asarray(generate_image(IMAGE_SIZE, IMAGE_SIZE, seed=seed)), 8, **attributes)
 
 
-def request_association(entity, port):
+def request_association(entity, port, pacs=None):
     """The association only sends. pynetdicom's reactor thread, which polls for requests, could otherwise take a
-    response before it has paused, and the sender would time out."""
+    response before it has paused, and the sender would time out. `pacs` gets each image first."""
     association = entity.associate("127.0.0.1", port, ae_title="TWINFER")
     get_message = association.dimse.get_msg
     association.dimse.get_msg = lambda block: get_message(block) if block else (None, None)
+    send_c_store = association.send_c_store
+
+    def archive_and_send(instance, **options):
+        pacs.index.receive_image(instance)
+        return send_c_store(instance, **options)
+
+    if pacs is not None:
+        association.send_c_store = archive_and_send
     return association
 
 
@@ -61,16 +69,23 @@ class MockPacs:
 
 
 class ReportingGateway(Gateway):
-    def __init__(self, cluster, pacs):
-        super().__init__(cluster)
-        self.pacs = pacs
-        self.port = cluster.get_node("gateway0")["dicom_port"]
+    """`pacs` gets each image that this object sends, before the gateway. See PacsIndex.receive_image()."""
+
+    def __init__(self, cluster, pacs, name="gateway0"):
+        super().__init__(cluster, name)
+        self.pacs, self.name = pacs, name
+        self.port = cluster.get_node(name)["dicom_port"]
+
+    def send_request(self, path, body=None, headers=None, method=None):
+        if path.startswith("/dicomweb/studies") and body:
+            self.pacs.index.receive_stow_body(body, (headers or {}).get("Content-Type", ""))
+        return super().send_request(path, body, headers, method)
 
     @contextlib.contextmanager
     def open_association(self, ae_title=LIVE_TITLE, sop_class=uid.ComputedRadiographyImageStorage):
         entity = pynetdicom.AE(ae_title)
         entity.add_requested_context(sop_class, uid.ExplicitVRLittleEndian)
-        association = request_association(entity, self.port)
+        association = request_association(entity, self.port, self.pacs)
         try:
             yield association
         finally:
@@ -82,7 +97,7 @@ class ReportingGateway(Gateway):
                 assert association.send_c_store(scan, priority=priority).Status == SUCCESS
 
     def get_metric(self, name):
-        return self.cluster.get_metric("gateway0", f"twinfer_gateway_{name}")
+        return self.cluster.get_metric(self.name, f"twinfer_gateway_{name}")
 
     def wait_for_outcomes(self):
         wait_until(lambda: self.get_metric("pending_request_count") == 0, 120)

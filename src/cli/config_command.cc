@@ -1,4 +1,5 @@
-// twinfer config check: loads a file as its node would, without opening a port or the data directory.
+// twinfer config check: loads a file as its node would, without opening a port or the data directory. It also
+// queries the PACS of a gateway.
 // twinfer config reload: makes a running node reread it, and reports the outcome.
 // twinfer config sign-pairs: adds an operator's signature of the pairs to a cluster file.
 #include <csignal>
@@ -22,6 +23,7 @@ struct ConfigOptions {
   int pid = 0;
   bool prints_json = false;
   bool allows_unknown_keys = false;
+  bool is_offline = false;
 };
 
 Status report_cluster(nlohmann::ordered_json fields, const config::ClusterConfig& cluster,
@@ -59,6 +61,7 @@ Status run_check(const ConfigOptions& options) {
   if (options.kind == "gateway") {
     TWINFER_ASSIGN_OR_RETURN(const auto gateway, gateway::load_gateway_config(options.path));
     TWINFER_RETURN_IF_ERROR(gateway::check_deployment(gateway));
+    TWINFER_RETURN_IF_ERROR(options.is_offline ? Status() : gateway::check_query_access(gateway.dicom));
   }
   return report_cluster({{"identity", node.identity.to_string()}}, node.cluster, options);
 }
@@ -99,6 +102,7 @@ void add_config_command(CLI::App& parent) {
   check.add_flag("--json", options->prints_json, "Print one JSON object");
   check.add_flag("--allow-unknown-keys", options->allows_unknown_keys,
                  "Ignore unknown keys of the cluster file, as nodes and clients do");
+  check.add_flag("--offline", options->is_offline, "Do not test that a gateway's PACS answers queries");
   check.footer(example);
   set_action(check, [options] { return run_check(*options); });
 

@@ -3,6 +3,10 @@
 #include <fmt/chrono.h>
 #include <prometheus/gauge.h>
 
+#include "gateway/dicom/instance_header.h"
+#include "gateway/dicom/pacs_query.h"
+#include "imaging/dicom/dataset.h"
+
 namespace twinfer::gateway {
 
 Status check_dicom_keys(const DicomConfig& dicom) {
@@ -91,6 +95,33 @@ Status check_deployment(const GatewayConfig& config) {
   TWINFER_ASSIGN_OR_RETURN(const auto certificates, InterfaceCertificates::load_files(config));
   TWINFER_RETURN_IF_ERROR(certificates.check_validity(get_wall_time()));
   return check_dicom_keys(config.dicom);
+}
+
+Status check_query_access(const DicomConfig& dicom) {
+  if (!dicom.report_destination) {
+    return {};
+  }
+  TWINFER_RETURN_IF_ERROR(imaging::initialize_dcmtk());
+  TWINFER_ASSIGN_OR_RETURN(const PacsTlsLayers tls_layers, create_pacs_tls_layers(*dicom.report_destination));
+  PacsClient client(dicom, tls_layers);
+  const auto send_queries = [&]() -> Status {
+    constexpr std::chrono::seconds kTimeout(30);
+    const std::string uid = derive_uid("query check", "");  // Of no study.
+    TWINFER_RETURN_IF_ERROR(client.open_association());
+    TWINFER_RETURN_IF_ERROR(query_pacs(client, "STUDY", {{DCM_StudyInstanceUID, uid}}, kTimeout));
+    TWINFER_RETURN_IF_ERROR(has_instance(client, {uid, uid, uid}, kTimeout));
+    return {};
+  };
+  const Status status = send_queries();
+  client.release_association();
+  if (!status.is_ok()) {
+    return make_error(
+        ErrorCode::kUnavailable,
+        "no report can leave until the PACS answers queries: {}; allow the AE title {} Study Root C-FIND, "
+        "or set [dicom.query]",
+        status.get_error().message, dicom.ae_title);
+  }
+  return {};
 }
 
 }  // namespace twinfer::gateway

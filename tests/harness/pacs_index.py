@@ -1,11 +1,15 @@
 """The database of a mock PACS: its instances, the corrections of an administrator, and a Study Root C-FIND SCP."""
 
+import contextlib
 import copy
+import email
+import io
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import pydicom
 import pynetdicom
 from pydicom import Dataset, uid
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelFind  # type: ignore[attr-defined]
@@ -32,6 +36,11 @@ def copy_attributes(source: Dataset, keywords: list[str]) -> Dataset:
 def get_patient_key(instance: Dataset) -> tuple[str, ...]:
     keywords = ["PatientID", "IssuerOfPatientID"] if instance.get("PatientID") else ["PatientName", "PatientBirthDate"]
     return tuple(str(instance.get(keyword) or "") for keyword in keywords)
+
+
+def is_document(instance: Dataset) -> bool:
+    """Whether it is a report, an overlay or a rejection note."""
+    return instance.get("Modality") in ("SR", "KO") or instance.get("Manufacturer") == "twinfer"
 
 
 def list_rejected_uids(instance: Dataset) -> list[str]:
@@ -61,6 +70,7 @@ class PacsIndex:
         self.studies: dict[str, dict[str, Dataset]] = defaultdict(dict)  # The same, by study, oldest first.
         self.rejected_uids: set[str] = set()
         self.obeys_rejection_notes = False  # If set, queries omit the instances that a stored note lists.
+        self.receives_sent_images = True  # See receive_image().
         self.select_query_status: Callable[[Dataset], int] = lambda _: SUCCESS
         self.queries: list[Dataset] = []
 
@@ -69,7 +79,7 @@ class PacsIndex:
         with self.lock:
             for instance in instances:
                 self.remove_instances(instance)
-                entry = copy_attributes(instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality"])
+                entry = copy_attributes(instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality", "Manufacturer"])
                 self.instances[entry.SOPInstanceUID] = entry
                 self.studies[entry.StudyInstanceUID][entry.SOPInstanceUID] = entry
                 self.rejected_uids.update(list_rejected_uids(instance))
@@ -94,6 +104,36 @@ class PacsIndex:
                 entry.update(attributes)
                 self.add_instances(entry)
 
+    def receive_image(self, image: Dataset) -> None:
+        """Archives an image that a test sends to a gateway, like a PACS that forwards its images and corrections.
+
+        A known SOP instance UID is a correction. The reports of the former patient follow it within the study, unless
+        that patient keeps another image there. Ignores documents, and images without UIDs.
+        """
+        if not self.receives_sent_images or not all(image.get(key) for key in UID_KEYWORDS) or is_document(image):
+            return
+        with self.lock:
+            original = self.instances.get(image.SOPInstanceUID)
+            self.add_instances(image)
+            if original is None or original.StudyInstanceUID != image.StudyInstanceUID:
+                return
+            entries = self.studies[image.StudyInstanceUID].values()
+            former_entries = [entry for entry in entries if get_patient_key(entry) == get_patient_key(original)]
+            if all(map(is_document, former_entries)):
+                for entry in former_entries:
+                    for keyword in STUDY_KEYWORDS:
+                        entry.pop(keyword, None)
+                    entry.update(copy_attributes(image, STUDY_KEYWORDS))
+
+    def receive_stow_body(self, body: bytes, content_type: str) -> None:
+        """Calls receive_image() for each readable file of a STOW-RS request."""
+        message = email.message_from_bytes(f"Content-Type: {content_type}\r\n\r\n".encode() + body)
+        files = [part.get_payload(decode=True) for part in message.walk()] if message.is_multipart() else [body]
+        for contents in files:
+            if isinstance(contents, bytes):
+                with contextlib.suppress(pydicom.errors.InvalidDicomError):
+                    self.receive_image(pydicom.dcmread(io.BytesIO(contents), stop_before_pixels=True))
+
     def list_instances(self, study_instance_uid: str) -> list[Dataset]:
         """Returns the indexed attributes of the study's instances that a query finds, oldest first."""
         with self.lock:
@@ -117,7 +157,7 @@ class PacsIndex:
                     match.QueryRetrieveLevel = query.QueryRetrieveLevel
                     key = get_patient_key(entry) if is_study_level else entry.get(uid_keywords[-1])
                     # The latest radiograph has the current attributes of its patient.
-                    if key not in matches or entry.get("Modality") not in ("SR", "KO", "OT"):
+                    if key not in matches or not is_document(entry):
                         matches[key] = match
         return list(matches.values())
 

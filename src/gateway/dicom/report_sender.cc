@@ -3,6 +3,7 @@
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
+#include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/secondary_capture.h"
 #include "gateway/telemetry.h"
@@ -19,8 +20,7 @@ constexpr Duration kGrowthDelay = 40ms;
 constexpr Duration kGrowthRetryDelay = 2s;
 constexpr Duration kMinOutageDelay = 500ms;
 constexpr Duration kMaxOutageDelay = 15s;
-// A report that takes longer to build, as with thousands of labels, is checked again for a withdrawal.
-constexpr Duration kMaxCheckAge = 10ms;
+constexpr Duration kOverduePollInterval = 2s;
 // First attempts may occupy most associations, and retries only a few.
 constexpr std::chrono::seconds kFirstResponseTimeout = 10s;
 constexpr std::chrono::seconds kRetryResponseTimeout = 30s;
@@ -29,6 +29,18 @@ TimePoint get_time() { return std::chrono::steady_clock::now(); }
 
 std::string get_reference(const LeasedReport& report) {
   return get_report_reference(report.record, report.delivery_context);
+}
+
+std::chrono::seconds get_response_timeout(const LeasedReport& report) {
+  return report.is_retry ? kRetryResponseTimeout : kFirstResponseTimeout;
+}
+
+// `study` is null if the report skips the query.
+Result<std::unique_ptr<DcmDataset>> adapt_instance(Result<std::unique_ptr<DcmDataset>> instance, DcmDataset* study) {
+  if (instance.is_ok() && study != nullptr) {
+    TWINFER_RETURN_IF_ERROR(copy_patient_attributes(*study, **instance));
+  }
+  return instance;
 }
 
 // The report's lease then expires, and the report is claimed again.
@@ -44,6 +56,7 @@ ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_l
                            const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
       sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
+      unverified_alert_delay_(config.report_destination->unverified_alert_delay),
       queue_(queue),
       access_log_(access_log),
       pacs_{"dicom", config.report_destination->ae_title, config.report_destination->address.host},
@@ -52,13 +65,19 @@ ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_l
                           .Help("From acceptance to the report's delivery")
                           .Register(metrics)),
       attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS"),
-      overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS") {
+      overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS"),
+      overdue_report_count_(prometheus::BuildGauge()
+                                .Name("twinfer_gateway_overdue_report_count")
+                                .Help("Reports whose image the PACS has not confirmed for unverified_alert_delay_s")
+                                .Register(metrics)
+                                .Add({})) {
   while (workers_.size() < max_association_count_) {
     workers_.emplace_back(config, tls_layers);
   }
   for (Worker& worker : workers_) {
     worker.thread = std::jthread([this, &worker] { run_worker(worker); });
   }
+  monitor_thread_ = std::jthread([this] { monitor_overdue_reports(); });
 }
 
 ReportSender::~ReportSender() {
@@ -139,9 +158,8 @@ std::optional<LeasedReport> ReportSender::open_association_on_demand(Worker& wor
   if (!report) {
     return std::nullopt;
   }
-  if (status.is_ok()) {  // The report may have been withdrawn during the negotiation.
-    const Result<bool> is_current = queue_.start_delivery(*report, get_reference(*report));
-    return is_current.is_ok() && *is_current ? std::move(report) : std::nullopt;
+  if (status.is_ok()) {
+    return report;
   }
   log_queue_error(queue_.release_report(*report, {}, status.get_error().message));
   attempts_.count_outcome("no_association");
@@ -192,41 +210,48 @@ std::optional<LeasedReport> ReportSender::claim_report(Worker& worker, Duration 
   worker.occupancy = {true, filter};
   lock.unlock();
 
-  Result<std::optional<LeasedReport>> report = queue_.claim_report(
-      filter, timeout, stop_source_.get_token(), worker.association.is_open() ? get_reference : nullptr);
+  Result<std::optional<LeasedReport>> report = queue_.claim_report(filter, timeout, stop_source_.get_token());
   if (!report.is_ok()) {  // The gateway reports the spool's failure.
     sleep_until_stopped(kMinOutageDelay);
     report = std::optional<LeasedReport>();
   }
   lock.lock();
-  worker.occupancy =
-      *report ? Occupancy{true, {(*report)->record.priority, (*report)->refusal_count > 0}} : Occupancy();
+  worker.occupancy = *report ? Occupancy{true, {(*report)->record.priority, (*report)->is_retry}} : Occupancy();
   return *std::move(report);
 }
 
 Status ReportSender::deliver_report(PacsClient& association, const LeasedReport& report) {
-  const std::chrono::seconds timeout = report.refusal_count == 0 ? kFirstResponseTimeout : kRetryResponseTimeout;
-  Status status;
-  if (!report.is_report_stored) {
-    const TimePoint start_time = get_time();
-    const auto dataset = build_report(report.record, report.delivery_context, report.predecessor_references);
-    if (dataset.is_ok()) {  // The PACS may store a report whose response a timeout or a crash loses.
-      access_log_.record_event(pacs_, {"send_report", {report.record.id}});
+  const Result<ReportSubject> subject = parse_subject(report.record, report.delivery_context);
+  Status status = subject.is_ok() ? Status() : subject.get_error();
+  std::unique_ptr<DcmDataset> study;
+  if (status.is_ok() && !report.skips_query) {
+    ImageVerdict verdict =
+        verify_image(association, get_image_identifiers(subject->source), get_response_timeout(report));
+    if (verdict.state != ImageState::kPresent) {
+      return defer_report(report, verdict);
     }
-    if (get_time() - start_time > kMaxCheckAge) {
+    study = std::move(verdict.studies.front());
+  }
+  if (status.is_ok() && !report.is_report_stored) {
+    const auto dataset = adapt_instance(
+        build_report(report.record, report.delivery_context, report.predecessor_references), study.get());
+    if (dataset.is_ok()) {
       TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
       if (!is_current) {
         return {};
       }
+      // The PACS may store a report whose response a timeout or a crash loses.
+      access_log_.record_event(pacs_, {"send_report", {report.record.id}});
     }
-    status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
+    status =
+        dataset.is_ok() ? association.store_instance(**dataset, get_response_timeout(report)) : dataset.get_error();
   }
   if (status.is_ok() && !report.is_report_stored) {
     access_log_.record_event(pacs_, {"deliver_report", {report.record.id}});
   }
-  if (status.is_ok() && sends_overlays_ &&
-      !report.preview.empty()) {  // Second, so that its failure withholds no scores.
-    status = deliver_overlay(association, report, timeout);
+  // Second, so that its failure withholds no scores.
+  if (status.is_ok() && sends_overlays_ && !report.preview.empty()) {
+    status = deliver_overlay(association, report, study.get());
   }
   if (!status.is_ok() && stop_source_.stop_requested()) {
     return queue_.release_report(report);
@@ -242,22 +267,44 @@ Status ReportSender::deliver_report(PacsClient& association, const LeasedReport&
   return queue_.mark_refused(report, status.get_error().message);
 }
 
-Status ReportSender::deliver_overlay(PacsClient& association, LeasedReport report, std::chrono::seconds timeout) {
+Status ReportSender::defer_report(const LeasedReport& report, const ImageVerdict& verdict) {
+  if (stop_source_.stop_requested()) {
+    return queue_.release_report(report);
+  }
+  attempts_.count_outcome(get_name(verdict.state));
+  // An image that a modality also sends to the PACS is often absent at first.
+  spdlog::log(verdict.state == ImageState::kAbsent ? spdlog::level::info : spdlog::level::warn,
+              "the report of request {} waits: {}", report.record.id.to_hex(), verdict.cause);
+  return queue_.defer_report(report, verdict.cause, unverified_alert_delay_);
+}
+
+Status ReportSender::deliver_overlay(PacsClient& association, LeasedReport report, DcmDataset* study) {
   if (!association.accepts_class(UID_SecondaryCaptureImageStorage)) {
     overlays_.count_outcome("unsupported");
     spdlog::warn("request {} gets no overlay: the PACS does not accept Secondary Capture; see dicom.reports.overlays",
                  report.record.id.to_hex());
     return {};
   }
-  const auto dataset = build_secondary_capture(report.record, report.delivery_context, report.preview);
+  const auto dataset =
+      adapt_instance(build_secondary_capture(report.record, report.delivery_context, report.preview), study);
   report.is_report_stored = true;
   TWINFER_ASSIGN_OR_RETURN(const bool is_current, queue_.start_delivery(report, get_reference(report)));
   if (!is_current) {
     return Error{ErrorCode::kUnavailable, "the report was withdrawn, held or taken over before its overlay"};
   }
-  const Status status = dataset.is_ok() ? association.store_instance(**dataset, timeout) : dataset.get_error();
+  const Status status =
+      dataset.is_ok() ? association.store_instance(**dataset, get_response_timeout(report)) : dataset.get_error();
   overlays_.count_outcome(status.is_ok() ? "delivered" : "failed");
   return status.is_ok() ? status : add_context(status.get_error(), "the overlay");
+}
+
+void ReportSender::monitor_overdue_reports() {
+  while (!stop_source_.stop_requested()) {
+    if (const Result<size_t> count = queue_.count_overdue_reports(); count.is_ok()) {
+      overdue_report_count_.Set(double(*count));
+    }
+    sleep_until_stopped(kOverduePollInterval);
+  }
 }
 
 void ReportSender::sleep_until_stopped(Duration timeout) {

@@ -26,6 +26,14 @@ Result<std::optional<RequestId>> parse_optional_id(const HttpRequest& request) {
   return id;
 }
 
+Result<bool> parse_flag(const HttpRequest& request, const char* name) {
+  const std::string text = request.parameters.contains(name) ? request.get_parameter(name) : "false";
+  if (text != "true" && text != "false") {
+    return make_error(ErrorCode::kInvalidArgument, "{} is '{:.32}', expected true or false", name, text);
+  }
+  return text == "true";
+}
+
 void record_action(const RouteContext& context, const HttpRequest& request, std::string_view action,
                    std::optional<RequestId> id) {
   context.service.get_access_log().record_event(request.caller,
@@ -38,16 +46,17 @@ HttpResponse make_page_response(Json descriptions) {
 }
 
 Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& request) {
-  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"min_refusal_count", "after"}));
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"min_refusal_count", "overdue", "after"}));
+  TWINFER_ASSIGN_OR_RETURN(const bool is_overdue_required, parse_flag(request, "overdue"));
   uint32_t min_refusal_count = 0;
   if (const std::string text = request.get_parameter("min_refusal_count");
       request.parameters.contains("min_refusal_count") && !absl::SimpleAtoi(text, &min_refusal_count)) {
     return make_error(ErrorCode::kInvalidArgument, "min_refusal_count is '{:.32}', expected an integer from 0", text);
   }
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
-  TWINFER_ASSIGN_OR_RETURN(
-      const std::vector<ReportSummary> reports,
-      context.service.get_report_queue().list_reports(min_refusal_count, after_id, kMaxListedReportCount));
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<ReportSummary> reports,
+                           context.service.get_report_queue().list_reports(min_refusal_count, after_id,
+                                                                           kMaxListedReportCount, is_overdue_required));
   Json descriptions = Json::array();
   AccessEvent event = {"list_reports"};
   for (const ReportSummary& report : reports) {
@@ -55,6 +64,7 @@ Result<HttpResponse> list_reports(const RouteContext& context, HttpRequest& requ
     descriptions.push_back({{"request_id", report.request_id.to_hex()},
                             {"priority", get_name(report.priority)},
                             {"refusal_count", report.refusal_count},
+                            {"is_overdue", report.is_overdue},
                             {"last_error", report.last_error.empty() ? Json() : Json(report.last_error)},
                             {"retry_delay_s", report.retry_delay ? Json(to_seconds(*report.retry_delay)) : Json()}});
   }
@@ -85,7 +95,14 @@ Result<HttpResponse> list_held_reports(const RouteContext& context, HttpRequest&
 Result<HttpResponse> release_holds(const RouteContext& context, HttpRequest& request) {
   TWINFER_RETURN_IF_ERROR(authorize_change(context, request, "release_reports"));
   TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> id, parse_optional_id(request));
-  TWINFER_RETURN_IF_ERROR(id ? check_parameter_names(request, {}) : check_parameter_names(request, {"cause"}));
+  TWINFER_RETURN_IF_ERROR(id ? check_parameter_names(request, {"skip_query"})
+                             : check_parameter_names(request, {"cause"}));
+  TWINFER_ASSIGN_OR_RETURN(const bool skips_query, parse_flag(request, "skip_query"));
+  if (id && skips_query) {
+    TWINFER_RETURN_IF_ERROR(context.service.get_report_queue().release_without_query(*id, request.receipt));
+    record_action(context, request, "release_unverified_report", id);
+    return make_json_response({{"report_count", 1}});
+  }
   const bool has_cause = request.parameters.contains("cause");
   const HoldCause max_cause = has_cause ? HoldCause::kPossibleReplay : HoldCause::kRestoredSpool;
   if (has_cause && request.get_parameter("cause") != get_name(max_cause)) {

@@ -16,6 +16,10 @@ constexpr const char* kEraseStatement =
     "DELETE FROM reports WHERE request_id = ?1 {} RETURNING lane IS NOT NULL, refusal_count, hold_cause IS NOT NULL, "
     "length(context), (SELECT record FROM requests WHERE id = ?1), "
     "(SELECT length(preview) FROM previews WHERE previews.request_id = ?1)";
+constexpr const char* kRetryStatement =
+    "UPDATE reports SET due_us = CASE WHEN lease_token = 0 THEN 0 ELSE due_us END WHERE ";
+// Starts the column `last_error` of an overdue report, so that a query finds it without decrypting its request.
+constexpr std::string_view kOverduePrefix = "overdue: ";
 // The damaged reports that one claim passes over.
 constexpr size_t kMaxDamagedCount = 16;
 constexpr size_t kReleaseBatchSize = 64;
@@ -24,6 +28,19 @@ constexpr Duration kReportPollInterval = std::chrono::milliseconds(500);
 
 // Reports leave in the order of their lanes. A report has no lane until its request has ended, or while it is held.
 uint64_t get_lane(Priority priority, bool is_retry) { return 2 * uint64_t(priority) + is_retry; }
+
+// The statement must bind kOverduePrefix as ?1.
+std::string get_overdue_condition() {
+  return fmt::format("lane IN (1, 3, 5) AND substr(last_error, 1, {}) = ?1", kOverduePrefix.size());
+}
+
+// For the attempt after `failure_count` failures. Reports that have failed together do not return together.
+uint64_t compute_retry_time_us(Transaction& transaction, Duration min_delay, uint64_t failure_count) {
+  const Duration delay =
+      std::min(min_delay * (int64_t{1} << std::min<uint64_t>(failure_count - 1, 20)), ReportQueue::kMaxRetryDelay);
+  return transaction.get_clock_us() +
+         uint64_t(double(to_microseconds(delay)) * (1 - get_system_random().generate_fraction() / 4));
+}
 
 Error make_unknown_report_error(RequestId id) {
   return make_error(ErrorCode::kNotFound, "request {} has no undelivered report", id.to_hex());
@@ -78,9 +95,9 @@ size_t hold_reports(Transaction& transaction, std::string_view condition, const 
   }
   transaction.get_state().set_held_count(transaction.get_state().held_count() + int64_t(rows.size()));
   transaction.execute_statement(
-      fmt::format(
-          "UPDATE reports SET hold_cause = ?2, lane = NULL, lease_token = 0, due_us = 0, refusal_count = 0 WHERE {}",
-          condition),
+      fmt::format("UPDATE reports SET hold_cause = ?2, lane = NULL, lease_token = 0, due_us = 0, refusal_count = 0, "
+                  "last_error = NULL WHERE {}",
+                  condition),
       {parameter, uint64_t(cause)});
   return rows.size();
 }
@@ -115,14 +132,13 @@ bool record_erasure(Transaction& transaction, const std::string& id, wire::Repor
 
 void record_refusals(Transaction& transaction, const std::string& id, uint64_t previous_count, uint64_t count,
                      std::string_view cause) {
-  const Duration delay = std::min(ReportQueue::kMinRetryDelay * (int64_t{1} << std::min<uint64_t>(count - 1, 20)),
-                                  ReportQueue::kMaxRetryDelay);
-  // Reports that were refused together do not return together.
-  const auto delay_us = uint64_t(double(to_microseconds(delay)) * (1 - get_system_random().generate_fraction() / 4));
+  const uint64_t due_us = count >= ReportQueue::kMaxRefusalCount
+                              ? kNeverUs
+                              : compute_retry_time_us(transaction, ReportQueue::kMinRetryDelay, count);
   transaction.execute_statement(
       "UPDATE reports SET lane = lane | 1, lease_token = 0, due_us = ?2, refusal_count = ?3, last_error = ?4 "
       "WHERE request_id = ?1",
-      {id, count >= ReportQueue::kMaxRefusalCount ? kNeverUs : transaction.get_clock_us() + delay_us, count, cause});
+      {id, due_us, count, cause});
   if (previous_count < ReportQueue::kAlertRefusalCount && count >= ReportQueue::kAlertRefusalCount) {
     transaction.get_state().set_refused_count(transaction.get_state().refused_count() + 1);
   }
@@ -130,8 +146,11 @@ void record_refusals(Transaction& transaction, const std::string& id, uint64_t p
 
 void store_reference(Transaction& transaction, const std::string& id, wire::SpooledRequest stored,
                      std::string_view reference, bool is_report_stored) {
-  if (stored.report_reference() != reference || stored.is_report_stored() != is_report_stored) {
+  if (stored.report_reference() != reference || stored.is_report_stored() != is_report_stored ||
+      stored.deferral_count() > 0) {
     const size_t previous_size = stored.ByteSizeLong();
+    stored.clear_deferral_count();
+    stored.clear_first_deferral_us();
     stored.set_report_reference(std::string(reference));
     stored.set_is_report_stored(is_report_stored);
     update_request(transaction, id, stored, previous_size);
@@ -139,8 +158,7 @@ void store_reference(Transaction& transaction, const std::string& id, wire::Spoo
 }
 
 // A damaged report gets no further attempts, so that it raises the alert and holds up no other.
-std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow& row,
-                                         const ReportQueue::ReferenceFactory& create_reference) {
+std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow& row) {
   const std::string& id = row[1].bytes;
   const std::optional<std::string> context = transaction.get_key().open_value(kReportTable, id, row[3].bytes);
   const Result<wire::SpooledRequest> stored = open_request(transaction, id, row[4].bytes);
@@ -162,9 +180,8 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
   }
   // After a hold, which resets the count, a person may have deleted the report in the PACS.
   report.is_report_stored = stored->is_report_stored() && report.refusal_count > 0;
-  if (create_reference) {
-    store_reference(transaction, id, *stored, create_reference(report), report.is_report_stored);
-  }
+  report.is_retry = row[0].integer % 2 == 1;
+  report.skips_query = stored->skips_query();
   return report;
 }
 
@@ -183,8 +200,7 @@ Status check_release_order(Transaction& transaction, const std::string& id, cons
 }  // namespace
 
 Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter& filter, Duration timeout,
-                                                              const std::stop_token& stop_token,
-                                                              const ReferenceFactory& create_reference) {
+                                                              const std::stop_token& stop_token) {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   for (;;) {
     std::unique_lock lock(mutex_);
@@ -201,7 +217,7 @@ Result<std::optional<LeasedReport>> ReportQueue::claim_report(const ReportFilter
         if (!row) {
           break;
         }
-        leased = lease_report(transaction, *row, create_reference);
+        leased = lease_report(transaction, *row);
       }
       return leased;
     });
@@ -251,6 +267,36 @@ Status ReportQueue::mark_refused(const LeasedReport& report, std::string_view ca
   });
 }
 
+Status ReportQueue::defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay) {
+  return database_.run_write([&](Transaction& transaction) -> Status {
+    const std::string& id = report.lease->id;
+    const std::optional<std::string> record = check_lease(transaction, report.lease);
+    if (!record) {
+      return {};
+    }
+    TWINFER_ASSIGN_OR_RETURN(wire::SpooledRequest stored, open_request(transaction, id, *record));
+    const size_t previous_size = stored.ByteSizeLong();
+    const uint64_t now_us = transaction.get_clock_us();
+    if (!report.is_retry || stored.deferral_count() == 0) {  // A hold or a move also ends a series.
+      stored.clear_deferral_count();
+      stored.set_first_deferral_us(now_us);
+    }
+    stored.set_deferral_count(stored.deferral_count() + 1);
+    update_request(transaction, id, stored, previous_size);
+
+    const uint64_t alert_time_us = stored.first_deferral_us() + to_microseconds(alert_delay);
+    const bool is_overdue = now_us >= alert_time_us;
+    const uint64_t due_us = std::min(compute_retry_time_us(transaction, kMinDeferralDelay, stored.deferral_count()),
+                                     is_overdue ? kNeverUs : alert_time_us);
+    const std::string error = fmt::format("{}{}", is_overdue ? kOverduePrefix : "", cause);
+    transaction.execute_statement(
+        "UPDATE reports SET lane = lane | 1, lease_token = 0, due_us = ?2, last_error = ?3 WHERE request_id = ?1",
+        {id, stored.skips_query() ? now_us : due_us, error});
+    transaction.get_state().clear_report_outage();
+    return {};
+  });
+}
+
 Status ReportQueue::release_report(const LeasedReport& report, Duration delay, std::string_view outage) {
   return database_.run_write([&](Transaction& transaction) {
     if (!outage.empty()) {
@@ -262,18 +308,21 @@ Status ReportQueue::release_report(const LeasedReport& report, Duration delay, s
 }
 
 Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusal_count,
-                                                             std::optional<RequestId> after_id, size_t max_count) {
+                                                             std::optional<RequestId> after_id, size_t max_count,
+                                                             bool is_overdue_required) {
   return database_.run_read([&](Transaction& transaction) -> Result<std::vector<ReportSummary>> {
     std::vector<ReportSummary> summaries;
     for (const SqlRow& row : transaction.query_rows(
-             "SELECT request_id, lane, refusal_count, last_error, due_us, lease_token FROM reports "
-             "WHERE request_id > ?1 AND lane IS NOT NULL AND refusal_count >= ?2 ORDER BY request_id LIMIT ?3",
-             {after_id.value_or(RequestId()).bytes, min_refusal_count, max_count})) {
+             fmt::format("SELECT request_id, lane, refusal_count, last_error, due_us, lease_token, {0} FROM reports "
+                         "WHERE request_id > ?2 AND {1} AND refusal_count >= ?3 ORDER BY request_id LIMIT ?4",
+                         get_overdue_condition(), is_overdue_required ? get_overdue_condition() : "lane IS NOT NULL"),
+             {kOverduePrefix, after_id.value_or(RequestId()).bytes, min_refusal_count, max_count})) {
       const Result<RequestId> id = RequestId::parse_bytes(row[0].bytes);
       const uint64_t now_us = transaction.get_clock_us();
       const uint64_t due_us = row[5].integer != 0 ? now_us : std::max(row[4].integer, now_us);
       if (id.is_ok()) {
-        summaries.push_back({*id, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer), row[3].bytes});
+        summaries.push_back({*id, QueueKey{row[1].integer / 2}.get_priority(), uint32_t(row[2].integer), row[3].bytes,
+                             row[6].integer != 0});
       }
       if (id.is_ok() && due_us - now_us <= to_microseconds(kMaxRetryDelay)) {
         summaries.back().retry_delay = std::chrono::microseconds(due_us - now_us);
@@ -283,9 +332,19 @@ Result<std::vector<ReportSummary>> ReportQueue::list_reports(uint32_t min_refusa
   });
 }
 
+Result<size_t> ReportQueue::count_overdue_reports() {
+  return database_.run_read([&](Transaction& transaction) -> Result<size_t> {
+    for (const SqlRow& row :
+         transaction.query_rows("SELECT count(*) FROM reports WHERE " + get_overdue_condition(), {kOverduePrefix})) {
+      overdue_count_ = row[0].integer;
+    }
+    return overdue_count_.load();
+  });
+}
+
 Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
   Result<size_t> count = database_.run_write([&](Transaction& transaction) -> Result<size_t> {
-    const std::string update = "UPDATE reports SET due_us = CASE WHEN lease_token = 0 THEN 0 ELSE due_us END WHERE ";
+    const std::string update = kRetryStatement;
     if (!id) {
       return transaction.update_rows(update + "lane IN (1, 3, 5) RETURNING 1").size();
     }
@@ -345,6 +404,24 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std
     notify_waiters();
   }
   return total_count;
+}
+
+Status ReportQueue::release_without_query(RequestId request_id, const std::optional<Receipt>& receipt) {
+  Status status = database_.run_write([&](Transaction& transaction) -> Status {
+    const std::string id = request_id.to_bytes();
+    TWINFER_RETURN_IF_ERROR(check_release_order(transaction, id, receipt));
+    if (transaction.update_rows(fmt::format("{}request_id = ?1 RETURNING 1", kRetryStatement), {id}).empty()) {
+      return make_unknown_report_error(request_id);
+    }
+    release_hold(transaction, id);
+    TWINFER_ASSIGN_OR_RETURN(wire::SpooledRequest stored, load_request(transaction, id));
+    const size_t previous_size = stored.ByteSizeLong();
+    stored.set_skips_query(true);
+    update_request(transaction, id, stored, previous_size);
+    return {};
+  });
+  notify_waiters();
+  return status;
 }
 
 Status ReportQueue::hold_study(std::string_view study_instance_uid, uint64_t message_id) {
@@ -449,9 +526,10 @@ bool ReportQueue::release_hold(Transaction& transaction, const std::string& id) 
   }
   transaction.get_state().set_held_count(transaction.get_state().held_count() - 1);
   Result<wire::SpooledRequest> stored = load_request(transaction, id);
-  if (stored.is_ok() && stored->has_similar_successor()) {
+  if (stored.is_ok() && (stored->has_similar_successor() || stored->skips_query())) {
     const size_t previous_size = stored->ByteSizeLong();
     stored->clear_has_similar_successor();
+    stored->clear_skips_query();  // The administrator did not know the cause of this hold.
     update_request(transaction, id, *stored, previous_size);
   }
   if (!stored.is_ok() || RequestState(stored->state()) != RequestState::kPending) {

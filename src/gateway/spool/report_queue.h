@@ -1,5 +1,6 @@
 // The reports that await the PACS. Each has its own lease and its own retry delay, so any thread of any gateway can
 // deliver any of them. A report enters when its request ends, and leaves when it is delivered, dropped or superseded.
+// A report whose image the PACS has not confirmed is deferred: it is retried without end, and counts no refusal.
 // A report that may name the wrong patient is held: it leaves only after a person or an equal resend has released it.
 #pragma once
 
@@ -13,7 +14,7 @@ namespace twinfer::gateway {
 
 struct ReportFilter {
   Priority lowest_priority = Priority::kBackfill;
-  bool includes_retries = true;  // Reports that the PACS has refused before.
+  bool includes_retries = true;  // Reports that the PACS has refused or not confirmed before.
 };
 
 struct LeasedReport {
@@ -25,6 +26,8 @@ struct LeasedReport {
   std::vector<std::string> predecessor_references;
   std::string preview;            // The scan's pixels for the overlay. Empty if the report has none.
   bool is_report_stored = false;  // Only the overlay remains. start_delivery() stores this for a retry.
+  bool is_retry = false;          // It was refused or deferred.
+  bool skips_query = false;       // See release_without_query().
 };
 
 // The values are stored in the spool.
@@ -53,6 +56,7 @@ struct ReportSummary {
   Priority priority = Priority::kLive;
   uint32_t refusal_count = 0;
   std::string last_error;
+  bool is_overdue = false;              // See defer_report().
   std::optional<Duration> retry_delay;  // Absent: only retry_reports() causes another attempt.
 };
 
@@ -65,16 +69,14 @@ class ReportQueue {
   static constexpr Duration kMinRetryDelay = std::chrono::milliseconds(500);
   static constexpr Duration kMaxRetryDelay = std::chrono::minutes(10);
   static constexpr uint32_t kMaxRefusalCount = 150;
-
-  using ReferenceFactory = std::function<std::string(const LeasedReport&)>;
+  // The delay also doubles with each deferral, up to kMaxRetryDelay.
+  static constexpr Duration kMinDeferralDelay = std::chrono::milliseconds(250);
 
   explicit ReportQueue(SpoolDatabase& database) : database_(database) {}
 
   // Leases the first due report by priority, with first attempts before retries. Waits up to `timeout` for one.
-  // With `create_reference`, the claim includes start_delivery(), for a caller that transmits the report at once.
   Result<std::optional<LeasedReport>> claim_report(const ReportFilter& filter, Duration timeout = {},
-                                                   const std::stop_token& stop_token = {},
-                                                   const ReferenceFactory& create_reference = nullptr);
+                                                   const std::stop_token& stop_token = {});
   // Call immediately before each transmission, and transmit only if the result is true. False means that the report
   // was withdrawn, or that the lease has ended. Stores `reference`, such as the report's UIDs, for its successor.
   Result<bool> start_delivery(const LeasedReport& report, std::string_view reference);
@@ -84,15 +86,22 @@ class ReportQueue {
   Status mark_delivered(const LeasedReport& report);
   // The PACS refused this report or did not answer it. `cause` holds no patient identifier.
   Status mark_refused(const LeasedReport& report, std::string_view cause);
+  // The PACS has not confirmed the report's image. The report is overdue from the first deferral that follows an
+  // uninterrupted series of them by `alert_delay`. `cause` holds no patient identifier.
+  Status defer_report(const LeasedReport& report, std::string_view cause, Duration alert_delay);
   // Counts no refusal, as after a failure to associate. The report is due again after `delay`.
   // `outage` is the cause of such a failure.
   Status release_report(const LeasedReport& report, Duration delay = {}, std::string_view outage = {});
 
   // The reports with at least `min_refusal_count` refusals whose request id is above `after_id`, by request id.
   Result<std::vector<ReportSummary>> list_reports(uint32_t min_refusal_count, std::optional<RequestId> after_id,
-                                                  size_t max_count);
-  // Makes the report `id`, or else every report with a refusal, due now. Returns their number. kNotFound for an
-  // unknown `id`.
+                                                  size_t max_count, bool is_overdue_required = false);
+  // Reads every report with a refusal or a deferral.
+  Result<size_t> count_overdue_reports();
+  // The last result of that method in this process. Does not block.
+  size_t get_overdue_count() const { return overdue_count_; }
+  // Makes the report `id`, or else every report with a refusal or a deferral, due now. Returns their number. kNotFound
+  // for an unknown `id`.
   Result<size_t> retry_reports(std::optional<RequestId> id);
   // Erases the report and its delivery context. The request's outcome stays. kNotFound for an unknown `id`.
   Status drop_report(RequestId id);
@@ -104,6 +113,9 @@ class ReportQueue {
   // delayed, and may precede a further cause for the hold of `id`.
   Result<size_t> release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt = {},
                                HoldCause max_cause = HoldCause::kRestoredSpool);
+  // Ends any hold of the report `id`, and lets it leave without the PACS's confirmation, unless it is held again.
+  // kNotFound if it has no undelivered report. kUnavailable as for release_holds().
+  Status release_without_query(RequestId id, const std::optional<Receipt>& receipt = {});
   // Holds every undelivered report in that study, with kPossibleCorrection. `message_id` is that of the note's receipt.
   Status hold_study(std::string_view study_instance_uid, uint64_t message_id = 0);
 
@@ -138,6 +150,7 @@ class ReportQueue {
   std::condition_variable_any changed_;
   uint64_t change_count_ = 0;
   std::atomic<bool> is_paused_ = false;
+  std::atomic<size_t> overdue_count_ = 0;
 };
 
 }  // namespace twinfer::gateway
