@@ -8,7 +8,7 @@ import pynetdicom
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset
-from harness.pacs_index import PACS_CONTEXTS, PacsIndex
+from harness.pacs_index import PacsIndex
 from pydicom import uid
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -41,16 +41,12 @@ def request_association(entity, port, pacs=None):
 class MockPacs:
     """Answers with `select_status(report)`, which may block on `is_released`. Answers queries from `index`."""
 
-    def __init__(self, max_association_count):
+    def __init__(self, max_association_count, **options):
         self.offered_reports, self.stored_reports = [], []
         self.select_status = lambda _: SUCCESS
         self.index = PacsIndex()
         self.is_released = threading.Event()
-        entity = pynetdicom.AE("PACS")
-        entity.maximum_associations = max_association_count
-        entity.supported_contexts = PACS_CONTEXTS
-        handlers = [(pynetdicom.evt.EVT_C_STORE, self.handle_store), (pynetdicom.evt.EVT_C_FIND, self.index.handle_find)]
-        self.server = entity.start_server(("127.0.0.1", 0), block=False, evt_handlers=handlers)
+        self.server = self.index.start_server(("127.0.0.1", 0), self.handle_store, max_association_count, **options)
 
     def handle_store(self, event):
         event.dataset.file_meta = event.file_meta
@@ -77,7 +73,7 @@ class ReportingGateway(Gateway):
         self.port = cluster.get_node(name)["dicom_port"]
 
     def send_request(self, path, body=None, headers=None, method=None):
-        if path.startswith("/dicomweb/studies") and body:
+        if path.startswith("/dicomweb/studies") and body and self.pacs:
             self.pacs.index.receive_stow_body(body, (headers or {}).get("Content-Type", ""))
         return super().send_request(path, body, headers, method)
 

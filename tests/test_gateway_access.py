@@ -13,6 +13,7 @@ from harness.dicom_peers import run_server
 from harness.metrics import select_samples
 
 TOKEN = "0123456789abcdef-token"
+QUERY_KEYS = "query.address = 'pacs.invalid:104'\nquery.ae_title = 'PACS'"
 TLS_KEYS = "certificate = 'server.crt'\nprivate_key = 'server.key'\n"
 
 
@@ -128,7 +129,7 @@ def check_with_dicom_keys(run_twinfer, directory, keys):
     """Returns the exit code and stderr of `config check` with `keys` as the [dicom] table."""
     text = (directory / "original.toml").read_text().partition("[dicom]")[0]
     (directory / "dicom.toml").write_text(f"{text}[dicom]\ncalling_ae_titles = ['PACS']\n{keys}")
-    result = run_twinfer("config", "check", "gateway", directory / "dicom.toml", check=False)
+    result = run_twinfer("config", "check", "gateway", directory / "dicom.toml", "--offline", check=False)
     return result.returncode, result.stderr
 
 
@@ -137,6 +138,8 @@ def check_with_dicom_keys(run_twinfer, directory, keys):
     [
         ("0.0.0.0", "localhost", "", "dicom.listen_address = 0.0.0.0:104 carries patient data in cleartext"),
         ("127.0.0.1", "pacs.invalid", "", "dicom.reports.address = pacs.invalid:104 carries patient data in cleartext"),
+        ("127.0.0.1", "localhost", QUERY_KEYS, "dicom.query.address = pacs.invalid:104 carries patient data in"),
+        ("127.0.0.1", None, QUERY_KEYS, "needs dicom.reports"),
         ("127.0.0.1", None, "", "reaches no PACS"),
         ("0.0.0.0", "pacs.invalid", "allow_cleartext = true", None),
         ("0.0.0.0", "pacs.invalid", TLS_KEYS + "reports.ca_certificate = 'client.crt'", None),

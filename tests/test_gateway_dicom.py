@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import socket
+import ssl
 import struct
 
 import numpy as np
@@ -27,6 +28,7 @@ from harness.dicom_files import (
     write_with_unknown_representations,
 )
 from harness.dicom_peers import Orthanc, parse_report, reserve_port, run_dcmtk, run_server
+from harness.pacs_index import PacsIndex
 from PIL import Image
 from small_models import ACCEPT_EVERY_IMAGE, compile_linear_model
 
@@ -129,6 +131,7 @@ def test_only_listed_ae_titles_may_associate(gateway):
 
 def test_storescu_scan_gets_a_report_in_its_study(gateway, running_pacs, create_scan, get_reference, tmp_path):
     dataset, path = create_scan(AccessionNumber="A123", StudyDate="20240229")
+    running_pacs.archive_files(path)
     assert gateway.store_files(path) == [0]
     (tmp_path / "report.dcm").write_bytes(running_pacs.wait_for_report(dataset))
     report, items = parse_report((tmp_path / "report.dcm").read_bytes())
@@ -160,6 +163,7 @@ def test_orthanc_sends_a_scan_and_receives_its_report(gateway, running_pacs, cre
 
 def test_resent_instance_gives_one_result(gateway, running_pacs, create_scan, tmp_path):
     dataset, path = create_scan()
+    running_pacs.archive_files(path)
     accepted_count = gateway.get_count("instances", "accepted")
     with concurrent.futures.ThreadPoolExecutor(4) as executor:
         assert list(executor.map(gateway.store_files, [path] * 4)) == [[0]] * 4
@@ -172,6 +176,7 @@ def test_resent_instance_gives_one_result(gateway, running_pacs, create_scan, tm
     assert gateway.get_count("instances", "accepted") == 0
     # A device that reuses the instance UID in another study must not get the first patient's result.
     other_dataset, other_path = create_scan(SOPInstanceUID=dataset.SOPInstanceUID)
+    running_pacs.archive_files(other_path)
     assert gateway.store_files(other_path) == [0]
     assert parse_report(running_pacs.wait_for_report(other_dataset))[1]["scores"] != items["scores"]
     assert len(running_pacs.find_reports(dataset.StudyInstanceUID)) == 1
@@ -189,6 +194,9 @@ def test_filter_and_bad_files_affect_one_instance_each(gateway, running_pacs, cr
         ({"Modality": "DX", "ViewPosition": "AP", "StrainAdditionalInformation": "x" * 200_000}, 0),
     ]
     datasets, paths = zip(*(create_scan(**attributes) for attributes, _ in cases), strict=True)
+    running_pacs.archive_files(
+        *(path for dataset, path in zip(datasets, paths, strict=True) if dataset.SeriesInstanceUID)
+    )
     assert gateway.store_files(*paths) == [status for _, status in cases]
     running_pacs.wait_for_report(datasets[-1])
     assert not any(running_pacs.find_reports(dataset.StudyInstanceUID) for dataset in datasets[:-1])
@@ -196,6 +204,7 @@ def test_filter_and_bad_files_affect_one_instance_each(gateway, running_pacs, cr
 
 def test_stow(gateway, running_pacs, create_scan, get_reference):
     (first, first_path), (second, second_path) = create_scan(), create_scan()
+    running_pacs.archive_files(first_path, second_path)
     knee = create_scan(BodyPartExamined="KNEE")[1].read_bytes()
     body, headers = encode_multipart(first_path.read_bytes(), second_path.read_bytes())
     response = gateway.send_request("/dicomweb/studies", body, headers)
@@ -215,6 +224,7 @@ def test_stow(gateway, running_pacs, create_scan, get_reference):
 
 def test_attributes_of_unknown_representation_reach_the_report(gateway, running_pacs, create_scan):
     dataset, path = create_scan(IssuerOfPatientID="TESTISSUER")
+    running_pacs.archive_files(path)
     write_with_unknown_representations(dataset, path, ["PatientID", "IssuerOfPatientID"])
     assert gateway.send_request("/dicomweb/studies", path.read_bytes(), DICOM_TYPE).status == 200
     report = parse_report(running_pacs.wait_for_report(dataset))[0]
@@ -266,16 +276,23 @@ def test_reports_outlast_a_pacs_outage_and_kills(gateway, pacs, create_scan, get
             gateway.kill_and_restart()
     wait_until(lambda: gateway.get_count("report_attempts", "no_association") > 0, timeout_s=180)
     with pacs.run_process(gateway.port):
+        pacs.archive_files(*(path for _, path in scans))
         for dataset, path in scans:
             assert parse_report(pacs.wait_for_report(dataset))[1]["scores"] == get_reference(path)["scores"]
 
 
-def test_report_is_sent_again_after_an_abort(gateway, pacs, create_scan, tmp_path):
+def test_report_is_sent_again_after_an_abort(gateway, pacs, create_scan):
     dataset, path = create_scan()
-    with run_server(["storescp", "--abort-after", "--ignore", pacs.dicom_port], pacs.dicom_port, tmp_path / "log"):
+    index = PacsIndex()
+    index.add_instances(dataset)
+    server = index.start_server(("127.0.0.1", pacs.dicom_port), lambda event: event.assoc.abort())
+    try:
         assert gateway.store_files(path) == [0]
         wait_until(lambda: gateway.get_count("report_attempts", "failed") >= 2, timeout_s=180)
+    finally:
+        server.shutdown()
     with pacs.run_process(gateway.port):
+        pacs.archive_files(path)
         pacs.wait_for_report(dataset)
 
 
@@ -290,6 +307,8 @@ def test_report_that_the_pacs_refuses_holds_up_no_other(gateway, pacs, create_sc
     def list_offered_uids():
         return re.findall(r"offered REFUSED([\d.]+)", (pacs.directory / "orthanc.log").read_text())
 
+    with pacs.run_process(gateway.port):
+        pacs.archive_files(refused_path, other_path)
     with pacs.run_process(gateway.port, LuaScripts=[str(script)]):
         assert gateway.store_files(refused_path) == [0]
         wait_until(lambda: len(list_offered_uids()) >= 2, timeout_s=180)
@@ -304,6 +323,7 @@ def test_report_that_the_pacs_refuses_holds_up_no_other(gateway, pacs, create_sc
 
 def test_no_identifier_reaches_a_log_a_metric_or_a_server(gateway, running_pacs, create_scan):
     (dataset, path), (_, bad_path), (_, knee_path) = create_scan(), create_scan(Rows=9), create_scan(Modality="MR")
+    running_pacs.archive_files(path)
     assert gateway.store_files(path, bad_path, knee_path) == [0, 0xC000, 0xB006]
     assert gateway.send_request(f"/dicomweb/studies/{dataset.StudyInstanceUID}", b"\x08\0x", DICOM_TYPE).status == 409
     running_pacs.wait_for_report(dataset)
@@ -329,6 +349,7 @@ def test_failure_is_reported_to_the_pacs(run_twinfer, start_cluster, compiled, c
         os.kill(cluster.get_node("pair0-party1")["pid"], signal.SIGKILL)
         dataset, path = create_scan()
         with pacs.run_process(gateway.port):
+            pacs.archive_files(path)
             assert gateway.store_files(path) == [0]
             (tmp_path / "report.dcm").write_bytes(pacs.wait_for_report(dataset))
     _, items = parse_report((tmp_path / "report.dcm").read_bytes())
@@ -358,7 +379,7 @@ def test_sample_files_with_a_model_for_every_image(run_twinfer, start_cluster, s
                 assert result == select_result(expected), entry["file"]
 
 
-def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_scan, get_reference, tmp_path):
+def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_scan, get_reference, tmp_path, request):
     own, root = (create_certificate(tmp_path, name) for name in ["gateway", "root"])
     intermediate, unknown = (create_certificate(tmp_path, name, issuer=root) for name in ["intermediate", "unknown"])
     peer = create_certificate(tmp_path, "pacs", issuer=intermediate)
@@ -366,10 +387,21 @@ def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_sca
     (tmp_path / "trusted.pem").write_text(intermediate[1].read_text() + other_host[1].read_text())
     (tmp_path / "reports").mkdir()
     port = reserve_port()
+    dataset, path = create_scan()
+    index = PacsIndex()  # storescp answers no query.
+    index.add_instances(dataset)
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH, cafile=own[1])
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.load_cert_chain(*reversed(query_peer := create_certificate(tmp_path, "query_peer")))
+    query_server = index.start_server(("127.0.0.1", 0), lambda _: 0xA700, ssl_context=context)
+    request.addfinalizer(query_server.shutdown)
     settings = [
         *describe_destination(port, "STORESCP"),
-        *(f"{table}.private_key={own[0]}" for table in ["dicom", "dicom.reports"]),
-        *(f"{table}.certificate={own[1]}" for table in ["dicom", "dicom.reports"]),
+        f"dicom.query.address=127.0.0.1:{query_server.server_address[1]}",
+        "dicom.query.ae_title=PACS",
+        f"dicom.query.ca_certificate={query_peer[1]}",
+        *(f"{table}.private_key={own[0]}" for table in ["dicom", "dicom.reports", "dicom.query"]),
+        *(f"{table}.certificate={own[1]}" for table in ["dicom", "dicom.reports", "dicom.query"]),
         f"dicom.client_ca_certificate={intermediate[1]}",
         f"dicom.reports.ca_certificate={tmp_path / 'trusted.pem'}",
     ]
@@ -382,7 +414,6 @@ def test_tls_in_both_directions(run_twinfer, start_cluster, compiled, create_sca
         gateway = DicomGateway(run_twinfer, cluster, compiled[0])
         for options in [[], ["+tla", "+cf", own[1]], ["+tls", *unknown, "+cf", own[1]]]:
             assert gateway.run_tool("echoscu", *options)[0] != 0
-        _, path = create_scan()
         with run_receiver(other_host):
             assert gateway.store_files("+tls", *peer, "+cf", own[1], path) == [0]
             wait_until(lambda: gateway.get_count("report_attempts", "no_association") > 0, timeout_s=180)

@@ -215,7 +215,9 @@ def test_report_arrives_without_an_overlay(run_twinfer, start_cluster, model, tm
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, settings, model=model) as gateway:
         if not is_disabled:
             contexts = gateway.pacs.server.contexts
-            contexts[:] = [context for context in contexts if context.abstract_syntax == uid.EnhancedSRStorage]
+            contexts[:] = [
+                context for context in contexts if context.abstract_syntax != uid.SecondaryCaptureImageStorage
+            ]
         gateway.store_scans([create_spot_scan()])
         wait_until(lambda: gateway.get_metric('dicom_report_attempts_total{outcome="delivered"}') == 1, 60)
         assert [instance.Modality for instance in gateway.pacs.offered_reports] == ["SR"]

@@ -22,7 +22,7 @@ from harness.cluster import Cluster
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database, start_postgres
 from harness.programs import Program
-from mock_pacs import OUT_OF_RESOURCES, MockPacs, create_scan
+from mock_pacs import OUT_OF_RESOURCES, MockPacs, ReportingGateway, create_scan
 from pydicom import uid
 from small_models import compile_linear_model, write_scans
 
@@ -34,7 +34,7 @@ class Hospital:
     def __init__(self, cluster, primary, database_url, pacs, references):
         self.cluster, self.primary, self.database_url, self.pacs = cluster, primary, database_url, pacs
         self.references, self.scans = references, list(references)
-        self.gateways = [Gateway(cluster, f"gateway{index}") for index in range(2)]
+        self.gateways = [ReportingGateway(cluster, pacs, f"gateway{index}") for index in range(2)]
 
     def store_scan(self, gateway, scan):
         return gateway.send_request("/dicomweb/studies", encode_dataset(scan), {"Content-Type": "application/dicom"})

@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pydicom
 from harness.dicom_peers import run_dcmtk
 from harness.faults.evidence import MODEL_NAME
 from harness.json_lines import Json, append_line
@@ -229,7 +230,15 @@ class ScanClient:
         self.correction.record_arrival(time.time())
         self.correction.run_request()
 
+    def archive_image(self) -> None:
+        """Omits the patient's name, which a report would adopt: the checker tells a scan's versions apart by it."""
+        image = pydicom.dcmread(io.BytesIO(self.encode_scan(self.scan_index)), stop_before_pixels=True)
+        del image.PatientName
+        self.options.pacs_index.add_instances(image)
+
     def run_request(self) -> None:
+        if self.interface in DICOM_INTERFACES:
+            self.archive_image()
         if self.scan_index % DUPLICATE_INTERVAL == 2:
             self.record_exchange("status", self.fetch_status)
         if not is_acknowledgement(response := self.submit_scan()):

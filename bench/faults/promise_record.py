@@ -28,6 +28,7 @@ import pynetdicom
 from harness.dicom_peers import parse_content, parse_report
 from harness.faults.evidence import MODEL_NAME, generate_trace
 from harness.json_lines import Json, append_line
+from harness.pacs_index import PacsIndex
 from harness.programs import DEFAULT_BINARY, run_program
 from harness.promises.evidence import read_lines
 from harness.promises.identifiers import get_study_attributes
@@ -99,15 +100,13 @@ def run_pacs(options: argparse.Namespace) -> Iterator[dict[str, str]]:
         time.sleep(options.pacs_delay_s)
         return 0
 
-    entity = pynetdicom.AE("PACS")
-    entity.maximum_associations = MAX_PACS_ASSOCIATION_COUNT
-    entity.supported_contexts = pynetdicom.StoragePresentationContexts
+    options.pacs_index = PacsIndex()
     address = (options.pacs_host, options.pacs_port)
-    entity.start_server(address, block=False, evt_handlers=[(pynetdicom.evt.EVT_C_STORE, handle_store)])
+    server = options.pacs_index.start_server(address, handle_store, MAX_PACS_ASSOCIATION_COUNT)
     try:
         yield request_ids
     finally:
-        entity.shutdown()
+        server.ae.shutdown()
 
 
 def send_arrivals(options: argparse.Namespace, source: ScanSource) -> list[ScanClient]:

@@ -21,6 +21,8 @@ REFUSED_PATIENT_ID = "REFUSED"
 PDU_BYTE_COUNT = 128_000
 ASSOCIATE_REQUEST, ASSOCIATE_ACCEPTANCE, DATA, RELEASE_REQUEST, RELEASE_RESPONSE = 1, 2, 4, 5, 6
 LAST_DATA_FRAGMENT, LAST_COMMAND_FRAGMENT = 2, 3
+# The gateway's presentation contexts for reports, overlays and queries.
+REPORT_CONTEXT_ID, OVERLAY_CONTEXT_ID, QUERY_CONTEXT_ID = 1, 3, 7
 
 
 @dataclass
@@ -38,13 +40,13 @@ def encode_pdu(kind: int, contents: bytes) -> bytes:
     return struct.pack(">BxI", kind, len(contents)) + contents
 
 
-def encode_data_pdu(fragment: bytes, flags: int) -> bytes:
-    return encode_pdu(DATA, struct.pack(">IBB", len(fragment) + 2, 1, flags) + fragment)
+def encode_data_pdu(fragment: bytes, flags: int, context_id: int = 1) -> bytes:
+    return encode_pdu(DATA, struct.pack(">IBB", len(fragment) + 2, context_id, flags) + fragment)
 
 
-def encode_command_pdu(fields: dict[int, bytes]) -> bytes:
+def encode_command_pdu(fields: dict[int, bytes], context_id: int = 1) -> bytes:
     elements = (struct.pack("<HHI", 0, element, len(value)) + value for element, value in fields.items())
-    return encode_data_pdu(b"".join(elements), LAST_COMMAND_FRAGMENT)
+    return encode_data_pdu(b"".join(elements), LAST_COMMAND_FRAGMENT, context_id)
 
 
 def encode_association_pdu(kind: int, calling_ae_title: str, context_item: bytes) -> bytes:
@@ -91,8 +93,26 @@ def store_scans(port: int, scan: Scan, instance_uids: list[str], ae_title: str =
     return response_time
 
 
+def derive_study_uid(patient_id: str) -> str:
+    return f"2.25.{int.from_bytes(patient_id.encode())}"
+
+
+def encode_match(query: bytes) -> bytes:
+    """Returns an IMAGE query as it is, and the UID and the Patient ID for a STUDY query."""
+    if b"CS\6\0STUDY " not in query:
+        return query
+    study_element = query[query.index(struct.pack("<HH", 0x20, 0xD) + b"UI") :]
+    number = int(study_element.rstrip(b"\0").rpartition(b".")[2])
+    patient_id = number.to_bytes((number.bit_length() + 7) // 8)
+    patient_id += b" " * (len(patient_id) % 2)
+    return struct.pack("<HH2sH", 0x10, 0x20, b"LO", len(patient_id)) + patient_id + study_element
+
+
 class Pacs(socketserver.ThreadingTCPServer):
-    """Refuses the reports of REFUSED_PATIENT_ID, and keeps the others with their arrival times."""
+    """Refuses the reports of REFUSED_PATIENT_ID, and keeps the others with their arrival times.
+
+    It has every image of a study whose UID comes from derive_study_uid().
+    """
 
     daemon_threads = True
     request_queue_size = 64
@@ -104,10 +124,12 @@ class Pacs(socketserver.ThreadingTCPServer):
 
 class PacsAssociation(socketserver.StreamRequestHandler):
     server: Pacs
+    disable_nagle_algorithm = True
 
     def handle(self) -> None:
         syntax = encode_item(0x40, uid.ExplicitVRLittleEndian.encode())
-        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in (1, 3))
+        context_ids = (REPORT_CONTEXT_ID, OVERLAY_CONTEXT_ID, QUERY_CONTEXT_ID)
+        contexts = b"".join(encode_item(0x21, bytes([context_id, 0, 0, 0]) + syntax) for context_id in context_ids)
         read_pdu(self.rfile)
         self.wfile.write(encode_association_pdu(ASSOCIATE_ACCEPTANCE, "PACS", contexts))
         command, report = b"", bytearray()
@@ -118,15 +140,24 @@ class PacsAssociation(socketserver.StreamRequestHandler):
                 continue
             report += fragment
             if flags == LAST_DATA_FRAGMENT:
-                self.answer_report(command, bytes(report))
+                message_id = command.partition(struct.pack("<HHI", 0, 0x110, 2))[2][:2]
+                answer_request = self.answer_query if pdu[1][4] == QUERY_CONTEXT_ID else self.answer_report
+                answer_request(message_id, bytes(report))
         if pdu[0] == RELEASE_REQUEST:
             self.wfile.write(encode_pdu(RELEASE_RESPONSE, bytes(4)))
 
-    def answer_report(self, command: bytes, report: bytes) -> None:
+    def answer_query(self, message_id: bytes, query: bytes) -> None:
+        fields = {0x100: b"\x20\x80", 0x120: message_id}
+        self.wfile.write(
+            encode_command_pdu(fields | {0x800: b"\1\0", 0x900: b"\0\xff"}, QUERY_CONTEXT_ID)
+            + encode_data_pdu(encode_match(query), LAST_DATA_FRAGMENT, QUERY_CONTEXT_ID)
+            + encode_command_pdu(fields | {0x800: b"\1\1", 0x900: b"\0\0"}, QUERY_CONTEXT_ID)
+        )
+
+    def answer_report(self, message_id: bytes, report: bytes) -> None:
         is_refused = REFUSED_PATIENT_ID.encode() in report
         if not is_refused:
             self.server.reports.append((time.monotonic(), report))
-        message_id = command.partition(struct.pack("<HHI", 0, 0x110, 2))[2][:2]
         status = struct.pack("<H", 0xC000 * is_refused)
         self.wfile.write(encode_command_pdu({0x100: b"\1\x80", 0x120: message_id, 0x800: b"\1\1", 0x900: status}))
 

@@ -17,7 +17,7 @@ from pathlib import Path
 
 import numpy as np
 import pydicom
-from dicom_sockets import PLACEHOLDER_UID, Pacs, Scan, load_scan, start_pacs, store_scans
+from dicom_sockets import PLACEHOLDER_UID, Pacs, Scan, derive_study_uid, load_scan, start_pacs, store_scans
 from harness.dicom_peers import parse_content
 from harness.json_lines import Json
 from harness.processes import list_child_pids, read_cpu_time_s
@@ -47,7 +47,8 @@ def write_scan(directory: Path, syntax: str, size: int = LARGE_SIZE, patient_id:
     path.write_bytes(encode_dicom(np.clip(generator.normal(np.asarray(smooth), 64), 0, 65535)))
     dataset = pydicom.dcmread(path, force=True)
     dataset.file_meta.TransferSyntaxUID = uid.ExplicitVRLittleEndian
-    dataset.SOPInstanceUID, dataset.SeriesInstanceUID, dataset.StudyInstanceUID = PLACEHOLDER_UID, "2.25.2", "2.25.3"
+    dataset.SOPInstanceUID, dataset.SeriesInstanceUID = PLACEHOLDER_UID, "2.25.2"
+    dataset.StudyInstanceUID = derive_study_uid(patient_id)
     dataset.Modality, dataset.BodyPartExamined, dataset.PatientID = "CR", "CHEST", patient_id
     if syntax == "jpeg-2000-lossless":
         dataset.compress(uid.JPEG2000Lossless, generate_instance_uid=False)

@@ -4,6 +4,7 @@ import contextlib
 import http.client
 import io
 import json
+import os
 import socket
 import subprocess
 from collections.abc import Iterator, Sequence
@@ -30,7 +31,11 @@ def is_listening(port: int) -> bool:
 
 @contextlib.contextmanager
 def run_server(command: Sequence[object], port: int, log_path: Path) -> Iterator[None]:
-    with log_path.open("a") as log, subprocess.Popen(list(map(str, command)), stdout=log, stderr=log) as process:
+    environment = os.environ | {"TCP_NODELAY": "1"}  # For DCMTK, whose answers to a query otherwise take 40 ms.
+    with (
+        log_path.open("a") as log,
+        subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=environment) as process,
+    ):
         try:
             wait_until(lambda: process.poll() is not None or is_listening(port), timeout_s=60)
             assert process.poll() is None, log_path.read_text()
@@ -71,13 +76,17 @@ class Orthanc:
         path.write_text(json.dumps(configuration))
         return run_server(["Orthanc", path], self.http_port, self.directory / "orthanc.log")
 
-    def send_request(self, path: str, body: str | bytes | None = None) -> bytes:
+    def send_request(self, path: str, body: str | bytes | None = None, method: str | None = None) -> bytes:
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=120)) as connection:
-            connection.request("GET" if body is None else "POST", path, body)
+            connection.request(method or ("GET" if body is None else "POST"), path, body)
             response = connection.getresponse()
             contents = response.read()
         assert response.status == 200, contents
         return contents
+
+    def archive_files(self, *paths: Path) -> None:
+        for path in paths:
+            self.send_request("/instances", path.read_bytes())
 
     def find_reports(self, study_instance_uid: str) -> list[bytes]:
         """Returns the files of the study's structured reports."""

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import email
 import io
+import socket
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator
@@ -57,8 +58,12 @@ def list_rejected_uids(instance: Dataset) -> list[str]:
     ]
 
 
+def disable_nagle_algorithm(event: Any) -> None:
+    event.assoc.dul.socket.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
 class PacsIndex:
-    """Thread-safe. A study is under each patient that one of its instances names, as in Orthanc.
+    """Thread-safe. A study is under each patient that one of its instances names.
 
     It answers only hierarchical queries, and returns the patient only at the STUDY level, like a baseline SCP.
     `select_query_status(query)` gives the final status, after the matches, and may block.
@@ -71,6 +76,8 @@ class PacsIndex:
         self.rejected_uids: set[str] = set()
         self.obeys_rejection_notes = False  # If set, queries omit the instances that a stored note lists.
         self.receives_sent_images = True  # See receive_image().
+        # If set, a study's documents count under the patient of its images. Orthanc behaves as if it were not.
+        self.coerces_documents = True
         self.select_query_status: Callable[[Dataset], int] = lambda _: SUCCESS
         self.queries: list[Dataset] = []
 
@@ -79,7 +86,9 @@ class PacsIndex:
         with self.lock:
             for instance in instances:
                 self.remove_instances(instance)
-                entry = copy_attributes(instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality", "Manufacturer"])
+                entry = copy_attributes(
+                    instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality", "Manufacturer"]
+                )
                 self.instances[entry.SOPInstanceUID] = entry
                 self.studies[entry.StudyInstanceUID][entry.SOPInstanceUID] = entry
                 self.rejected_uids.update(list_rejected_uids(instance))
@@ -107,23 +116,10 @@ class PacsIndex:
     def receive_image(self, image: Dataset) -> None:
         """Archives an image that a test sends to a gateway, like a PACS that forwards its images and corrections.
 
-        A known SOP instance UID is a correction. The reports of the former patient follow it within the study, unless
-        that patient keeps another image there. Ignores documents, and images without UIDs.
+        A known SOP instance UID is a correction. Ignores documents, and images without UIDs.
         """
-        if not self.receives_sent_images or not all(image.get(key) for key in UID_KEYWORDS) or is_document(image):
-            return
-        with self.lock:
-            original = self.instances.get(image.SOPInstanceUID)
+        if self.receives_sent_images and all(image.get(key) for key in UID_KEYWORDS) and not is_document(image):
             self.add_instances(image)
-            if original is None or original.StudyInstanceUID != image.StudyInstanceUID:
-                return
-            entries = self.studies[image.StudyInstanceUID].values()
-            former_entries = [entry for entry in entries if get_patient_key(entry) == get_patient_key(original)]
-            if all(map(is_document, former_entries)):
-                for entry in former_entries:
-                    for keyword in STUDY_KEYWORDS:
-                        entry.pop(keyword, None)
-                    entry.update(copy_attributes(image, STUDY_KEYWORDS))
 
     def receive_stow_body(self, body: bytes, content_type: str) -> None:
         """Calls receive_image() for each readable file of a STOW-RS request."""
@@ -151,7 +147,10 @@ class PacsIndex:
         keywords = [keyword for keyword in supported_keywords if keyword in query or keyword == "SpecificCharacterSet"]
         matches: dict[object, Dataset] = {}
         with self.lock:
-            for entry in self.list_instances(query.StudyInstanceUID):
+            entries = self.list_instances(query.StudyInstanceUID)
+            if is_study_level and self.coerces_documents:
+                entries = [entry for entry in entries if not is_document(entry)] or entries
+            for entry in entries:
                 if all(query.get(keyword) in ("", None, entry.get(keyword)) for keyword in keywords):
                     match = copy_attributes(entry, keywords)
                     match.QueryRetrieveLevel = query.QueryRetrieveLevel
@@ -169,3 +168,24 @@ class PacsIndex:
         for match in self.find_matches(query):
             yield PENDING, match
         yield self.select_query_status(query), None
+
+    def start_server(
+        self,
+        address: tuple[str, int],
+        handle_store: Callable[[Any], int],
+        max_association_count: int = 64,
+        **options: Any,
+    ) -> pynetdicom.transport.ThreadedAssociationServer:
+        """Answers queries and C-STORE requests. `options` are those of pynetdicom's AE.start_server()."""
+        entity = pynetdicom.AE("PACS")
+        entity.maximum_associations = max_association_count
+        entity.supported_contexts = PACS_CONTEXTS
+        handlers: list[Any] = [
+            (pynetdicom.evt.EVT_C_STORE, handle_store),
+            (pynetdicom.evt.EVT_C_FIND, self.handle_find),
+        ]
+        # Otherwise, each PDU of a response would wait for the acknowledgement of the previous one.
+        handlers.append((pynetdicom.evt.EVT_CONN_OPEN, disable_nagle_algorithm))
+        server = entity.start_server(address, block=False, evt_handlers=handlers, **options)
+        assert server is not None
+        return server
