@@ -1,6 +1,7 @@
 """A scriptable PACS and a sender, on pynetdicom, with a gateway that serves a linear model between them."""
 
 import contextlib
+import json
 import threading
 
 import numpy as np
@@ -94,6 +95,25 @@ class ReportingGateway(Gateway):
 
     def get_metric(self, name):
         return self.cluster.get_metric(self.name, f"twinfer_gateway_{name}")
+
+    def wait_for_deferral(self, scan):
+        """Returns why the PACS has not confirmed the image of a report in the study of `scan`.
+
+        Fails if the PACS has stored a report or an overlay for that study and patient.
+        """
+
+        def find_cause():
+            assert scan.PatientID not in [report.PatientID for report in self.pacs.find_reports(scan)]
+            selector = json.dumps({"study_instance_uid": scan.StudyInstanceUID})
+            requests = self.send_request("/v1/requests/find", selector).json["requests"]
+            request_ids = [request["request_id"] for request in requests]
+            for report in self.send_request("/v1/reports").json["reports"]:
+                is_deferred = report["last_error"] and report["refusal_count"] == 0
+                if is_deferred and report["request_id"] in request_ids:
+                    return report["last_error"]
+            return None
+
+        return wait_until(find_cause, 120)
 
     def wait_for_outcomes(self):
         wait_until(lambda: self.get_metric("pending_request_count") == 0, 120)

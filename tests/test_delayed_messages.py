@@ -110,17 +110,25 @@ def test_slow_first_upload_does_not_outlast_its_correction_with_new_uids(gateway
         assert finish_uploads() == [503]
 
 
-OTHER_CLASS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")
-
-
-@pytest.mark.parametrize("change", [{}, pytest.param({"SOPClassUID": SecondaryCaptureImageStorage}, marks=OTHER_CLASS)])
-def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways, change):
+def test_slow_first_upload_does_not_outlast_its_correction_with_another_modality(gateways):
     scan = create_scan(PatientID="MISORDERED")
-    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF", **change)
+    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF")
     with contextlib.ExitStack() as stack:
         finish_uploads = start_slow_uploads(stack, gateways[0], [scan])
         gateways[1].send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
         assert finish_uploads() == [503]
+
+
+def test_slow_first_upload_gets_no_report_after_its_correction_with_another_class(run_twinfer, start_cluster, tmp_path):
+    scan = create_scan(PatientID="MISORDERED")
+    correction = assign_new_uids(scan, PatientID="REORDERED", Modality="RF", SOPClassUID=SecondaryCaptureImageStorage)
+    with start_reporting_gateway(run_twinfer, start_cluster, tmp_path) as gateway, contextlib.ExitStack() as stack:
+        gateway.pacs.index.add_instances(scan)
+        finish_uploads = start_slow_uploads(stack, gateway, [scan])
+        gateway.pacs.index.replace_instance(scan, correction)
+        gateway.send_request("/dicomweb/studies", encode_dataset(correction), DICOM_TYPE)
+        assert finish_uploads() == [200]
+        assert "does not have the image" in gateway.wait_for_deferral(scan)
 
 
 def test_refused_correction_without_an_acquisition_time_refuses_only_its_slow_original(gateways):

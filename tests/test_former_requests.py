@@ -18,7 +18,7 @@ from harness.dicom_files import encode_dataset
 from harness.programs import Program
 from mock_pacs import ReportingGateway, create_scan
 from small_models import compile_linear_model
-from spool_operations import deliver_reports, store_scan
+from spool_operations import deliver_reports, refuse_all_reports, store_scan
 from test_gateway_corrections import list_reports, run_command
 from test_gateway_resends import change_scan
 from test_release_data import SCAN
@@ -50,6 +50,9 @@ def start_gateway(start_cluster):
             shutil.rmtree(gateway.data_directory)
             shutil.copytree(DATA_DIRECTORY / release, gateway.data_directory)
             (gateway.data_directory / "spool.key").write_text(key)
+            gateway.pacs.index.add_instances(LATIN_SCAN, *UNIDENTIFIED_SCANS, *MISFILED_SCANS)
+            gateway.pacs.stored_reports.clear()
+            refuse_all_reports(gateway)
             cluster.restart_node("gateway0")
             return gateway
 
@@ -85,11 +88,12 @@ def test_correction_with_new_uids_holds_the_report_of_an_earlier_release(start_g
     assert sorted(held_ids) == sorted(request["request_id"] for request in requests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 kept nothing of a scored picture")
-def test_correction_without_a_study_time_holds_the_report_of_0_1_0(start_gateway):
+def test_correction_without_a_study_time_stops_the_report_of_0_1_0(start_gateway):
     gateway = start_gateway("0.1.0")
-    gateway.store_scans([create_scan(5, PatientID="RIGHT")])
-    assert "possible_correction" in [item["cause"] for item in list_reports(gateway, "/held")]
+    gateway.store_scans([correction := create_scan(5, PatientID="RIGHT")])
+    gateway.pacs.index.replace_instance(MISFILED_SCANS[1], correction)
+    assert gateway.send_request("/v1/reports/release", method="POST").json["report_count"] >= 1
+    assert "does not have the image" in gateway.wait_for_deferral(MISFILED_SCANS[1])
 
 
 def test_report_of_0_1_0_for_a_model_without_labels_has_its_scores(start_gateway):

@@ -277,13 +277,32 @@ def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, vi
     assert (response["request_count"], dropped_id in response["other_patient_request_ids"]) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="orientations are compared only for one instance")
-def test_cropped_correction_with_new_uids_and_another_orientation_holds_the_report(gateway):
+def drop_deferred_report(gateway, scan):
+    """Returns the cause of its deferral. Fails if the patient of `scan` has a report."""
+    cause = gateway.wait_for_deferral(scan)
+    run_command(gateway, "cancel", study_instance_uid=scan.StudyInstanceUID)
+    return cause
+
+
+def test_cropped_correction_with_new_uids_and_another_orientation_stops_the_report(gateway):
     scan = create_scan(PixelData=create_noise(15), PatientOrientation=["R", "F"])
     attributes = {"PatientID": "RIGHT", "AcquisitionDateTime": scan.AcquisitionDateTime} | WINDOW
+    correction = create_image_dataset(scan.pixel_array[30:, :40:-1], 8, **attributes)
     with reject_associations(gateway.pacs):
-        gateway.store_scans([scan, create_image_dataset(scan.pixel_array[30:, :40:-1], 8, **attributes)])
-    assert len(drop_held_reports(gateway)) == 1
+        gateway.store_scans([scan, correction])
+        gateway.pacs.index.replace_instance(scan, correction)
+    assert list_patients(gateway, correction) == ["RIGHT"] * 2
+    assert "does not have the image" in drop_deferred_report(gateway, scan)
+
+
+def test_undecodable_correction_with_new_uids_and_another_time_stops_the_report(gateway):
+    scan = create_scan(PatientID="UNLINKED", PixelData=create_noise(18), StudyTime="040401")
+    correction = create_scan(PatientID="RIGHT", PixelData=b"00", StudyTime="040402")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        assert send_scan(gateway, correction) == CANNOT_UNDERSTAND
+        gateway.pacs.index.replace_instance(scan, correction)
+    assert "does not have the image" in drop_deferred_report(gateway, scan)
 
 
 def test_distinct_picture_with_another_orientation_in_the_same_second_holds_nothing(gateway):
@@ -492,19 +511,18 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     gateway.store_scans([unlisted := change_scan(scan, SOPInstanceUID=uid.generate_uid())])
     assert len(list_patients(gateway, scan)) == unlisted_instance_count
     gateway.store_scans([scan, unlisted])
-    if unlisted_instance_count:  # The list was stored, so a duplicate of `scan` releases nothing.
-        assert len(list_patients(gateway, scan)) == 2
-        (held_report,) = list_reports(gateway, "/held")
+    assert len(list_patients(gateway, scan)) == unlisted_instance_count
+    for held_report in list_reports(gateway, "/held"):
         assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/release", b"").status == 200
     assert len(list_patients(gateway, scan)) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of over 1,024 characters is not stored")
 def test_duplicate_releases_no_image_of_a_long_list(gateway):
     scan = create_scan()
     send_note(gateway, scan, "113037", [*(uid.generate_uid() for _ in range(40)), scan.SOPInstanceUID])
     gateway.store_scans([scan, scan])
     assert list_patients(gateway, scan) == []
+    assert len(drop_held_reports(gateway)) == 1
 
 
 def test_note_holds_the_reports_of_concurrent_images(gateway):
@@ -562,13 +580,14 @@ def test_note_with_another_issuer_does_not_hold_the_correction(gateway):
     assert drop_held_reports(gateway) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duplicate cannot be told from a revert")
-def test_duplicate_after_a_correction_and_its_late_note_is_held(gateway):
+def test_duplicate_after_a_correction_and_its_late_note_gets_no_report(gateway):
     scan = create_scan(PatientID="MISFILED")
-    gateway.store_scans([scan, correction := change_scan(scan, PatientID="REFILED")])
-    send_note(gateway, correction, "113037", [scan.SOPInstanceUID])
-    gateway.store_scans([scan])
-    assert drop_held_reports(gateway)
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan, correction := change_scan(scan, PatientID="REFILED")])
+        send_note(gateway, correction, "113037", [scan.SOPInstanceUID])
+        gateway.store_scans([scan])
+        gateway.pacs.index.add_instances(correction)  # The duplicate has reached only the gateway.
+    assert "another Patient ID" in drop_deferred_report(gateway, scan)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")

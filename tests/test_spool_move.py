@@ -12,7 +12,7 @@ from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
-from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
+from mock_pacs import OUT_OF_RESOURCES, SUCCESS, ReportingGateway, create_scan, start_reporting_gateway
 from small_models import compile_linear_model, write_scans
 from spool_operations import (
     create_rejection_note,
@@ -39,7 +39,7 @@ def gateways(run_twinfer, start_cluster, replicated_postgres, tmp_path):
     with start_reporting_gateway(run_twinfer, start_two_gateways, tmp_path) as moving:
         refuse_all_reports(moving)
         moving.scans = sorted(write_scans(tmp_path / "uploads", 2).iterdir())
-        shared = Gateway(moving.cluster, "gateway1")
+        shared = ReportingGateway(moving.cluster, moving.pacs, "gateway1")
         shared.database_url = replicated_postgres.create_database()
         moving.cluster.kill_node("gateway1")
         shutil.rmtree(shared.data_directory)

@@ -183,6 +183,10 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The PACS keeps refusing {{ $value }} reports of {{ $labels.instance }}"}
+      - alert: TwinferReportsOverdue
+        expr: twinfer_gateway_overdue_report_count > 0
+        labels: {severity: warning}
+        annotations: {summary: "The PACS does not confirm the images of {{ $value }} reports of {{ $labels.instance }}"}
       - alert: TwinferReportsUndelivered
         expr: >
           twinfer_gateway_undelivered_result_count > 0

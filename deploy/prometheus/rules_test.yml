@@ -318,6 +318,8 @@ tests:
       - {series: 'twinfer_gateway_held_report_count{instance="a"}', values: '3x60'}
       - {series: 'twinfer_gateway_held_report_count{instance="b"}', values: '0x60'}
       - {series: 'twinfer_gateway_spool_lacks_standby{instance="a"}', values: '1x60'}
+      - {series: 'twinfer_gateway_overdue_report_count{instance="a"}', values: '4x60'}
+      - {series: 'twinfer_gateway_overdue_report_count{instance="b"}', values: '0x60'}
       - {series: 'twinfer_gateway_refused_report_count{instance="a"}', values: '2x60'}
       - {series: 'twinfer_gateway_refused_report_count{instance="b"}', values: '0x60'}
     alert_rule_test:
@@ -347,6 +349,11 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: "The database of a has no synchronous standby"}
+      - alertname: TwinferReportsOverdue
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "The PACS does not confirm the images of 4 reports of a"}
       - alertname: TwinferReportsRefused
         eval_time: 6m
         exp_alerts:

@@ -87,6 +87,9 @@ ReportStatus explain_undelivered_report(const UndeliveredReport& report, bool is
   if (!outage.empty()) {
     return {"queued", outage};
   }
+  if (report.refusal_count == 0 && !report.last_error.empty()) {  // It was deferred.
+    return {"queued", report.last_error};
+  }
   return report.refusal_count > 0 ? ReportStatus{"refused", report.last_error}
                                   : ReportStatus{"queued", "it is being sent, or waits behind other reports"};
 }

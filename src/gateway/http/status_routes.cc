@@ -55,6 +55,7 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
                    {"backfill_count", state.pending_counts[size_t(Priority::kBackfill)]},
                    {"undelivered_count", state.spool.undelivered_count},
                    {"refused_count", state.spool.refused_count},
+                   {"overdue_count", context.service.get_report_queue().get_overdue_count()},
                    {"held_count", state.spool.held_count}}},
                  {"skipped_instances", context.telemetry.get_skipped_counts()},
                  {"history", describe_history(context.telemetry.get_history(get_wall_time()))},

@@ -173,15 +173,14 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
        transaction.get_key().seal_value("exclusions", id, exclusion.SerializeAsString())});
 }
 
-bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image, bool includes_whole_study) {
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image) {
   if (transaction.get_state().exclusion_count() == 0) {
     return false;
   }
   const SqlRows rows = transaction.query_rows(
       "SELECT id, record FROM exclusions WHERE id IN (SELECT id FROM identifiers WHERE digest IN (?1, ?2))",
       {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
-       compute_rejection_digest(transaction, image,
-                                includes_whole_study ? imaging::kAllInstances : image.sop_instance_uid())});
+       compute_rejection_digest(transaction, image, imaging::kAllInstances)});
   return std::ranges::any_of(rows, [&](const SqlRow& row) {
     const std::optional<wire::Exclusion> note = open_exclusion(transaction, row[0].bytes, row[1].bytes);
     return !note || !has_other_patient(note->identifiers(), image) || !names_former_patient(transaction, *note, image);

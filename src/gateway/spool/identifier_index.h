@@ -36,9 +36,9 @@ std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKi
 // Adds it to the stored one. Without a count, it is one submission at the present time.
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
 // Whether a rejection note of the same study lists the instance. A note of another patient counts too, unless that
-// patient has a request that it rejects: `image` is then the correction. With `includes_whole_study`, a list that
-// was too long to be stored has every instance.
-bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image, bool includes_whole_study);
+// patient has a request that it rejects: `image` is then the correction. A list that was too long to be stored has
+// every instance.
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image);
 // Absent if it is damaged.
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);
 void delete_exclusion(Transaction& transaction, const std::string& id);

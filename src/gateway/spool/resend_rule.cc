@@ -492,8 +492,7 @@ void supersede_requests(Transaction& transaction, ResendMatch match, RequestCont
 void confirm_equal_request(Transaction& transaction, const ResendMatch& match, const InputDigests& input_digests,
                            const std::optional<Receipt>& receipt) {
   const auto& [id, stored] = *match.predecessors.begin();
-  const bool is_rejected =
-      is_rejected_instance(transaction, stored->origin().identifiers(), /*includes_whole_study=*/false);
+  const bool is_rejected = is_rejected_instance(transaction, stored->origin().identifiers());
   if (!stored->instance_digest().empty()) {
     wire::SpooledRequest changed = *stored;  // An earlier format has no sketch.
     changed.set_picture_sketch(input_digests.at(stored->version_id()).sketch.serialize_signs());

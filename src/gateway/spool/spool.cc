@@ -187,8 +187,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     insert_request(transaction, contents, acceptor_token_);
     index_earlier_acquisitions(transaction, contents.id, contents.stored);
     hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
-    if (!request.delivery_context.empty() &&
-        is_rejected_instance(transaction, request.origin.identifiers(), /*includes_whole_study=*/true)) {
+    if (!request.delivery_context.empty() && is_rejected_instance(transaction, request.origin.identifiers())) {
       spdlog::warn("an earlier rejection note holds the report of request {}", request.record.id.to_hex());
       ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
     }

@@ -121,6 +121,8 @@ function showFigures({ history, spool }) {
   getElement("undelivered").textContent = spool.undelivered_count ? `Undelivered reports: ${spool.undelivered_count}` : "";
   getElement("refused-reports").hidden = spool.refused_count === 0;
   getElement("refused-count").textContent = spool.refused_count;
+  getElement("overdue-reports").hidden = spool.overdue_count === 0;
+  getElement("overdue-count").textContent = spool.overdue_count;
   getElement("held-reports").hidden = spool.held_count === 0;
   getElement("held-count").textContent = spool.held_count;
 }
