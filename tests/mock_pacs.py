@@ -108,8 +108,8 @@ class ReportingGateway(Gateway):
             requests = self.send_request("/v1/requests/find", selector).json["requests"]
             request_ids = [request["request_id"] for request in requests]
             for report in self.send_request("/v1/reports").json["reports"]:
-                is_deferred = report["last_error"] and report["refusal_count"] == 0
-                if is_deferred and report["request_id"] in request_ids:
+                is_refused = (report["last_error"] or "").endswith(f"answered with status {OUT_OF_RESOURCES:04X}")
+                if report["last_error"] and not is_refused and report["request_id"] in request_ids:
                     return report["last_error"]
             return None
 

@@ -155,6 +155,8 @@ def test_smooth_picture_is_recognised_by_its_edges(gateway):
         gateway.store_scans(
             [other_scan, scan, change_scan(scan, PatientID="RIGHT", PixelData=compress_lossily(scan, 50))]
         )
+    wait_until(lambda: len(gateway.pacs.find_reports(scan)) == 2, 60)
+    gateway.pacs.index.add_instances(other_scan)  # The PACS has one image per UID.
     assert list_patients(gateway, scan) == ["OTHER", "OTHER", "RIGHT", "RIGHT"]
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
@@ -188,6 +190,12 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
     run_command(gateway, "erase", request_id=held_report["request_id"])  # Later tests search for this picture.
+
+
+def drop_reports(gateway):
+    """Later tests then find no deferred report of this one."""
+    for report in list_reports(gateway):
+        gateway.send_request(f"/v1/reports/{report['request_id']}/drop", b"")
 
 
 def drop_held_reports(gateway):
@@ -230,6 +238,7 @@ def test_correction_with_new_uids_of_any_version_holds_the_report(gateway, keywo
     with reject_associations(gateway.pacs):
         correction = change_scan(versions[source_index], PatientID="RIGHT", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([*versions, correction])
+        gateway.pacs.index.replace_instance(first, correction)
     assert list_patients(gateway, first) == ["RIGHT"] * 2
     assert len(drop_held_reports(gateway)) == 1
 
@@ -249,6 +258,7 @@ def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gatew
             [scan, change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)]
         )
     assert len(drop_held_reports(gateway)) == held_count
+    drop_reports(gateway)
 
 
 @pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
@@ -259,6 +269,7 @@ def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, ke
     with reject_associations(gateway.pacs):
         copy = change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([first, copy, change_scan(copy, PixelData=create_noise(copy_seed)), resend])
+        gateway.pacs.index.replace_instance(copy, resend)
     assert list_patients(gateway, first) == ["VERSIONED"] * 2
     assert len(drop_held_reports(gateway)) == 1
 
@@ -280,7 +291,7 @@ def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, vi
 def drop_deferred_report(gateway, scan):
     """Returns the cause of its deferral. Fails if the patient of `scan` has a report."""
     cause = gateway.wait_for_deferral(scan)
-    run_command(gateway, "cancel", study_instance_uid=scan.StudyInstanceUID)
+    drop_reports(gateway)
     return cause
 
 
@@ -397,12 +408,16 @@ def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
         send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
-    assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+        gateway.pacs.index.add_instances(scan)  # The copy is not in this PACS.
+    wait_until(lambda: [report.PatientID for report in gateway.pacs.find_reports(scan)] == ["IDENTIFIED"] * 2, 60)
+    drop_reports(gateway)
 
 
 def test_equal_resends_of_an_image_and_its_anonymized_copy_get_no_second_report(gateway):
     scan = create_scan(PatientID="IDENTIFIED")
     gateway.store_scans([scan, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES")] * 2)
+    wait_until(lambda: [report.PatientID for report in gateway.pacs.find_reports(scan)].count("PSEUDONYM") == 2, 60)
+    gateway.pacs.index.add_instances(scan)  # The PACS has one image per UID.
     assert list_patients(gateway, scan) == ["IDENTIFIED"] * 2 + ["PSEUDONYM"] * 2
     assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 

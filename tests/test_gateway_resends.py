@@ -86,6 +86,8 @@ def test_correction_withdraws_an_undelivered_report_and_another_scan_does_not(st
         )
         wait_until(lambda: len({report.SOPInstanceUID for report in gateway.pacs.offered_reports}) == 6)
         gateway.pacs.select_status = lambda _: SUCCESS
+        wait_until(lambda: len(gateway.pacs.stored_reports) == 3, 60)
+        gateway.pacs.index.add_instances(moved, first, unnamed)  # The PACS has one image per UID.
         patients = sorted(report.PatientID or str(report.PatientName) for report in collect_reports(gateway, 5))
     assert patients == ["CORRECT", "FIRST", "SECOND", "Unknown^One", "Unknown^Two"]
 
@@ -135,6 +137,7 @@ def test_refused_correction_withdraws_or_holds_the_report_of_the_wrong_patient(s
             for patient_id, (status, attributes) in changes.items():
                 correction = change_scan(scans[patient_id], **{"PatientID": "CORRECT"} | attributes)
                 assert association.send_c_store(correction).Status == status, patient_id
+        gateway.pacs.index.add_instances(*(scans[patient_id] for patient_id in scans if patient_id != "ACCEPTED"))
         gateway.pacs.select_status = lambda _: SUCCESS
         assert sorted(report.PatientID for report in collect_reports(gateway, 3)) == ["COPY", "CORRECT", "OTHER_SCAN"]
 

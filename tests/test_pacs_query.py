@@ -7,7 +7,7 @@ from conftest import edit_file, wait_until
 from harness.pacs_index import QUERY_CONTEXT, PacsIndex
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, create_scan, start_reporting_gateway
 from pydicom import uid
-from test_gateway_corrections import list_reports, run_command
+from test_gateway_corrections import drop_reports, list_reports, run_command
 from test_gateway_resends import change_scan
 
 ABSENT = "does not have the image"
@@ -25,8 +25,7 @@ def shared_gateway(run_twinfer, start_cluster, tmp_path_factory):
 @pytest.fixture
 def gateway(shared_gateway):
     yield shared_gateway
-    for report in list_reports(shared_gateway):
-        shared_gateway.send_request(f"/v1/reports/{report['request_id']}/drop", b"")
+    drop_reports(shared_gateway)
 
 
 def wait_for_instances(gateway, scan):

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import wait_until
 from gateway_client import compile_chest_model
-from mock_pacs import create_scan, start_reporting_gateway
+from mock_pacs import SUCCESS, create_scan, start_reporting_gateway
 from small_models import write_scans
 from spool_operations import (
     create_rejection_note,
@@ -344,10 +344,7 @@ def run_unready_gateway(gateway):
             process.kill()
 
 
-NO_WITNESS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a witness, it equals a restart")
-
-
-@pytest.mark.parametrize("has_witness", [True, pytest.param(False, marks=NO_WITNESS)])
+@pytest.mark.parametrize("has_witness", [True, False])
 def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_witness):
     scan, gateway.cluster.database_url = create_scan(PatientID="WRONG"), None
     gateway.store_scans([scan])
@@ -360,7 +357,11 @@ def test_recent_snapshot_of_the_volume_sends_no_withdrawn_report(gateway, has_wi
     if not has_witness:
         discard_witnesses(gateway)
     gateway.cluster.restart_node("gateway0")
-    assert "WRONG" not in deliver_reports(gateway)
+    if has_witness:
+        assert "WRONG" not in deliver_reports(gateway)
+    else:  # It equals a restart, so only the PACS knows the correction.
+        gateway.pacs.select_status = lambda _: SUCCESS
+        assert "another Patient ID" in gateway.wait_for_deferral(scan)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a long outage equals a restored snapshot")

@@ -13,13 +13,14 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import REPOSITORY
+from conftest import REPOSITORY, wait_until
 from gateway_client import select_result
 from harness.cluster import Cluster
 from harness.postgres import start_postgres
 from harness.programs import Program, run_program
 from mock_pacs import MockPacs, ReportingGateway, create_scan
 from spool_operations import deliver_reports, list_hold_causes, refuse_all_reports, set_database_url, store_scan
+from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_release_data import SCAN, install_old_files
 
@@ -49,6 +50,17 @@ def prepare_gateway(cluster, database_url):
         pacs.server.shutdown()
 
 
+def archive_queried_images(gateway, patient_ids):
+    """Gives the PACS each patient's image. Only the gateway's query shows the stored spool's random series UID."""
+    for patient_id in patient_ids:
+        (request,) = run_command(gateway, "find", patient_id=patient_id)
+        study_uid = request["study_instance_uid"]
+        query = wait_until(
+            lambda uid=study_uid: [item for item in gateway.pacs.index.queries if item.StudyInstanceUID == uid], 60
+        )[0]
+        gateway.pacs.index.add_instances(change_scan(query, PatientID=patient_id))
+
+
 @pytest.mark.parametrize("kind", ["sqlite", "postgres"])
 @pytest.mark.parametrize("format_version", [3, 4])
 def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, format_version, kind):
@@ -69,6 +81,7 @@ def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, for
         assert [gateway.submit_scan(SCAN, key=key).json for key in ("pending", "ended")] == [outcomes[1], outcomes[4]]
         assert list_hold_causes(gateway) == ["possible_correction", "restored_spool", "restored_spool"]
         gateway.send_request("/v1/reports/release", method="POST")
+        archive_queried_images(gateway, ["PENDING", "UNDELIVERED"])
         assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
 
 

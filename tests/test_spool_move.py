@@ -9,7 +9,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from conftest import wait_until
-from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from harness.postgres import query_database
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, ReportingGateway, create_scan, start_reporting_gateway

@@ -156,10 +156,7 @@ def test_replayed_history_sends_no_corrected_or_erased_report(gateway, request, 
     assert list_hold_causes(gateway) == ["restored_spool"]
 
 
-RENAMED_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="under another name, it equals a clone")
-
-
-@pytest.mark.parametrize("command", [None, "recover", "move", pytest.param("rename", marks=RENAMED_COPY)])
+@pytest.mark.parametrize("command", [None, "recover", "move", "rename"])
 def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_path, request, command):
     gateway.cluster.send_signal(["gateway0"], signal.SIGSTOP)
     time.sleep(0.5)
@@ -178,9 +175,14 @@ def test_recent_copy_of_a_running_spool_holds_a_replayed_report(gateway, tmp_pat
     elif command:
         run_spool_command(gateway, command)
     gateway.cluster.restart_node("gateway0")
+    gateway.pacs.index.receives_sent_images = False  # The sender replays its history only to the gateway.
     gateway.store_scans([wrong])
-    assert deliver_reports(gateway) == []
-    assert list_hold_causes(gateway) == ["possible_replay"]
+    if command != "rename":  # Under another name, the copy equals a clone.
+        assert deliver_reports(gateway) == []
+        assert list_hold_causes(gateway) == ["possible_replay"]
+        assert end_restore(gateway) == 1
+    gateway.pacs.select_status = lambda _: SUCCESS
+    assert "another Patient ID" in gateway.wait_for_deferral(wrong)
 
 
 def test_copy_that_lacks_no_commit_holds_no_new_report(gateway):

@@ -37,8 +37,10 @@ def create_old_scan(index, patient_id=None):
     return create_scan(index, PatientID=patient_id or OLD_PATIENTS[index], **uids)
 
 
-def install_old_spool(data_directory):
+def install_old_spool(gateway):
     """Binds the pending requests to the version in the present spool, since every cluster has its own sharing."""
+    gateway.pacs.index.add_instances(*map(create_old_scan, range(len(OLD_PATIENTS))))
+    data_directory = gateway.data_directory
     with contextlib.closing(sqlite3.connect(data_directory / "spool.sqlite")) as spool:
         version_id, description = spool.execute("SELECT id, description FROM versions").fetchone()
     shutil.rmtree(data_directory)
@@ -81,7 +83,7 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
         version = gateway.cluster.publish_model(shutil.copy(MODEL, tmp_path))
         gateway.wait_for_result(gateway.submit_scan(uploads[0], f"?version={version}").json["request_id"])
         gateway.cluster.kill_node("gateway0")
-        install_old_spool(gateway.data_directory)
+        install_old_spool(gateway)
         set_pending_acceptance_time_to_now(gateway)
         if is_moved:
             move_spool(run_twinfer, gateway, request.getfixturevalue("replicated_postgres").create_database())
@@ -128,7 +130,7 @@ def stopped_gateway(run_twinfer, start_cluster, tmp_path):
     with start_reporting_gateway(run_twinfer, start_cluster, tmp_path, model=shutil.copy(MODEL, tmp_path)) as gateway:
         gateway.submit_scan(DATA_DIRECTORY / "upload0.png")
         gateway.cluster.kill_node("gateway0")
-        install_old_spool(gateway.data_directory)
+        install_old_spool(gateway)
         refuse_all_reports(gateway)
         yield gateway
 
