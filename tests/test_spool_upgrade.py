@@ -181,6 +181,9 @@ def test_conversion_holds_a_report_that_a_later_request_may_correct(stopped_gate
         for request_id, context in spool.execute("SELECT * FROM delivery_contexts").fetchall():
             parameters = (context.replace(b"2.25.33", b"2.25.32"), request_id)
             spool.execute("UPDATE delivery_contexts SET context = ? WHERE request_id = ?", parameters)
+    correction = create_old_scan(3)
+    correction.SOPInstanceUID = "2.25.32"
+    gateway.pacs.index.add_instances(correction)
     gateway.cluster.restart_node("gateway0")
     assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
     assert list_hold_causes(gateway) == ["possible_correction"]

@@ -133,17 +133,20 @@ ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& imag
 }
 
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance) {
+  const bool has_same_character_set =
+      imaging::get_string(study, DCM_SpecificCharacterSet) == imaging::get_string(instance, DCM_SpecificCharacterSet);
   QueryKeys changes;
   for (const DcmTagKey& tag : list_copied_tags()) {
     // An SCP omits an optional key that it does not support.
-    if (std::string value = decode_value(study, tag);
+    if (const std::string value = decode_value(study, tag);
         study.tagExists(tag) && !is_transcription(value, decode_value(instance, tag))) {
       instance.findAndDeleteElement(tag);
-      changes.emplace_back(tag, std::move(value));
+      changes.emplace_back(tag, has_same_character_set ? imaging::get_string(study, tag) : value);
     }
   }
   for (const auto& [tag, value] : changes) {
-    if (!imaging::is_ascii(value) && imaging::get_string(instance, DCM_SpecificCharacterSet) != kUtf8CharacterSet &&
+    if (!has_same_character_set && !imaging::is_ascii(value) &&
+        imaging::get_string(instance, DCM_SpecificCharacterSet) != kUtf8CharacterSet &&
         !imaging::convert_to_utf8(instance)) {
       return imaging::make_attribute_error(tag, "of the PACS needs UTF-8, but the image's character set is invalid");
     }

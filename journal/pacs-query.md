@@ -1,0 +1,60 @@
+# Query the PACS before each report
+
+## Problem
+
+Release 0.2.1 stored a report under the patient that the image had named on arrival. It learned of a correction only if
+somebody sent it the corrected image, and then had to recognise that image by UIDs, times and picture sketches. Seven known issues
+were cases that those rules missed, and each fix had produced further ones. The design study then corrected images in Orthanc 1.10.1
+without telling the gateway. In 3 of 3 kinds of correction that remove the image, the report recreated the former patient.
+
+The proofs that "no fix exists" all assumed that the gateway asks nobody. The PACS knows whose image an image is.
+
+**Invariant: a report is stored only if the PACS, queried for this attempt, had its image in that study and that study under only that patient.**
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules that link a correction to its original | Cannot see a correction that is never sent. About 2,200 lines already |
+| One query when the image arrives | Misses every correction during an evaluation, an outage or a restore |
+| One IMAGE query that returns the patient | A baseline SCP need not return the patient at that level. With kept UIDs, Orthanc also has one study under two patients, which only the count of STUDY matches shows |
+| **An IMAGE and a STUDY query in each attempt** | Chosen. In `ReportSender::deliver_report`, so old spools, restores, moves and releases need no code |
+| QIDO-RS | A second protocol with its own authentication, and fewer archives have it. Not built |
+| Adopt the PACS's Patient ID | A device that reuses UIDs would put one patient's scores under another |
+| A switch for sites without query access | Those sites would need all the old rules for ever. They get results by HTTP |
+| Drop a report whose image is absent | A modality that sends to both in parallel would lose reports. So it waits, and raises an alert after an hour |
+| Any release by id skips the query | A repeated request, or a script that follows the manual of 0.2.1, would skip it unknowingly. So it needs `skip_query=true`, and a later hold revokes it |
+
+## Details that were not in the design
+
+- **A match must repeat the query's UIDs.** A PACS may ignore a key, and the gateway accepts UIDs with `*`, which is a wildcard.
+- **Orthanc answers in Latin-1 by default, and omits other characters.** Taking the name from the answer would turn `Иванов^Иван` into `^`. So a
+  value that differs only by such omissions is no update. A Patient ID gets no such tolerance, and its report waits.
+- **The report's reference is now stored after the query**, and no longer in the transaction of its claim. Otherwise a successor would name a
+  predecessor that never left. It costs one more transaction per report, and also catches a withdrawal during the query.
+- **An overdue report is marked by a prefix of `last_error`.** A counter in the spool's state would have to be maintained by each hold, erasure, move
+  and recovery. The count reads only the lanes of retries, every 2 s.
+- **Matches are received into a buffer of 16 KiB**, since DCMTK parses them recursively in the process with the keys.
+- A delay is cut short at the alert's time, or the alert would be up to 10 minutes late.
+
+## Cost
+
+The design study measured 11 ms for both queries with 1,000 studies in Orthanc, and 100 ms unless Orthanc runs with `TCP_NODELAY=1`.
+
+A study under two patients gets no report, also not for the right one, until a person has removed the former patient's instances. An anonymised copy
+with retained UIDs in the same PACS is such a case. While a PACS keeps the original beside a copy with new UIDs, the original gets its report.
+C-STORE has no precondition, so a correction can still fall between the query and the store.
+
+## Tests
+
+The mock PACS archives each image that a test sends, and an equal SOP Instance UID replaces the former version. With that, 45 of 229 existing tests
+in the first files still failed or followed a failed one. Most used spools of earlier releases, a second gateway, or one study under two patients.
+The tests of the old rules still fail without those rules, because a deferred report stays listed.
+
+`tests/test_orthanc_corrections.py` runs seven kinds of correction in Orthanc, before and after the delivery.
+
+## Rejection notes with long lists
+
+A list of over 1,024 characters is stored as "the whole study". An equal resend used to release the reports that such a note held, because most
+of them were probably not listed. That released listed ones too. The query does not help, since Orthanc ignores notes and still shows the image. Now
+only an administrator releases them. Storing the whole list lost: a note may list any number of instances.
