@@ -110,7 +110,8 @@ class PacsIndex:
         with self.lock:
             for entry in list(self.studies[study_instance_uid].values()):
                 self.remove_instances(entry)
-                entry.update(attributes)
+                for keyword, value in attributes.items():
+                    setattr(entry, keyword, value)
                 self.add_instances(entry)
 
     def receive_image(self, image: Dataset) -> None:
