@@ -63,6 +63,7 @@ def test_the_rules_use_only_exported_metrics_and_all_are_documented(cluster):
     sample_names = set(re.findall(r"(?m)^\w+", pages))
     sample_names.add("twinfer_gateway_certificate_expiry_timestamp_seconds")  # See test_gateway_access.py.
     sample_names.add("twinfer_gateway_dicom_report_attempts_total")  # Needs a PACS, so test_gateway_dicom.py reads it.
+    sample_names.add("twinfer_gateway_overdue_report_count")  # Needs a PACS, so test_pacs_query.py reads it.
     sample_names |= {"twinfer_model_servable", "twinfer_gateway_request_seconds_bucket"}  # The next test has a model.
     sample_names.add("twinfer_gateway_canary_verdict")  # Needs a fault, so faults/test_canaries.py reads it.
     assert (

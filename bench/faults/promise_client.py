@@ -273,7 +273,9 @@ class ScanClient:
             for superseded_id in client.poll_request(request_id)["body"].get("supersedes", []):
                 self.poll_request(superseded_id)
             if self.interface in DICOM_INTERFACES:
-                path, contents = f"/v1/requests/{request_id}/overlay", client.encode_scan(client.scan_index)
+                # Only a PNG file shows the identifiers, and the checker compares it with the Secondary Capture.
+                contents = client.encode_scan(client.scan_index, PatientID="", PatientName="")
+                path = f"/v1/requests/{request_id}/overlay"
                 client.select_gateway(client.gateway_index)  # Skips a lost gateway.
                 client.repeat_exchange("overlay", lambda: client.send_http(path, contents))
         if self.erased_request_id:
