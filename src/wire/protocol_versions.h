@@ -21,7 +21,7 @@ struct VersionRange {
 
 struct ProtocolVersions {
   VersionRange client{10, 10};
-  VersionRange peer{1, 2};
+  VersionRange peer{1, 3};
   VersionRange dealer{1, 2};
 
   const VersionRange& get_range(Protocol protocol) const {
@@ -34,6 +34,6 @@ inline constexpr int kMaxWitnessCount = 256;
 
 // The gates, operations, bundles, frames and generation. A pair's servers and their dealers need the same version, and
 // no client sees it. Raise it with each change of the digests in supply/known_answer_test.cc.
-inline constexpr uint32_t kEvaluationVersion = 4;
+inline constexpr uint32_t kEvaluationVersion = 5;
 
 }  // namespace twinfer::wire
