@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "model/model_file.h"
+#include "model/result_policy.h"
 
 namespace twinfer::model_store {
 namespace {
@@ -324,6 +325,7 @@ void ShareStore::list_versions(wire::ModelInventory& inventory, bool is_for_vend
     wire::StoredVersion& version = *inventory.add_versions();
     version.set_version_id(version_id.to_bytes());
     version.set_model_name(model->version->manifest.name);
+    version.set_needs_compilation(!model::describe_compilation_advice(model->version->manifest).empty());
     // The vendor may still activate a version whose retirement is unverifiable.
     version.set_is_retired(
         is_for_vendor ? catalog_.find_retirement(*model->version) != nullptr
