@@ -1,6 +1,7 @@
 """A scriptable PACS and a sender, on pynetdicom, with a gateway that serves a linear model between them."""
 
 import contextlib
+import json
 import threading
 
 import numpy as np
@@ -8,7 +9,7 @@ import pynetdicom
 from conftest import wait_until
 from gateway_client import Gateway
 from harness.dicom_files import create_image_dataset
-from harness.pacs_index import PACS_CONTEXTS, PacsIndex
+from harness.pacs_index import PacsIndex
 from pydicom import uid
 from small_models import IMAGE_SIZE, compile_linear_model, generate_image
 
@@ -21,28 +22,32 @@ def create_scan(seed=0, **attributes):
     return create_image_dataset(np.asarray(generate_image(IMAGE_SIZE, IMAGE_SIZE, seed=seed)), 8, **attributes)
 
 
-def request_association(entity, port):
+def request_association(entity, port, pacs=None):
     """The association only sends. pynetdicom's reactor thread, which polls for requests, could otherwise take a
-    response before it has paused, and the sender would time out."""
+    response before it has paused, and the sender would time out. `pacs` gets each image first."""
     association = entity.associate("127.0.0.1", port, ae_title="TWINFER")
     get_message = association.dimse.get_msg
     association.dimse.get_msg = lambda block: get_message(block) if block else (None, None)
+    send_c_store = association.send_c_store
+
+    def archive_and_send(instance, **options):
+        pacs.index.receive_image(instance)
+        return send_c_store(instance, **options)
+
+    if pacs is not None:
+        association.send_c_store = archive_and_send
     return association
 
 
 class MockPacs:
     """Answers with `select_status(report)`, which may block on `is_released`. Answers queries from `index`."""
 
-    def __init__(self, max_association_count):
+    def __init__(self, max_association_count, **options):
         self.offered_reports, self.stored_reports = [], []
         self.select_status = lambda _: SUCCESS
         self.index = PacsIndex()
         self.is_released = threading.Event()
-        entity = pynetdicom.AE("PACS")
-        entity.maximum_associations = max_association_count
-        entity.supported_contexts = PACS_CONTEXTS
-        handlers = [(pynetdicom.evt.EVT_C_STORE, self.handle_store), (pynetdicom.evt.EVT_C_FIND, self.index.handle_find)]
-        self.server = entity.start_server(("127.0.0.1", 0), block=False, evt_handlers=handlers)
+        self.server = self.index.start_server(("127.0.0.1", 0), self.handle_store, max_association_count, **options)
 
     def handle_store(self, event):
         event.dataset.file_meta = event.file_meta
@@ -61,16 +66,23 @@ class MockPacs:
 
 
 class ReportingGateway(Gateway):
-    def __init__(self, cluster, pacs):
-        super().__init__(cluster)
-        self.pacs = pacs
-        self.port = cluster.get_node("gateway0")["dicom_port"]
+    """`pacs` gets each image that this object sends, before the gateway. See PacsIndex.receive_image()."""
+
+    def __init__(self, cluster, pacs, name="gateway0"):
+        super().__init__(cluster, name)
+        self.pacs, self.name = pacs, name
+        self.port = cluster.get_node(name)["dicom_port"]
+
+    def send_request(self, path, body=None, headers=None, method=None):
+        if path.startswith("/dicomweb/studies") and body and self.pacs:
+            self.pacs.index.receive_stow_body(body, (headers or {}).get("Content-Type", ""))
+        return super().send_request(path, body, headers, method)
 
     @contextlib.contextmanager
     def open_association(self, ae_title=LIVE_TITLE, sop_class=uid.ComputedRadiographyImageStorage):
         entity = pynetdicom.AE(ae_title)
         entity.add_requested_context(sop_class, uid.ExplicitVRLittleEndian)
-        association = request_association(entity, self.port)
+        association = request_association(entity, self.port, self.pacs)
         try:
             yield association
         finally:
@@ -82,7 +94,26 @@ class ReportingGateway(Gateway):
                 assert association.send_c_store(scan, priority=priority).Status == SUCCESS
 
     def get_metric(self, name):
-        return self.cluster.get_metric("gateway0", f"twinfer_gateway_{name}")
+        return self.cluster.get_metric(self.name, f"twinfer_gateway_{name}")
+
+    def wait_for_deferral(self, scan):
+        """Returns why the PACS has not confirmed the image of a report in the study of `scan`.
+
+        Fails if the PACS has stored a report or an overlay for that study and patient.
+        """
+
+        def find_cause():
+            assert scan.PatientID not in [report.PatientID for report in self.pacs.find_reports(scan)]
+            selector = json.dumps({"study_instance_uid": scan.StudyInstanceUID})
+            requests = self.send_request("/v1/requests/find", selector).json["requests"]
+            request_ids = [request["request_id"] for request in requests]
+            for report in self.send_request("/v1/reports").json["reports"]:
+                is_refused = (report["last_error"] or "").endswith(f"answered with status {OUT_OF_RESOURCES:04X}")
+                if report["last_error"] and not is_refused and report["request_id"] in request_ids:
+                    return report["last_error"]
+            return None
+
+        return wait_until(find_cause, 120)
 
     def wait_for_outcomes(self):
         wait_until(lambda: self.get_metric("pending_request_count") == 0, 120)

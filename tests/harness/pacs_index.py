@@ -1,11 +1,16 @@
 """The database of a mock PACS: its instances, the corrections of an administrator, and a Study Root C-FIND SCP."""
 
+import contextlib
 import copy
+import email
+import io
+import socket
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import pydicom
 import pynetdicom
 from pydicom import Dataset, uid
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelFind  # type: ignore[attr-defined]
@@ -34,6 +39,11 @@ def get_patient_key(instance: Dataset) -> tuple[str, ...]:
     return tuple(str(instance.get(keyword) or "") for keyword in keywords)
 
 
+def is_document(instance: Dataset) -> bool:
+    """Whether it is a report, an overlay or a rejection note."""
+    return instance.get("Modality") in ("SR", "KO") or instance.get("Manufacturer") == "twinfer"
+
+
 def list_rejected_uids(instance: Dataset) -> list[str]:
     titles = instance.get("ConceptNameCodeSequence", [])
     if instance.get("SOPClassUID") != uid.KeyObjectSelectionDocumentStorage or not any(
@@ -48,8 +58,12 @@ def list_rejected_uids(instance: Dataset) -> list[str]:
     ]
 
 
+def disable_nagle_algorithm(event: Any) -> None:
+    event.assoc.dul.socket.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+
+
 class PacsIndex:
-    """Thread-safe. A study is under each patient that one of its instances names, as in Orthanc.
+    """Thread-safe. A study is under each patient that one of its instances names.
 
     It answers only hierarchical queries, and returns the patient only at the STUDY level, like a baseline SCP.
     `select_query_status(query)` gives the final status, after the matches, and may block.
@@ -61,6 +75,9 @@ class PacsIndex:
         self.studies: dict[str, dict[str, Dataset]] = defaultdict(dict)  # The same, by study, oldest first.
         self.rejected_uids: set[str] = set()
         self.obeys_rejection_notes = False  # If set, queries omit the instances that a stored note lists.
+        self.receives_sent_images = True  # See receive_image().
+        # If set, a study's documents count under the patient of its images. Orthanc behaves as if it were not.
+        self.coerces_documents = True
         self.select_query_status: Callable[[Dataset], int] = lambda _: SUCCESS
         self.queries: list[Dataset] = []
 
@@ -69,7 +86,9 @@ class PacsIndex:
         with self.lock:
             for instance in instances:
                 self.remove_instances(instance)
-                entry = copy_attributes(instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality"])
+                entry = copy_attributes(
+                    instance, [*UID_KEYWORDS, *STUDY_KEYWORDS, "SOPClassUID", "Modality", "Manufacturer"]
+                )
                 self.instances[entry.SOPInstanceUID] = entry
                 self.studies[entry.StudyInstanceUID][entry.SOPInstanceUID] = entry
                 self.rejected_uids.update(list_rejected_uids(instance))
@@ -91,8 +110,26 @@ class PacsIndex:
         with self.lock:
             for entry in list(self.studies[study_instance_uid].values()):
                 self.remove_instances(entry)
-                entry.update(attributes)
+                for keyword, value in attributes.items():
+                    setattr(entry, keyword, value)
                 self.add_instances(entry)
+
+    def receive_image(self, image: Dataset) -> None:
+        """Archives an image that a test sends to a gateway, like a PACS that forwards its images and corrections.
+
+        A known SOP instance UID is a correction. Ignores documents, and images without UIDs.
+        """
+        if self.receives_sent_images and all(image.get(key) for key in UID_KEYWORDS) and not is_document(image):
+            self.add_instances(image)
+
+    def receive_stow_body(self, body: bytes, content_type: str) -> None:
+        """Calls receive_image() for each readable file of a STOW-RS request."""
+        message = email.message_from_bytes(f"Content-Type: {content_type}\r\n\r\n".encode() + body)
+        files = [part.get_payload(decode=True) for part in message.walk()] if message.is_multipart() else [body]
+        for contents in files:
+            if isinstance(contents, bytes):
+                with contextlib.suppress(pydicom.errors.InvalidDicomError):
+                    self.receive_image(pydicom.dcmread(io.BytesIO(contents), stop_before_pixels=True))
 
     def list_instances(self, study_instance_uid: str) -> list[Dataset]:
         """Returns the indexed attributes of the study's instances that a query finds, oldest first."""
@@ -111,13 +148,16 @@ class PacsIndex:
         keywords = [keyword for keyword in supported_keywords if keyword in query or keyword == "SpecificCharacterSet"]
         matches: dict[object, Dataset] = {}
         with self.lock:
-            for entry in self.list_instances(query.StudyInstanceUID):
+            entries = self.list_instances(query.StudyInstanceUID)
+            if is_study_level and self.coerces_documents:
+                entries = [entry for entry in entries if not is_document(entry)] or entries
+            for entry in entries:
                 if all(query.get(keyword) in ("", None, entry.get(keyword)) for keyword in keywords):
                     match = copy_attributes(entry, keywords)
                     match.QueryRetrieveLevel = query.QueryRetrieveLevel
                     key = get_patient_key(entry) if is_study_level else entry.get(uid_keywords[-1])
                     # The latest radiograph has the current attributes of its patient.
-                    if key not in matches or entry.get("Modality") not in ("SR", "KO", "OT"):
+                    if key not in matches or not is_document(entry):
                         matches[key] = match
         return list(matches.values())
 
@@ -129,3 +169,24 @@ class PacsIndex:
         for match in self.find_matches(query):
             yield PENDING, match
         yield self.select_query_status(query), None
+
+    def start_server(
+        self,
+        address: tuple[str, int],
+        handle_store: Callable[[Any], int],
+        max_association_count: int = 64,
+        **options: Any,
+    ) -> pynetdicom.transport.ThreadedAssociationServer:
+        """Answers queries and C-STORE requests. `options` are those of pynetdicom's AE.start_server()."""
+        entity = pynetdicom.AE("PACS")
+        entity.maximum_associations = max_association_count
+        entity.supported_contexts = PACS_CONTEXTS
+        handlers: list[Any] = [
+            (pynetdicom.evt.EVT_C_STORE, handle_store),
+            (pynetdicom.evt.EVT_C_FIND, self.handle_find),
+        ]
+        # Otherwise, each PDU of a response would wait for the acknowledgement of the previous one.
+        handlers.append((pynetdicom.evt.EVT_CONN_OPEN, disable_nagle_algorithm))
+        server = entity.start_server(address, block=False, evt_handlers=handlers, **options)
+        assert server is not None
+        return server
