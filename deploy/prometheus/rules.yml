@@ -173,6 +173,17 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds {{ $value }} reports that may name the wrong patient"}
+      # A PACS may apply a rejection note late, and the gateway queries it again within 5 minutes.
+      - alert: TwinferReportsMisfiled
+        expr: twinfer_gateway_misfiled_report_count > 0
+        for: 6m
+        labels: {severity: critical}
+        annotations: {summary: "The PACS may show {{ $value }} reports of {{ $labels.instance }} for a wrong patient"}
+      - alert: TwinferRechecksFail
+        expr: twinfer_gateway_unchecked_report_count > 0 or twinfer_gateway_recheck_lag_seconds > 1800
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot recheck its reports in the PACS, or is late"}
       - alert: TwinferSpoolLacksStandby
         expr: twinfer_gateway_spool_lacks_standby == 1
         for: 5m

@@ -317,6 +317,12 @@ tests:
       - {series: 'twinfer_gateway_spool_damaged{instance="b"}', values: '0x60'}
       - {series: 'twinfer_gateway_held_report_count{instance="a"}', values: '3x60'}
       - {series: 'twinfer_gateway_held_report_count{instance="b"}', values: '0x60'}
+      - {series: 'twinfer_gateway_misfiled_report_count{instance="a"}', values: '2x60'}
+      - {series: 'twinfer_gateway_misfiled_report_count{instance="b"}', values: '0x60'}
+      - {series: 'twinfer_gateway_unchecked_report_count{instance="a"}', values: '1x200'}
+      - {series: 'twinfer_gateway_unchecked_report_count{instance="b"}', values: '0x200'}
+      - {series: 'twinfer_gateway_recheck_lag_seconds{instance="b"}', values: '2000x200'}
+      - {series: 'twinfer_gateway_recheck_lag_seconds{instance="c"}', values: '60x200'}
       - {series: 'twinfer_gateway_spool_lacks_standby{instance="a"}', values: '1x60'}
       - {series: 'twinfer_gateway_refused_report_count{instance="a"}', values: '2x60'}
       - {series: 'twinfer_gateway_refused_report_count{instance="b"}', values: '0x60'}
@@ -342,6 +348,19 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: "a holds 3 reports that may name the wrong patient"}
+      - {alertname: TwinferReportsMisfiled, eval_time: 5m}
+      - alertname: TwinferReportsMisfiled
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "The PACS may show 2 reports of a for a wrong patient"}
+      - alertname: TwinferRechecksFail
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a cannot recheck its reports in the PACS, or is late"}
+          - exp_labels: {instance: b, severity: warning}
+            exp_annotations: {summary: "b cannot recheck its reports in the PACS, or is late"}
       - alertname: TwinferSpoolLacksStandby
         eval_time: 6m
         exp_alerts:

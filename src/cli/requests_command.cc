@@ -9,6 +9,7 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr Duration kResponseTimeout = std::chrono::minutes(10);
+constexpr size_t kMaxPrintedIdCount = 100;
 
 struct Operation {
   const char* name;
@@ -83,6 +84,25 @@ void print_attempts(const Json& request) {
   }
 }
 
+void print_recheck(const Json& recheck) {
+  const auto join_uids = [&](const char* key) {
+    return fmt::format("{}", fmt::join(recheck.at(key).get<std::vector<std::string>>(), " "));
+  };
+  if (recheck.value("is_orphaned", false)) {
+    fmt::print("  orphaned: the PACS lacks its image under this study and patient\n");
+  }
+  if (!recheck.at("rejected_instance_uids").empty()) {
+    fmt::print("  a rejection note lists its instances {}\n", join_uids("rejected_instance_uids"));
+  }
+  if (!recheck.at("alert").is_null()) {
+    fmt::print("  misfiled ({}): {}; remove the instances {} in the PACS\n", get_text(recheck, "alert"),
+               get_text(recheck, "alert_detail"), join_uids("misfiled_instance_uids"));
+  }
+  if (!recheck.at("error").is_null()) {
+    fmt::print("  unchecked in the PACS: {}\n", get_text(recheck, "error"));
+  }
+}
+
 void print_request(const Json& request, const Operation& operation) {
   fmt::print("request {}  {}  {}  {}  {}{}\n", get_text(request, "request_id"), get_text(request, "accepted_at"),
              get_text(request, "model"), get_text(request, "priority"), operation.changes_spool ? "was " : "",
@@ -94,6 +114,9 @@ void print_request(const Json& request, const Operation& operation) {
   const Json& report = request.at("report");
   if (operation.changes_spool && report.value("may_be_in_pacs", false)) {
     fmt::print("  its report was sent, so it may be in the PACS\n");
+  }
+  if (request.contains("recheck")) {
+    print_recheck(request.at("recheck"));
   }
   if (!operation.explains) {
     return;
@@ -140,6 +163,11 @@ Status run_operation(const RequestsOptions& options, const Operation& operation)
   }
   for (const std::string& id : matches.value("other_patient_request_ids", std::vector<std::string>())) {
     fmt::print(stderr, "warning: another patient has a matching picture, which only --request-id {} selects\n", id);
+  }
+  if (const auto ids = matches.value("orphaned_request_ids", std::vector<std::string>()); !ids.empty()) {
+    fmt::print(stderr, "warning: the PACS no longer has the images of {} other requests under their patients, so they may be this patient's; see them with find --request-id: {}{}\n",
+               ids.size(), fmt::join(std::span(ids).first(std::min(ids.size(), kMaxPrintedIdCount)), " "),
+               ids.size() > kMaxPrintedIdCount ? " and more, which --json lists" : "");
   }
   if (matches.at("requests").empty() && matches.at("exclusions").empty()) {
     return Error{ErrorCode::kNotFound,

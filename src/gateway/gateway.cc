@@ -69,7 +69,7 @@ Gateway::Gateway(const GatewayConfig& config, EventLoop& loop, Executor& disk_ex
       telemetry_(metrics),
       decoders_({.process_count = config.service.decoder_process_count}),
       service_(config.service, loop, disk_executor, *client_, decoders_, spool_, telemetry_),
-      dicom_service_(config_.dicom, service_, decoders_, metrics),
+      dicom_service_(config_.dicom, service_, *spool_, decoders_, metrics),
       http_server_(
           config.http, [this](int status) { telemetry_.record_http_response(status); }, service_.get_access_log(),
           [this] { return service_.create_receipt(); }) {}
@@ -83,11 +83,12 @@ Gateway::~Gateway() {
 
 Status Gateway::start_interfaces() {
   const RouteContext context = {
-      service_, *spool_, telemetry_, config_.node.identity.name, config_.default_model, config_.synchronous_timeout};
+      service_, *spool_, dicom_service_, telemetry_, config_.node.identity.name, config_.default_model, config_.synchronous_timeout};
   add_upload_routes(http_server_, context);
   add_inference_protocol_routes(http_server_, context);
   add_report_routes(http_server_, context);
   add_patient_routes(http_server_, context);
+  add_recheck_routes(http_server_, context);
   add_canary_routes(http_server_, context);
   add_status_routes(http_server_, context);
   TWINFER_RETURN_IF_ERROR(dicom_service_.start_interfaces(http_server_));

@@ -84,6 +84,8 @@ class Telemetry {
   prometheus::Gauge& undelivered_result_count_;
   prometheus::Gauge& refused_report_count_;
   prometheus::Gauge& held_report_count_;
+  prometheus::Gauge& misfiled_report_count_;
+  prometheus::Gauge& unchecked_report_count_;
   prometheus::Gauge& spool_healthy_;
   prometheus::Gauge& spool_damaged_;
   prometheus::Gauge& spool_lacks_standby_;

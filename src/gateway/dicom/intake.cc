@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/dicom/image_identifiers.h"
+#include "gateway/dicom/rejection_note.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/resend_identity.h"
 #include "gateway/dicom/secondary_capture.h"
@@ -25,10 +26,10 @@ ptrdiff_t get_rank(const StoreOutcome& outcome) {
 }
 
 // IHE IOCM's titles "Rejected for Patient Safety Reasons" and "Incorrect Modality Worklist Entry". Such a note is in
-// the study of the images that it rejects.
+// the study of the images that it rejects. A gateway's own note rejects no image.
 bool is_wrong_patient_note(const DicomAttributes& attributes) {
   const std::string code = attributes.document_title.substr(0, attributes.document_title.find('\\'));
-  return code == "113037" || code == "113038";
+  return (code == "113037" || code == "113038") && !is_own_rejection_note(attributes);
 }
 
 // Other modalities' instances are too many and too large to be decoded for a sketch. A radiograph whose Modality was

@@ -158,6 +158,9 @@ Json explain_request(const FoundRequest& request, const std::string& report_outa
                       {"attempt_count", stored.history().attempt_count()},
                       {"attempts", describe_attempts(stored.history())},
                       {"report", describe_report(request, report_outage)}});
+  if (stored.has_recheck()) {
+    explanation["recheck"] = describe_recheck(stored.recheck());
+  }
   return explanation;
 }
 
@@ -179,6 +182,17 @@ Json explain_exclusions(const SearchResult& matches) {
 
 }  // namespace
 
+Json describe_recheck(const wire::RecheckState& state) {
+  const auto convert_uids = [](const auto& uids) { return std::vector<std::string>(uids.begin(), uids.end()); };
+  const char* alert = state.alert() == wire::RecheckState::ALERT_IMAGE_ABSENT ? "image_absent" : "several_patients";
+  return {{"is_orphaned", state.is_orphaned()},
+          {"alert", state.alert() == wire::RecheckState::ALERT_NONE ? Json() : Json(alert)},
+          {"alert_detail", state.alert_detail()},
+          {"misfiled_instance_uids", convert_uids(state.misfiled_instance_uids())},
+          {"rejected_instance_uids", convert_uids(state.rejected_instance_uids())},
+          {"error", state.error_message().empty() ? Json() : Json(state.error_message())}};
+}
+
 Json explain_matches(const SearchResult& matches, const Status& readiness) {
   const std::span requests(matches.requests);
   Json explanations = Json::array();
@@ -187,10 +201,13 @@ Json explain_matches(const SearchResult& matches, const Status& readiness) {
   }
   std::vector<std::string> kept_copy_ids;
   std::ranges::transform(matches.kept_copy_ids, std::back_inserter(kept_copy_ids), &RequestId::to_hex);
+  std::vector<std::string> orphaned_ids;
+  std::ranges::transform(matches.orphaned_ids, std::back_inserter(orphaned_ids), &RequestId::to_hex);
   return {{"request_count", requests.size()},
           {"exclusion_count", matches.exclusions.size()},
           {"has_unindexed_requests", matches.has_unindexed_requests},
           {"other_patient_request_ids", kept_copy_ids},
+          {"orphaned_request_ids", orphaned_ids},
           {"requests", std::move(explanations)},
           {"exclusions", explain_exclusions(matches)}};
 }

@@ -8,5 +8,7 @@ namespace twinfer::gateway {
 
 // The schema Matches of openapi.json. `readiness` is this gateway's.
 Json explain_matches(const SearchResult& matches, const Status& readiness);
+// The schema Recheck.
+Json describe_recheck(const wire::RecheckState& state);
 
 }  // namespace twinfer::gateway

@@ -8,10 +8,13 @@
 
 namespace twinfer::gateway {
 
+class DicomService;
+
 // The references outlive the server.
 struct RouteContext {
   RequestService& service;
   Spool& spool;
+  DicomService& dicom_service;
   const Telemetry& telemetry;
   std::string gateway_name;
   std::string default_model;
@@ -26,6 +29,8 @@ void add_inference_protocol_routes(HttpServer& server, const RouteContext& conte
 void add_report_routes(HttpServer& server, const RouteContext& context);
 // /v1/requests/find, cancel and erase.
 void add_patient_routes(HttpServer& server, const RouteContext& context);
+// /v1/reports/misfiled and unchecked.
+void add_recheck_routes(HttpServer& server, const RouteContext& context);
 // /v1/canaries...
 void add_canary_routes(HttpServer& server, const RouteContext& context);
 // The status page, its data, and /openapi.json.
@@ -59,6 +64,11 @@ HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& reques
 void mark_replay(bool is_duplicate, HttpResponse& response);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
+// Erases `matches` with `erase_matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
+// the rechecks find, and the other orphaned requests.
+Result<SearchResult> erase_and_recheck(const RouteContext& context, const std::function<Result<SearchResult>()>& erase_matches);
+// The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.
+Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id, size_t max_count);
 // An array of the schema CanaryVerdict.
 Result<Json> describe_canary_verdicts(Spool& spool);
 

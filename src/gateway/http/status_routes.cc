@@ -6,6 +6,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kRecentRequestCount = 25;
+constexpr size_t kMisfiledReportCount = 10;
 
 Json describe_readiness(const Status& readiness) {
   return {{"ready", readiness.is_ok()}, {"reason", readiness.is_ok() ? Json() : Json(readiness.get_error().message)}};
@@ -55,12 +56,15 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
                    {"backfill_count", state.pending_counts[size_t(Priority::kBackfill)]},
                    {"undelivered_count", state.spool.undelivered_count},
                    {"refused_count", state.spool.refused_count},
-                   {"held_count", state.spool.held_count}}},
+                   {"held_count", state.spool.held_count},
+{"misfiled_count", state.spool.rechecks.misfiled_count}}},
                  {"skipped_instances", context.telemetry.get_skipped_counts()},
                  {"history", describe_history(context.telemetry.get_history(get_wall_time()))},
                  {"recent_requests", Json::array()}});
-  if (request.is_administrator) {  // A device's free text may name a patient.
+  if (request.is_administrator) {  // A device's free text and a study's UID may identify a patient.
     status["unapproved_descriptions"] = context.telemetry.get_unapproved_counts();
+    TWINFER_ASSIGN_OR_RETURN(Json page, describe_marked_requests(context.spool, RecheckMark::kMisfiled, {}, kMisfiledReportCount));
+    status["misfiled_reports"] = std::move(page["reports"]);
   }
   for (const PairHealth& pair : state.pairs) {
     status["pairs"].push_back(describe_readiness(pair.readiness));

@@ -14,10 +14,6 @@ constexpr uint64_t kMaxExpiredCount = 250;
 constexpr int kMaxEarlierImageCount = 32;
 constexpr const char* kInsertStatement = "INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING";
 
-std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
-  return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
-}
-
 std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
   const wire::ImageIdentifiers& image = exclusion.identifiers();
   std::string text = "exclusion";
@@ -89,6 +85,10 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
 }
 
 }  // namespace
+
+std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
+  return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
+}
 
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
   for (const auto& [kind, value] : {std::pair(IdentifierKind::kPatientId, identifiers.patient_id()),

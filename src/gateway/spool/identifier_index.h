@@ -13,7 +13,8 @@ enum class IdentifierKind : uint8_t {
   kRequestId = 3,
   kAcquisitionTime = 4,        // While the report is undelivered. The value may be empty.
   kFormerAcquisitionTime = 5,  // Afterwards.
-  kRejectedInstance = 6        // Of the exclusion of a rejection note.
+  kRejectedInstance = 6,       // Of the exclusion of a rejection note.
+  kRecheckMark = 7             // See recheck_state.h.
 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
@@ -21,6 +22,8 @@ inline constexpr uint64_t kMaxExclusionCount = 100'000;
 inline constexpr std::string_view kRejectionNoteCause =
     "the instance is a rejection note, which holds its study's reports";
 
+// The key of a row.
+std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value);
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // For a request that enters the spool with a report.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gateway/spool/identifier_index.h"
+#include "gateway/spool/recheck_state.h"
 
 namespace twinfer::gateway {
 namespace {
@@ -131,6 +132,7 @@ void insert_request(Transaction& transaction, const RequestContents& contents, u
        stored.rendering()});
   transaction.add_used_bytes(int64_t(record.size()) + kRowOverheadBytes);
   index_identifiers(transaction, contents.id, stored.origin().identifiers());
+  index_recheck_marks(transaction, contents.id, stored.recheck());
   if (!stored.has_origin()) {
     transaction.get_state().set_unindexed_event_count(number);
   }

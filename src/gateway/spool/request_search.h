@@ -46,6 +46,7 @@ struct SearchResult {
   uint64_t clock_us = 0;  // Of the search.
   // The other copies of the matches: see same_acquisition.h. Their patients may be the right ones, so they are kept.
   std::set<RequestId> kept_copy_ids;
+  std::vector<RequestId> orphaned_ids;  // Set for an erasure: the other requests with RecheckMark::kOrphaned.
 
   std::vector<RequestId> list_request_ids() const;
   // kFailedPrecondition if the matches belong to several patients.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/spool/document_store.h"
+#include "gateway/spool/recheck_state.h"
 #include "gateway/spool/refused_correction.h"
 #include "gateway/spool/report_queue.h"
 #include "gateway/spool/resend_rule.h"
@@ -42,6 +43,7 @@ struct SpoolUsage {
   size_t held_count = 0;     // Not part of `undelivered_count`.
   bool is_replicated = false;
   ByPriority<Duration> oldest_pending_ages{};
+  RecheckCounts rechecks;
 };
 
 // Thread-safe. Methods block on the database, and return only what is durable.

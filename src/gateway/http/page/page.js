@@ -123,6 +123,8 @@ function showFigures({ history, spool }) {
   getElement("refused-count").textContent = spool.refused_count;
   getElement("held-reports").hidden = spool.held_count === 0;
   getElement("held-count").textContent = spool.held_count;
+  getElement("misfiled-reports").hidden = spool.misfiled_count === 0;
+  getElement("misfiled-count").textContent = spool.misfiled_count;
 }
 
 function createPairItem(pair) {
@@ -164,6 +166,11 @@ function showUnapprovedDescriptions(countsByEntry) {
   showList("unapproved", entries, createUnapprovedItem);
 }
 
+function createMisfiledItem(report) {
+  const instances = report.recheck.misfiled_instance_uids.join(", ");
+  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, instances ${instances}`));
+}
+
 function createRequestRow(request) {
   const link = createElement("a", "", request.request_id.slice(0, 8));
   link.href = `v1/requests/${request.request_id}`;
@@ -203,6 +210,7 @@ function showStatus(status) {
   showList("verdicts", status.canary_verdicts, createVerdictItem);
   showSkippedImages(status.skipped_instances);
   showUnapprovedDescriptions(status.unapproved_descriptions ?? {});
+  showList("misfiled", status.misfiled_reports ?? [], createMisfiledItem);
   showList("requests", status.recent_requests, createRequestRow);
 }
 

@@ -1,0 +1,73 @@
+// What the rechecks have found in the PACS: the lists for administrators, and the part of an erasure's response.
+#include "gateway/dicom/dicom_service.h"
+#include "gateway/http/explanation.h"
+#include "gateway/http/routes.h"
+
+namespace twinfer::gateway {
+namespace {
+
+constexpr size_t kMaxMarkedRequestCount = 1000;
+
+template <RecheckMark kMark>
+Result<HttpResponse> list_rechecked_reports(const RouteContext& context, HttpRequest& request) {
+  const char* action = kMark == RecheckMark::kMisfiled ? "list_misfiled_reports" : "list_unchecked_reports";
+  TWINFER_RETURN_IF_ERROR(check_administrator(context, request, action));
+  TWINFER_RETURN_IF_ERROR(check_parameter_names(request, {"after"}));
+  TWINFER_ASSIGN_OR_RETURN(const std::optional<RequestId> after_id, parse_after_id(request));
+  TWINFER_ASSIGN_OR_RETURN(const Json page,
+                           describe_marked_requests(context.spool, kMark, after_id, kMaxMarkedRequestCount));
+  AccessEvent event = {action};
+  for (const Json& report : page["reports"]) {
+    event.request_ids.push_back(*RequestId::parse_hex(report["request_id"].get<std::string>()));
+  }
+  context.service.get_access_log().record_event(request.caller, event);
+  return make_json_response(page);
+}
+
+}  // namespace
+
+Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
+                                      size_t max_count) {
+  TWINFER_ASSIGN_OR_RETURN(const std::vector<RecheckedRequest> requests,
+                           list_marked_requests(spool.get_database(), mark, after_id, max_count));
+  Json descriptions = Json::array();
+  for (const RecheckedRequest& request : requests) {
+    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+    descriptions.push_back({{"request_id", request.id.to_hex()},
+                            {"study_instance_uid", image.study_instance_uid()},
+                            {"sop_instance_uid", image.sop_instance_uid()},
+                            {"recheck", describe_recheck(request.stored.recheck())}});
+  }
+  const Json next_id = requests.size() == max_count ? descriptions.back()["request_id"] : Json();
+  return Json{{"reports", std::move(descriptions)}, {"next_after", next_id}};
+}
+
+Result<SearchResult> erase_and_recheck(const RouteContext& context,
+                                       const std::function<Result<SearchResult>()>& erase_matches) {
+  TWINFER_ASSIGN_OR_RETURN(std::vector<RequestId> orphaned_ids, list_orphaned_ids(context.spool.get_database()));
+  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, erase_matches());
+  std::map<RequestId, FoundRequest*> matches_by_id;
+  std::vector<RecheckedRequest> requests;
+  for (FoundRequest& match : matches.requests) {
+    matches_by_id[match.id] = &match;
+    if (needs_recheck(match.stored)) {
+      requests.push_back({match.id, match.stored});
+    }
+  }
+  for (RecheckedRequest& request : context.dicom_service.recheck_requests(std::move(requests))) {
+    matches_by_id.at(request.id)->stored = std::move(request.stored);
+  }
+  std::erase_if(orphaned_ids, [&](const RequestId& id) { return matches_by_id.contains(id); });
+  matches.orphaned_ids = std::move(orphaned_ids);
+  return matches;
+}
+
+void add_recheck_routes(HttpServer& server, const RouteContext& context) {
+  using enum HttpServer::Method;
+  server.add_route(kGet, "/v1/reports/misfiled",
+                   create_handler(context, list_rechecked_reports<RecheckMark::kMisfiled>));
+  server.add_route(kGet, "/v1/reports/unchecked",
+                   create_handler(context, list_rechecked_reports<RecheckMark::kUnchecked>));
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,50 @@
+// What the rechecks have found for each request. The state is part of the request's record, and rows of the table
+// `identifiers` find the requests with a mark, so both expire and are erased with the request.
+#pragma once
+
+#include "gateway/spool/spool_database.h"
+
+namespace twinfer::gateway {
+
+// The values are part of the stored digests.
+enum class RecheckMark : uint8_t {
+  kOrphaned = 0,  // The PACS lacks the image under the request's study and patient.
+  kMisfiled = 1,  // The PACS has the report apart from its image, or in a study with several patients.
+  kUnchecked = 2  // The last recheck has failed.
+};
+
+struct RecheckedRequest {
+  RequestId id;
+  wire::SpooledRequest stored;  // Without its logits.
+};
+
+// Each count stops at kMaxCount.
+struct RecheckCounts {
+  static constexpr size_t kMaxCount = 10'000;
+
+  size_t misfiled_count = 0;
+  size_t unchecked_count = 0;
+};
+
+// Whether the request is a DICOM one that has ended or may have sent its report, and has the UIDs for a query.
+bool needs_recheck(const wire::SpooledRequest& stored);
+// Without damaged records and those that need no recheck. Includes the result of find_report_reference().
+std::vector<RecheckedRequest> load_rechecked_requests(Transaction& transaction, std::span<const std::string> ids);
+
+// `state` follows from `request.stored.recheck()`, and replaces it in `request` and in the spool. If a concurrent
+// recheck has changed the stored one, either may be the later, so only a state that is soon checked again replaces it.
+// With `withdraws_report`, a resend of the image gets a new report.
+Status store_recheck_state(SpoolDatabase& database, RecheckedRequest& request, wire::RecheckState state,
+                           bool withdraws_report = false);
+
+// The key of the mark's rows in the table `identifiers`.
+std::string compute_mark_digest(Transaction& transaction, RecheckMark mark);
+// For a request that enters the spool.
+void index_recheck_marks(Transaction& transaction, const std::string& id, const wire::RecheckState& state);
+RecheckCounts count_recheck_marks(Transaction& transaction);
+// The first ones above `after_id`, by request id.
+Result<std::vector<RecheckedRequest>> list_marked_requests(SpoolDatabase& database, RecheckMark mark,
+                                                           std::optional<RequestId> after_id, size_t max_count);
+Result<std::vector<RequestId>> list_orphaned_ids(SpoolDatabase& database);
+
+}  // namespace twinfer::gateway
