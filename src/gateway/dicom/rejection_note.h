@@ -7,13 +7,6 @@
 
 namespace twinfer::gateway {
 
-// An instance that a gateway stores in the study of an image.
-struct ResultInstance {
-  std::string sop_class_uid;
-  std::string series_instance_uid;
-  std::string sop_instance_uid;
-};
-
 // A Key Object Selection (TID 2010) with IHE IOCM's title 113037, "Rejected for Patient Safety Reasons". `study` has the
 // patient's and the study's attributes. The note's UIDs depend only on `instances`.
 Result<std::unique_ptr<DcmDataset>> build_rejection_note(const imaging::DicomAttributes& study,

@@ -1,0 +1,154 @@
+#include "gateway/dicom/report_recheck.h"
+
+#include <absl/strings/str_split.h>
+#include <dcmtk/dcmdata/dcuid.h>
+
+#include "gateway/dicom/pacs_query.h"
+#include "gateway/dicom/rejection_note.h"
+#include "imaging/dicom/attribute_fields.h"
+
+namespace twinfer::gateway {
+namespace {
+
+using RecheckState = wire::RecheckState;
+
+constexpr std::chrono::seconds kRecheckResponseTimeout{10};
+
+// Absent unless a release before 0.2.1 has made the report. Its UIDs then do not follow from the request id.
+std::optional<ResultInstance> find_former_report(const RecheckedRequest& request) {
+  const std::vector<std::string> uids = absl::StrSplit(request.stored.report_reference(), '\\');
+  if (uids.size() != 3 || uids[2] == derive_report_instance(request.id.to_hex()).sop_instance_uid) {
+    return std::nullopt;
+  }
+  return ResultInstance{UID_EnhancedSRStorage, uids[1], uids[2]};
+}
+
+// Ignores what the spool says about their delivery, since a restore can lose that.
+Result<std::vector<ResultInstance>> list_stored_instances(PacsClient& client, const RecheckedRequest& request) {
+  const std::optional<ResultInstance> former_report = find_former_report(request);
+  const std::string identity = request.id.to_hex();
+  const std::string& study_uid = request.stored.origin().identifiers().study_instance_uid();
+  std::vector<ResultInstance> instances;
+  for (const ResultInstance& instance :
+       {former_report.value_or(derive_report_instance(identity)), derive_overlay_instance(identity)}) {
+    TWINFER_ASSIGN_OR_RETURN(const bool is_stored,
+                             has_instance(client, {study_uid, instance.series_instance_uid, instance.sop_instance_uid},
+                                          kRecheckResponseTimeout));
+    instances.insert(instances.end(), is_stored ? 1 : 0, instance);
+  }
+  return instances;
+}
+
+// With the attributes that a note copies. The spool no longer has them, and they may have changed.
+Result<QueryMatches> query_study(PacsClient& client, const std::string& study_uid) {
+  QueryKeys keys = {{DCM_StudyInstanceUID, study_uid}};
+  for (const DcmTagKey& tag :
+       {DCM_PatientName, DCM_PatientID, DCM_IssuerOfPatientID, DCM_PatientBirthDate, DCM_PatientSex, DCM_StudyDate,
+        DCM_StudyTime, DCM_StudyID, DCM_StudyDescription, DCM_AccessionNumber, DCM_ReferringPhysicianName}) {
+    keys.emplace_back(tag, "");
+  }
+  return query_pacs(client, "STUDY", keys, kRecheckResponseTimeout);
+}
+
+Result<ImageVerdict> query_image(PacsClient& client, const wire::ImageIdentifiers& image) {
+  ImageVerdict verdict = verify_image(client, image, kRecheckResponseTimeout);
+  if (verdict.state == ImageState::kFailed) {
+    return Error{ErrorCode::kUnavailable, verdict.cause};
+  }
+  return verdict;
+}
+
+// Ends the alert if `instances` is empty.
+RecheckState set_alert(RecheckState state, RecheckState::Alert alert, std::span<const ResultInstance> instances,
+                       const std::string& detail) {
+  state.set_alert(instances.empty() ? RecheckState::ALERT_NONE : alert);
+  state.set_alert_detail(instances.empty() ? "" : detail);
+  state.clear_misfiled_instance_uids();
+  for (const ResultInstance& instance : instances) {
+    state.add_misfiled_instance_uids(instance.sop_instance_uid);
+  }
+  return state;
+}
+
+Status store_rejection_note(PacsClient& client, DcmDataset& study, std::span<const ResultInstance> instances) {
+  TWINFER_RETURN_IF_ERROR(client.is_open() ? Status() : client.open_association());
+  if (!client.accepts_class(UID_KeyObjectSelectionDocumentStorage)) {
+    return Error{ErrorCode::kUnavailable, "the PACS does not accept Key Object Selection"};
+  }
+  TWINFER_ASSIGN_OR_RETURN(const auto note,
+                           build_rejection_note(imaging::read_attribute_fields(study), instances, get_wall_time()));
+  return client.store_instance(*note, kRecheckResponseTimeout);
+}
+
+// `study` has `instances`, and lacks their image.
+Result<RecheckState> retract_instances(PacsClient& client, const RecheckedRequest& request, RecheckState state,
+                                       DcmDataset& study, std::span<const ResultInstance> instances,
+                                       const std::function<Status(const RecheckState&)>& prepare_note) {
+  const auto create_alert = [&](std::span<const ResultInstance> misfiled_instances, const std::string& detail) {
+    return set_alert(state, RecheckState::ALERT_IMAGE_ABSENT, misfiled_instances, detail);
+  };
+  constexpr const char* kIgnoredNoteDetail = "the PACS has stored a rejection note, and still returns the instances";
+  if (request.stored.skips_query()) {
+    return create_alert(instances, "an administrator has released the report, so it gets no rejection note");
+  }
+  if (find_former_report(request)) {  // A note for the report alone would end the alert, and leave the overlay.
+    return create_alert(instances, "a release before 0.2.1 has made the report, so the UID of any overlay is unknown");
+  }
+  const auto is_rejected = [&](const ResultInstance& instance) {
+    return std::ranges::count(state.rejected_instance_uids(), instance.sop_instance_uid) > 0;
+  };
+  if (std::ranges::all_of(instances, is_rejected)) {
+    return create_alert(instances, kIgnoredNoteDetail);
+  }
+  TWINFER_RETURN_IF_ERROR(prepare_note(create_alert(instances, "a rejection note is being sent")));
+  if (const Status status = store_rejection_note(client, study, instances); !status.is_ok()) {
+    return create_alert(instances, "cannot store a rejection note: " + status.get_error().message);
+  }
+  for (const ResultInstance& instance : instances) {
+    if (!is_rejected(instance)) {
+      state.add_rejected_instance_uids(instance.sop_instance_uid);
+    }
+  }
+  const Result<std::vector<ResultInstance>> remaining = list_stored_instances(client, request);
+  return remaining.is_ok() ? create_alert(*remaining, kIgnoredNoteDetail)
+                           : create_alert(instances, "cannot query the instances after their rejection note: " +
+                                                         remaining.get_error().message);
+}
+
+}  // namespace
+
+Result<RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
+                                    const std::function<Status(const RecheckState&)>& prepare_note) {
+  wire::ImageIdentifiers image = request.stored.origin().identifiers();
+  TWINFER_ASSIGN_OR_RETURN(ImageVerdict verdict, query_image(client, image));
+  std::vector<ResultInstance> instances;
+  if (!verdict.has_image || verdict.studies.size() > 1) {
+    TWINFER_ASSIGN_OR_RETURN(instances, list_stored_instances(client, request));
+  }
+  // The image may be in another series of the study, or may have arrived with its report since the first query.
+  if (!verdict.has_image && !instances.empty()) {
+    image.clear_series_instance_uid();
+    TWINFER_ASSIGN_OR_RETURN(verdict, query_image(client, image));
+  }
+  if (!verdict.has_image && !instances.empty()) {
+    TWINFER_ASSIGN_OR_RETURN(verdict.studies, query_study(client, image.study_instance_uid()));
+  }
+  RecheckState state = set_alert(request.stored.recheck(), RecheckState::ALERT_NONE, {}, "");
+  state.clear_error_message();
+  state.set_is_orphaned(verdict.state != ImageState::kPresent);
+  if (verdict.studies.size() > 1) {
+    return set_alert(state, RecheckState::ALERT_SEVERAL_PATIENTS, instances,
+                     "the study is under several patients, and a rejection note would apply to each");
+  }
+  // A study that has moved as a whole has taken its reports along.
+  if (verdict.has_image || instances.empty()) {
+    return state;
+  }
+  if (verdict.studies.empty()) {
+    return set_alert(state, RecheckState::ALERT_IMAGE_ABSENT, instances,
+                     "the PACS returns the instances, but not their study");
+  }
+  return retract_instances(client, request, state, *verdict.studies[0], instances, prepare_note);
+}
+
+}  // namespace twinfer::gateway

@@ -1,0 +1,15 @@
+// One recheck: compares a request's image and report in the PACS, and retracts a report that its image has left.
+// No step depends on the request's result.
+#pragma once
+
+#include "gateway/dicom/pacs_client.h"
+#include "gateway/spool/recheck_state.h"
+
+namespace twinfer::gateway {
+
+// Returns the request's next state, or the error of a query. Opens the association for storage if a rejection note needs
+// it. Calls `prepare_note` with the state before each note, and stores no note unless that succeeds.
+Result<wire::RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
+                                          const std::function<Status(const wire::RecheckState&)>& prepare_note);
+
+}  // namespace twinfer::gateway
