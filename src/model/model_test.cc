@@ -69,14 +69,15 @@ TEST(BoundsTest, EnforcedInputRangeNeedsWiderRings) {
 
 TEST(EvaluatorTest, CountsOnlyClampsThatTheFloatModelLacks) {
   const auto count_clamps = [](Requantize requantize) {
-    const ring::Shape shape{1, 1, 5};
+    const ring::Shape shape{1, 1, 7};
     const Program program{{{"x", Input{-90, 90}, {}, shape}, {"gate", requantize, {0}, shape}}, {{1}}};
-    const std::array input{0U - 9, 0U - 8, 11U, 19U, 20U};
+    const std::array input{0U - 9, 0U - 8, 7U, 8U, 15U, 16U, 20U};
     return Evaluator::create(program, Parameters(2))->evaluate_with_clamp_count(input)->clamped_count;
   };
-  EXPECT_EQ(count_clamps({10, 2, 2, 0}), 1);
+  EXPECT_EQ(count_clamps({10, 2, 2, 0}), 2);
   EXPECT_EQ(count_clamps({10, 2, 2, 0, /*is_clip=*/true}), 0);
-  EXPECT_EQ(count_clamps({10, 2, 2, -2}), 3);
+  EXPECT_EQ(count_clamps({10, 2, 2, -2}), 5);
+  EXPECT_EQ(count_clamps({10, 2, 2, -2, /*is_clip=*/true}), 0);
 }
 
 TEST(ManifestTest, GrayProgramUndoesEachChannelsNormalisation) {
@@ -132,6 +133,16 @@ TEST(SharingTest, SharesSumToParametersAndSeedDecidesVersion) {
               IsError(ErrorCode::kInvalidArgument, "the description belongs to version"));
   EXPECT_NE((*share_model(build_residual_model(2), Seed{}))[0].parameters[1].weights[0],
             leader.parameters[1].weights[0]);
+}
+
+TEST(FormatTest, ValidationRecordIsStoredAndChangesNoVersion) {
+  CompiledModel model = build_tiny_model(0);
+  const std::string description = (*share_model(model, Seed{}))[0].version->description;
+  model.validation = {.calibration_image_count = 128, .expected_score_image_count = 20};
+  model = *parse_model(*serialize_model(model));
+  EXPECT_EQ(model.validation.calibration_image_count, 128);
+  EXPECT_EQ(model.validation.expected_score_image_count, 20);
+  EXPECT_EQ((*share_model(model, Seed{}))[0].version->description, description);
 }
 
 TEST(FormatTest, EveryTruncationAndChangedByteIsDetected) {
