@@ -165,7 +165,9 @@ Status run_operation(const RequestsOptions& options, const Operation& operation)
     fmt::print(stderr, "warning: another patient has a matching picture, which only --request-id {} selects\n", id);
   }
   if (const auto ids = matches.value("orphaned_request_ids", std::vector<std::string>()); !ids.empty()) {
-    fmt::print(stderr, "warning: the PACS no longer has the images of {} other requests under their patients, so they may be this patient's; see them with find --request-id: {}{}\n",
+    fmt::print(stderr,
+               "warning: the PACS no longer has the images of {} other requests under their patients, so they may be "
+               "this patient's; see them with find --request-id: {}{}\n",
                ids.size(), fmt::join(std::span(ids).first(std::min(ids.size(), kMaxPrintedIdCount)), " "),
                ids.size() > kMaxPrintedIdCount ? " and more, which --json lists" : "");
   }

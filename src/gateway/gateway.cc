@@ -82,8 +82,13 @@ Gateway::~Gateway() {
 }
 
 Status Gateway::start_interfaces() {
-  const RouteContext context = {
-      service_, *spool_, dicom_service_, telemetry_, config_.node.identity.name, config_.default_model, config_.synchronous_timeout};
+  const RouteContext context = {service_,
+                                *spool_,
+                                dicom_service_,
+                                telemetry_,
+                                config_.node.identity.name,
+                                config_.default_model,
+                                config_.synchronous_timeout};
   add_upload_routes(http_server_, context);
   add_inference_protocol_routes(http_server_, context);
   add_report_routes(http_server_, context);

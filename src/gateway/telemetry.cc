@@ -63,8 +63,10 @@ Telemetry::Telemetry(prometheus::Registry& registry)
       refused_report_count_(
           add_gauge(registry, "refused_report_count", "Undelivered reports that the PACS keeps refusing")),
       held_report_count_(add_gauge(registry, "held_report_count", "Reports that may name the wrong patient")),
-      misfiled_report_count_(add_gauge(registry, "misfiled_report_count", "Reports that the PACS may show for a wrong patient")),
-      unchecked_report_count_(add_gauge(registry, "unchecked_report_count", "Requests whose last recheck in the PACS has failed")),
+      misfiled_report_count_(
+          add_gauge(registry, "misfiled_report_count", "Reports that the PACS may show for a wrong patient")),
+      unchecked_report_count_(
+          add_gauge(registry, "unchecked_report_count", "Requests whose last recheck in the PACS has failed")),
       spool_healthy_(add_gauge(registry, "spool_healthy", "1 while writes to the spool succeed")),
       spool_damaged_(add_gauge(registry, "spool_damaged", "1 once the database has reported a damaged page")),
       spool_lacks_standby_(add_gauge(registry, "spool_lacks_standby", "1 if database_url has no synchronous standby")) {

@@ -63,6 +63,7 @@ DicomPeer read_dicom_peer(config::TableReader& table, std::string_view table_nam
 ReportDestination read_report_destination(config::TableReader table) {
   ReportDestination destination = {read_dicom_peer(table, "dicom.reports")};
   table.read_seconds("unverified_alert_delay_s", destination.unverified_alert_delay);
+  table.read_seconds("recheck_interval_s", destination.recheck_interval);
   table.read_integer("max_association_count", destination.max_association_count, 1, 64);
   if (bool has_overlays = false; table.has_key("overlays")) {
     table.read_boolean("overlays", has_overlays);

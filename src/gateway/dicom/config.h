@@ -32,6 +32,9 @@ struct ReportDestination : DicomPeer {
   std::optional<DicomPeer> query_peer;  // [dicom.query], for a site whose reports pass a router.
   // A report raises an alert once the PACS has not confirmed its image for this time.
   Duration unverified_alert_delay = std::chrono::hours(1);
+  // Each request is compared with the PACS this often until it expires. A shorter interval finds a late correction
+  // sooner, for two more queries per request and interval.
+  Duration recheck_interval = std::chrono::hours(24);
   size_t max_association_count = 16;
   OverlayPolicy overlay_policy = OverlayPolicy::kWithFindings;
 };

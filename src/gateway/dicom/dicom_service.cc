@@ -4,15 +4,25 @@
 
 #include "gateway/deployment_checks.h"
 #include "gateway/dicom/listener.h"
+#include "gateway/dicom/report_rechecker.h"
 #include "gateway/dicom/report_sender.h"
 #include "gateway/dicom/stow.h"
 #include "imaging/dicom/dataset.h"
 
 namespace twinfer::gateway {
 
-DicomService::DicomService(const DicomConfig& config, RequestService& service, imaging::DecoderPool& decoders,
-                           prometheus::Registry& metrics)
-    : config_(config), service_(service), metrics_(metrics), intake_(config, service, decoders, metrics) {}
+DicomService::DicomService(const DicomConfig& config, RequestService& service, Spool& spool,
+                           imaging::DecoderPool& decoders, prometheus::Registry& metrics)
+    : config_(config),
+      service_(service),
+      spool_(spool),
+      metrics_(metrics),
+      recheck_lag_seconds_(prometheus::BuildGauge()
+                               .Name("twinfer_gateway_recheck_lag_seconds")
+                               .Help("Since the earliest outstanding recheck of a report was due")
+                               .Register(metrics)
+                               .Add({})),
+      intake_(config, service, decoders, metrics) {}
 
 DicomService::~DicomService() = default;
 
@@ -30,7 +40,10 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
   }
   if (const auto& destination = config_.report_destination) {
     TWINFER_ASSIGN_OR_RETURN(const PacsTlsLayers tls_layers, create_pacs_tls_layers(*destination));
-    report_sender_ = std::make_unique<ReportSender>(config_, tls_layers, service_.get_report_queue(),
+    rechecker_ = std::make_unique<ReportRechecker>(config_, tls_layers, spool_, service_.get_access_log(), metrics_,
+                                                   recheck_lag_seconds_);
+    const AssociationOpener opener = std::bind_front(&ReportRechecker::open_report_association, rechecker_.get());
+    report_sender_ = std::make_unique<ReportSender>(config_, tls_layers, opener, service_.get_report_queue(),
                                                     service_.get_access_log(), metrics_);
   }
   if (!config_.listen_address) {
@@ -38,6 +51,10 @@ Status DicomService::start_interfaces(HttpServer& http_server) {
   }
   listener_ = std::make_unique<DicomListener>(config_, intake_, metrics_);
   return listener_->start_listening(*config_.listen_address);
+}
+
+std::vector<RecheckedRequest> DicomService::recheck_requests(std::vector<RecheckedRequest> requests) {
+  return rechecker_ ? rechecker_->recheck_requests(std::move(requests)) : std::move(requests);
 }
 
 }  // namespace twinfer::gateway

@@ -1,6 +1,7 @@
 #include "gateway/dicom/instance_header.h"
 
 #include <absl/strings/ascii.h>
+#include <dcmtk/dcmdata/dcuid.h>
 #include <dcmtk/dcmdata/dcvrtm.h>
 #include <dcmtk/dcmsr/codes/dcm.h>
 #include <fmt/chrono.h>
@@ -110,6 +111,15 @@ std::string derive_uid(std::string_view purpose, const std::string& identity) {
   return fmt::format("2.25.{}", uuid);
 }
 
+ResultInstance derive_report_instance(const std::string& identity) {
+  return {UID_EnhancedSRStorage, derive_uid("series", identity), derive_uid("instance", identity)};
+}
+
+ResultInstance derive_overlay_instance(const std::string& identity) {
+  return {UID_SecondaryCaptureImageStorage, derive_uid("overlay series", identity),
+          derive_uid("overlay instance", identity)};
+}
+
 Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std::string>> values) {
   for (const auto& [tag, value] : values) {
     if (item.putAndInsertOFStringArray(tag, value).bad()) {
@@ -119,14 +129,18 @@ Status put_strings(DcmItem& item, std::initializer_list<std::pair<DcmTagKey, std
   return {};
 }
 
-Status write_instance_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
+Status write_study_header(const DicomAttributes& source, WallTime content_time, DcmItem& dataset) {
   TWINFER_RETURN_IF_ERROR(copy_study_attributes(source, dataset));
-  const std::tm end_time = convert_to_study_time(record.end_time, dataset);
-  TWINFER_RETURN_IF_ERROR(put_strings(dataset, {{DCM_InstanceNumber, "1"},
-                                                {DCM_Manufacturer, "twinfer"},
-                                                {DCM_SoftwareVersions, TWINFER_VERSION},
-                                                {DCM_ContentDate, fmt::format("{:%Y%m%d}", end_time)},
-                                                {DCM_ContentTime, fmt::format("{:%H%M%S}", end_time)}}));
+  const std::tm time = convert_to_study_time(content_time, dataset);
+  return put_strings(dataset, {{DCM_InstanceNumber, "1"},
+                               {DCM_Manufacturer, "twinfer"},
+                               {DCM_SoftwareVersions, TWINFER_VERSION},
+                               {DCM_ContentDate, fmt::format("{:%Y%m%d}", time)},
+                               {DCM_ContentTime, fmt::format("{:%H%M%S}", time)}});
+}
+
+Status write_instance_header(const RequestRecord& record, const DicomAttributes& source, DcmItem& dataset) {
+  TWINFER_RETURN_IF_ERROR(write_study_header(source, record.end_time, dataset));
   DcmItem* equipment = nullptr;
   TWINFER_CHECK(dataset.findOrCreateSequenceItem(DCM_ContributingEquipmentSequence, equipment).good());
   DSRCodedEntryValue(CODE_DCM_ProcessingEquipment).writeSequence(*equipment, DCM_PurposeOfReferenceCodeSequence);

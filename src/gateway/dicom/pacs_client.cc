@@ -26,8 +26,9 @@ Result<PacsTlsLayers> create_pacs_tls_layers(const ReportDestination& destinatio
   return layers;
 }
 
-PacsClient::PacsClient(const DicomConfig& config, const PacsTlsLayers& tls_layers)
-    : store_association_(config.ae_title, *config.report_destination,
+PacsClient::PacsClient(const DicomConfig& config, const PacsTlsLayers& tls_layers, AssociationOpener opener)
+    : opener_(std::move(opener)),
+      store_association_(config.ae_title, *config.report_destination,
                          list_store_association_classes(*config.report_destination), tls_layers.store_layer) {
   if (const std::optional<DicomPeer>& peer = config.report_destination->query_peer) {
     query_association_.emplace(config.ae_title, *peer,
@@ -46,7 +47,7 @@ Status PacsClient::store_instance(DcmDataset& instance, std::chrono::seconds tim
 
 Result<QueryMatches> PacsClient::find_matches(DcmDataset& query, std::chrono::seconds timeout) {
   if (query_association_ && !query_association_->is_open()) {
-    TWINFER_RETURN_IF_ERROR(query_association_->open_association());
+    TWINFER_RETURN_IF_ERROR(opener_(*query_association_));
   }
   return (query_association_ ? *query_association_ : store_association_).find_matches(query, timeout);
 }

@@ -2,6 +2,8 @@
 // peer.
 #pragma once
 
+#include <functional>
+
 #include "gateway/dicom/pacs_association.h"
 
 namespace twinfer::gateway {
@@ -14,14 +16,18 @@ struct PacsTlsLayers {
 
 Result<PacsTlsLayers> create_pacs_tls_layers(const ReportDestination& destination);
 
+// Wraps PacsAssociation::open_association().
+using AssociationOpener = std::function<Status(PacsAssociation&)>;
+
 // The methods mean what those of PacsAssociation do, and refer to the association for storage.
 class PacsClient {
  public:
   // `config` has a report destination, and outlives this object.
-  PacsClient(const DicomConfig& config, const PacsTlsLayers& tls_layers);
+  PacsClient(const DicomConfig& config, const PacsTlsLayers& tls_layers,
+             AssociationOpener opener = &PacsAssociation::open_association);
 
   bool is_open() const { return store_association_.is_open(); }
-  Status open_association() { return store_association_.open_association(); }
+  Status open_association() { return opener_(store_association_); }
   bool accepts_class(const char* sop_class_uid) const { return store_association_.accepts_class(sop_class_uid); }
   Status store_instance(DcmDataset& instance, std::chrono::seconds timeout);
   // Opens the association with [dicom.query] on demand.
@@ -31,6 +37,7 @@ class PacsClient {
   void cancel_transfers();
 
  private:
+  const AssociationOpener opener_;
   PacsAssociation store_association_;
   std::optional<PacsAssociation> query_association_;
 };

@@ -7,8 +7,8 @@
 
 namespace twinfer::gateway {
 
-// A Key Object Selection (TID 2010) with IHE IOCM's title 113037, "Rejected for Patient Safety Reasons". `study` has the
-// patient's and the study's attributes. The note's UIDs depend only on `instances`.
+// A Key Object Selection (TID 2010) with IHE IOCM's title 113037, "Rejected for Patient Safety Reasons". `study` has
+// the patient's and the study's attributes. The note's UIDs depend only on `instances`.
 Result<std::unique_ptr<DcmDataset>> build_rejection_note(const imaging::DicomAttributes& study,
                                                          std::span<const ResultInstance> instances, WallTime time);
 // Also after a PACS has given the note other UIDs.

@@ -205,9 +205,11 @@ std::string format_reference(const std::string& study_uid, const std::string& se
 
 std::string get_report_reference(const RequestRecord& record, std::string_view delivery_context) {
   const Result<ReportSubject> subject = parse_subject(record, delivery_context);
-  return subject.is_ok() ? format_reference(subject->source.study_instance_uid, derive_uid("series", subject->identity),
-                                            derive_uid("instance", subject->identity))
-                         : "";
+  if (!subject.is_ok()) {
+    return "";
+  }
+  const ResultInstance report = derive_report_instance(subject->identity);
+  return format_reference(subject->source.study_instance_uid, report.series_instance_uid, report.sop_instance_uid);
 }
 
 Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, std::string_view delivery_context,
@@ -216,11 +218,12 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
   const DicomAttributes& source = subject.source;
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
+  const ResultInstance report = derive_report_instance(subject.identity);
   const bool has_scores = describe_missing_scores(record).empty();
   TWINFER_RETURN_IF_ERROR(
-      put_strings(*dataset, {{DCM_SOPClassUID, UID_EnhancedSRStorage},
-                             {DCM_SOPInstanceUID, derive_uid("instance", subject.identity)},
-                             {DCM_SeriesInstanceUID, derive_uid("series", subject.identity)},
+      put_strings(*dataset, {{DCM_SOPClassUID, report.sop_class_uid},
+                             {DCM_SOPInstanceUID, report.sop_instance_uid},
+                             {DCM_SeriesInstanceUID, report.series_instance_uid},
                              {DCM_Modality, "SR"},
                              {DCM_SeriesNumber, "9001"},
                              {DCM_SeriesDescription, has_scores ? "Model scores" : "Model failure: no scores"},

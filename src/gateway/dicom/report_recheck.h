@@ -7,8 +7,8 @@
 
 namespace twinfer::gateway {
 
-// Returns the request's next state, or the error of a query. Opens the association for storage if a rejection note needs
-// it. Calls `prepare_note` with the state before each note, and stores no note unless that succeeds.
+// Returns the request's next state, or the error of a query. Opens the association for storage if a rejection note
+// needs it. Calls `prepare_note` with the state before each note, and stores no note unless that succeeds.
 Result<wire::RecheckState> recheck_report(PacsClient& client, const RecheckedRequest& request,
                                           const std::function<Status(const wire::RecheckState&)>& prepare_note);
 

@@ -17,7 +17,7 @@ constexpr Duration kJobTimeout = 10s;
 constexpr Duration kMinFailureDelay = 50ms;
 constexpr Duration kMaxFailureDelay = 15s;
 // A PACS that serves one association at a time does not answer a second request.
-constexpr Duration kMaxReportNegotiationDelay = 100ms;
+constexpr Duration kMaxReportNegotiationDelay = 250ms;
 // Bounds the wait for a cancelled association, whose thread may be resolving a name or waiting for the spool.
 constexpr Duration kCancellationTimeout = 1s;
 
@@ -69,13 +69,13 @@ std::vector<RecheckedRequest> ReportRechecker::recheck_requests(std::vector<Rech
   return requests;
 }
 
-Status ReportRechecker::open_report_association(PacsClient& report_client) {
+Status ReportRechecker::open_report_association(PacsAssociation& association) {
   std::unique_lock lock(mutex_);
   ++opening_report_count_;
   const bool has_rival = client_.has_value();
   lock.unlock();
   std::future<Status> first_attempt = std::async(has_rival ? std::launch::async : std::launch::deferred,
-                                                 [&] { return report_client.open_association(); });
+                                                 [&] { return association.open_association(); });
   const bool is_delayed = first_attempt.wait_for(kMaxReportNegotiationDelay) == std::future_status::timeout;
   Status status = is_delayed ? Status() : first_attempt.get();
   if (has_rival && (is_delayed || !status.is_ok())) {
@@ -89,7 +89,7 @@ Status ReportRechecker::open_report_association(PacsClient& report_client) {
     status = is_delayed ? first_attempt.get() : status;
     if (!status.is_ok()) {  // The PACS needs a moment to notice the abort.
       std::this_thread::sleep_for(kMinFailureDelay);
-      status = report_client.open_association();
+      status = association.open_association();
     }
   }
   lock.lock();
@@ -102,7 +102,9 @@ void ReportRechecker::run_rechecks() {
   Duration failure_delay{};
   std::unique_lock lock(mutex_);
   while (!is_stopping_) {
-    const auto is_runnable = [](const auto& job) { return job->done_count < job->requests.size() && !job->error_message; };
+    const auto is_runnable = [](const auto& job) {
+      return job->done_count < job->requests.size() && !job->error_message;
+    };
     const auto position = std::ranges::find_if(jobs_, is_runnable);
     const std::shared_ptr<Job> job = position == jobs_.end() ? nullptr : *position;
     lock.unlock();

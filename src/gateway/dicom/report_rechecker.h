@@ -1,5 +1,5 @@
-// Runs the rechecks of the spool's schedule and those of erasures, on one thread with its own association. A report never
-// waits for that association: see open_report_association(). See journal/report-rechecks.md.
+// Runs the rechecks of the spool's schedule and those of erasures, on one thread with its own association. A report
+// never waits for that association: see open_report_association(). See journal/report-rechecks.md.
 #pragma once
 
 #include <prometheus/gauge.h>
@@ -28,9 +28,9 @@ class ReportRechecker {
   // states. Blocks for at most 10 s. A state has an error if its recheck has failed, or has not run within that time.
   std::vector<RecheckedRequest> recheck_requests(std::vector<RecheckedRequest> requests);
 
-  // Opens `report_client`. A PACS may allow only one association, so if it refuses or delays this one, the rechecks'
-  // association is aborted.
-  Status open_report_association(PacsClient& report_client);
+  // Opens `association` for a report. A PACS may allow only one association, so if it refuses or delays this one, the
+  // rechecks' association is aborted.
+  Status open_report_association(PacsAssociation& association);
 
  private:
   struct Job {

@@ -40,8 +40,8 @@ void log_queue_error(const Status& status) {
 
 }  // namespace
 
-ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, ReportQueue& queue,
-                           const AccessLog& access_log, prometheus::Registry& metrics)
+ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
+                           ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
       sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
       queue_(queue),
@@ -54,7 +54,7 @@ ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_l
       attempts_(metrics, "twinfer_gateway_dicom_report_attempts_total", "Attempts to store a report in the PACS"),
       overlays_(metrics, "twinfer_gateway_dicom_overlay_attempts_total", "Attempts to store an overlay in the PACS") {
   while (workers_.size() < max_association_count_) {
-    workers_.emplace_back(config, tls_layers);
+    workers_.emplace_back(config, tls_layers, opener);
   }
   for (Worker& worker : workers_) {
     worker.thread = std::jthread([this, &worker] { run_worker(worker); });

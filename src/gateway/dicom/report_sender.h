@@ -22,8 +22,8 @@ namespace twinfer::gateway {
 class ReportSender {
  public:
   // Starts the workers. `config` has a report destination. The references outlive this object.
-  ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, ReportQueue& queue,
-               const AccessLog& access_log, prometheus::Registry& metrics);
+  ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
+               ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics);
   ~ReportSender();
 
  private:
@@ -33,7 +33,8 @@ class ReportSender {
     ReportFilter filter;
   };
   struct Worker {
-    Worker(const DicomConfig& config, const PacsTlsLayers& tls_layers) : association(config, tls_layers) {}
+    Worker(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener)
+        : association(config, tls_layers, opener) {}
 
     PacsClient association;
     Occupancy occupancy;  // Guarded by `mutex_`.

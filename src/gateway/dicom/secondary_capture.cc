@@ -1,7 +1,5 @@
 #include "gateway/dicom/secondary_capture.h"
 
-#include <dcmtk/dcmdata/dcuid.h>
-
 #include "gateway/dicom/instance_header.h"
 #include "gateway/result_picture.h"
 #include "imaging/dicom/character_set.h"
@@ -55,11 +53,12 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
   auto dataset = std::make_unique<DcmDataset>();
   TWINFER_RETURN_IF_ERROR(write_instance_header(record, source, *dataset));
   const char* title = record.state == RequestState::kSucceeded ? "Model overlay" : "Model failure";
+  const ResultInstance overlay = derive_overlay_instance(subject.identity);
   const bool has_orientation = imaging::parse_patient_orientation(source.patient_orientation).has_value();
   TWINFER_RETURN_IF_ERROR(
-      put_strings(*dataset, {{DCM_SOPClassUID, UID_SecondaryCaptureImageStorage},
-                             {DCM_SOPInstanceUID, derive_uid("overlay instance", subject.identity)},
-                             {DCM_SeriesInstanceUID, derive_uid("overlay series", subject.identity)},
+      put_strings(*dataset, {{DCM_SOPClassUID, overlay.sop_class_uid},
+                             {DCM_SOPInstanceUID, overlay.sop_instance_uid},
+                             {DCM_SeriesInstanceUID, overlay.series_instance_uid},
                              {DCM_Modality, "OT"},
                              {DCM_SeriesNumber, "9000"},
                              {DCM_SeriesDescription, fmt::format("{}: {:.48}", title, record.version->manifest.name)},

@@ -75,8 +75,7 @@ Result<HttpResponse> handle_cancellation(const RouteContext& context, HttpReques
 
 Result<HttpResponse> handle_erasure(const RouteContext& context, HttpRequest& request) {
   TWINFER_ASSIGN_OR_RETURN(const SearchResult matches, find_matches_to_change(context, request, "erase"));
-  return apply_change(context, request, "erase", matches,
-                      [&] { return erase_requests(context.spool.get_database(), matches); });
+  return apply_change(context, request, "erase", matches, [&] { return erase_and_recheck(context, matches); });
 }
 
 }  // namespace

@@ -42,10 +42,9 @@ Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optio
   return Json{{"reports", std::move(descriptions)}, {"next_after", next_id}};
 }
 
-Result<SearchResult> erase_and_recheck(const RouteContext& context,
-                                       const std::function<Result<SearchResult>()>& erase_matches) {
+Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches) {
   TWINFER_ASSIGN_OR_RETURN(std::vector<RequestId> orphaned_ids, list_orphaned_ids(context.spool.get_database()));
-  TWINFER_ASSIGN_OR_RETURN(SearchResult matches, erase_matches());
+  TWINFER_ASSIGN_OR_RETURN(matches, erase_requests(context.spool.get_database(), std::move(matches)));
   std::map<RequestId, FoundRequest*> matches_by_id;
   std::vector<RecheckedRequest> requests;
   for (FoundRequest& match : matches.requests) {

@@ -9,14 +9,6 @@ namespace {
 
 constexpr size_t kMaxListedReportCount = 1000;
 
-Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request) {
-  std::optional<RequestId> id;
-  if (request.parameters.contains("after")) {
-    TWINFER_ASSIGN_OR_RETURN(id, RequestId::parse_hex(request.get_parameter("after")));
-  }
-  return id;
-}
-
 // For a route whose path may name a request.
 Result<std::optional<RequestId>> parse_optional_id(const HttpRequest& request) {
   std::optional<RequestId> id;
@@ -116,6 +108,14 @@ Result<HttpResponse> drop_report(const RouteContext& context, HttpRequest& reque
 }
 
 }  // namespace
+
+Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request) {
+  std::optional<RequestId> id;
+  if (request.parameters.contains("after")) {
+    TWINFER_ASSIGN_OR_RETURN(id, RequestId::parse_hex(request.get_parameter("after")));
+  }
+  return id;
+}
 
 void add_report_routes(HttpServer& server, const RouteContext& context) {
   using enum HttpServer::Method;

@@ -41,6 +41,8 @@ HttpServer::Handler create_handler(const RouteContext& context,
                                    Result<HttpResponse> (*handle_request)(const RouteContext&, HttpRequest&));
 
 Result<ModelVersionId> parse_version_id(const std::string& text);
+// The query parameter `after`.
+Result<std::optional<RequestId>> parse_after_id(const HttpRequest& request);
 // Refuses a repeated query parameter, and one that is not in `names`.
 Status check_parameter_names(const HttpRequest& request, std::initializer_list<std::string_view> names);
 // Reads the header Idempotency-Key and the query parameter `priority`, and refuses other query parameters than
@@ -64,11 +66,12 @@ HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& reques
 void mark_replay(bool is_duplicate, HttpResponse& response);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
-// Erases `matches` with `erase_matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
+// Erases `matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what
 // the rechecks find, and the other orphaned requests.
-Result<SearchResult> erase_and_recheck(const RouteContext& context, const std::function<Result<SearchResult>()>& erase_matches);
+Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches);
 // The schema RecheckedReports, with the first `max_count` requests above `after_id` that have `mark`.
-Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id, size_t max_count);
+Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optional<RequestId> after_id,
+                                      size_t max_count);
 // An array of the schema CanaryVerdict.
 Result<Json> describe_canary_verdicts(Spool& spool);
 

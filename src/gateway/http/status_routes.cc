@@ -57,13 +57,14 @@ Result<HttpResponse> describe_status(const RouteContext& context, HttpRequest& r
                    {"undelivered_count", state.spool.undelivered_count},
                    {"refused_count", state.spool.refused_count},
                    {"held_count", state.spool.held_count},
-{"misfiled_count", state.spool.rechecks.misfiled_count}}},
+                   {"misfiled_count", state.spool.rechecks.misfiled_count}}},
                  {"skipped_instances", context.telemetry.get_skipped_counts()},
                  {"history", describe_history(context.telemetry.get_history(get_wall_time()))},
                  {"recent_requests", Json::array()}});
   if (request.is_administrator) {  // A device's free text and a study's UID may identify a patient.
     status["unapproved_descriptions"] = context.telemetry.get_unapproved_counts();
-    TWINFER_ASSIGN_OR_RETURN(Json page, describe_marked_requests(context.spool, RecheckMark::kMisfiled, {}, kMisfiledReportCount));
+    TWINFER_ASSIGN_OR_RETURN(Json page,
+                             describe_marked_requests(context.spool, RecheckMark::kMisfiled, {}, kMisfiledReportCount));
     status["misfiled_reports"] = std::move(page["reports"]);
   }
   for (const PairHealth& pair : state.pairs) {

@@ -384,8 +384,9 @@ SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
   delete_expired_exclusions(transaction, options_.retention);
   const wire::SpoolState& state = transaction.get_state();
   const auto to_size = [](int64_t count) { return size_t(std::max<int64_t>(count, 0)); };
-  return {to_size(state.used_bytes()), to_size(state.undelivered_count()),           to_size(state.refused_count()),
-          to_size(state.held_count()), transaction.get_connection().is_replicated(), read_oldest_ages(transaction), count_recheck_marks(transaction)};
+  return {to_size(state.used_bytes()),     to_size(state.undelivered_count()),           to_size(state.refused_count()),
+          to_size(state.held_count()),     transaction.get_connection().is_replicated(), read_oldest_ages(transaction),
+          count_recheck_marks(transaction)};
 }
 
 }  // namespace twinfer::gateway
