@@ -177,13 +177,14 @@ Status ReportRechecker::recheck_request(RecheckedRequest& request) {
   TWINFER_RETURN_IF_ERROR(open_client());
   const wire::RecheckState::Alert previous_alert = request.stored.recheck().alert();
   // The alert precedes the note, so that a crash loses neither.
-  const Result<wire::RecheckState> result = recheck_report(*client_, request, [&](const wire::RecheckState& state) {
+  const auto prepare_note = [&](const wire::RecheckState& state) -> Status {
     TWINFER_RETURN_IF_ERROR(store_recheck_state(database_, request, state, /*withdraws_report=*/true));
     const ReportDestination& destination = *config_.report_destination;
     access_log_.record_event({"dicom", destination.ae_title, destination.address.host},
                              {"retract_report", {request.id}});
-    return Status();
-  });
+    return {};
+  };
+  const Result<wire::RecheckState> result = recheck_report(*client_, request, prepare_note);
   wire::RecheckState state = result.is_ok() ? *result : request.stored.recheck();
   if (!result.is_ok()) {
     const std::scoped_lock lock(mutex_);
