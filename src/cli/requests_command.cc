@@ -1,4 +1,6 @@
 // twinfer requests: finds, explains, cancels and erases the requests of a patient or study on a running gateway.
+#include <fmt/ranges.h>
+
 #include "cli/command.h"
 #include "cli/field_output.h"
 #include "cli/gateway_client.h"
