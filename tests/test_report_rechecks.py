@@ -12,17 +12,18 @@ import threading
 import pydicom
 import pytest
 from conftest import edit_file, wait_until
-from gateway_client import Gateway
 from harness.dicom_files import encode_dataset
 from mock_pacs import OUT_OF_RESOURCES, SUCCESS, MockPacs, ReportingGateway, create_scan, start_reporting_gateway
 from openapi_schema_validator import OAS30Validator
 from pydicom import uid
 from small_models import compile_linear_model
 from spool_operations import list_hold_causes, store_scan
+from test_former_requests import DATA_DIRECTORY, MISFILED_SCANS
 from test_gateway_corrections import reject_associations
 from test_gateway_page import read_texts
 from test_gateway_resends import INELIGIBLE, change_scan
 from test_pacs_overlays import assert_conformance
+from test_spool_format3 import prepare_gateway
 
 SETTINGS = ["dicom.reports.overlays=true", "dicom.reports.recheck_interval_s=0.5"]
 NOTE_CLASS = uid.KeyObjectSelectionDocumentStorage
@@ -77,7 +78,7 @@ def find_request(gateway, scan):
 
 
 def submit_scan(gateway, scan):
-    gateway.pacs.index.add_instances(scan)
+    gateway.pacs.index.add_instances(scan)  # Also if it had left.
     assert store_scan(gateway, scan) == 200
 
 
@@ -277,6 +278,36 @@ def test_image_that_returns_gets_a_new_report_when_it_is_sent_again(gateway):
     assert modalities == ["CR", "KO", "OT", "SR"]
 
 
+def test_report_that_an_administrator_has_released_without_its_image_gets_an_alert_and_no_note(gateway):
+    with reject_associations(gateway.pacs):
+        submit_scan(gateway, scan := create_patient_scan())
+        gateway.pacs.index.remove_instances(scan)
+    wait_until(lambda: find_request(gateway, scan)["status"] == "succeeded", 120)
+    path = f"/v1/reports/{find_request(gateway, scan)['request_id']}/release?skip_query=true"
+    assert gateway.send_request(path, method="POST").status == 200
+    assert "administrator" in wait_for_recheck(gateway, scan, lambda state: state["alert"])["alert_detail"]
+    wait_for_further_rechecks(gateway, scan)
+    assert not list_notes(gateway, scan)
+
+
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+def test_report_of_an_earlier_release_is_rechecked_without_a_series_uid(start_cluster, release):
+    scan = MISFILED_SCANS[1]
+    with start_cluster(dealers=2, gateways=1, round_trip_ms=0) as cluster, prepare_gateway(cluster, None) as gateway:
+        shutil.copytree(DATA_DIRECTORY / release, gateway.data_directory, dirs_exist_ok=True)
+        edit_file(gateway.config_file, r"(?m)^ae_title = 'PACS'", "ae_title = 'PACS'\nrecheck_interval_s = 0.5")
+        gateway.pacs.select_status = lambda _: SUCCESS
+        gateway.pacs.index.add_instances(scan)
+        cluster.restart_node("gateway0")
+        gateway.send_request("/v1/reports/release", method="POST")
+        wait_for_delivery(gateway, scan)
+        wait_for_further_rechecks(gateway, scan)
+        assert not find_request(gateway, scan).get("recheck")
+        move_series(gateway, scan)
+        state = wait_for_recheck(gateway, scan, lambda state: state["alert"])
+        assert (state["misfiled_instance_uids"], list_notes(gateway, scan)) == (list_result_uids(gateway, scan), [])
+
+
 def test_forwarded_note_holds_no_report_and_leaves_no_exclusion(gateway):
     move_series(gateway, scan := deliver_scan(gateway))
     (note,) = wait_until(lambda: list_notes(gateway, scan), 120)
@@ -383,7 +414,7 @@ def test_restored_spool_retracts_a_report_whose_delivery_it_has_lost(start_gatew
 
 
 def test_unanswered_recheck_yields_the_only_association_to_a_report(start_gateway):
-    """The gateway counts a recheck as failed if the PACS leaves it unanswered until its timeout."""
+    """A recheck that kept the association until its timeout would count as failed."""
     with start_gateway(pacs_association_count=1) as gateway:
         blocked_scan, is_blocked, is_released = create_patient_scan(), threading.Event(), gateway.pacs.is_released
 
@@ -410,13 +441,12 @@ def test_another_gateway_of_a_shared_spool_continues_the_rechecks(start_cluster,
         stack.callback(pacs.server.shutdown)
         cluster = stack.enter_context(start_cluster(gateways=2, dealers=2, round_trip_ms=0, gateway_set=settings))
         cluster.publish_model(model)
-        second, first = ReportingGateway(cluster, pacs), Gateway(cluster, "gateway1")
-        first.pacs = pacs
+        first, second = (ReportingGateway(cluster, pacs, f"gateway{index}") for index in range(2))
         scan = deliver_scan(first)
-        cluster.kill_node("gateway1")
+        cluster.kill_node("gateway0")
         move_series(second, scan)
         assert_retracted_or_alerted(second, scan, obeys_notes=False)
-        cluster.restart_node("gateway1")
+        cluster.restart_node("gateway0")
         assert list_alerts(first) == list_alerts(second)
         wait_for_further_rechecks(first, scan)
         assert len(list_notes(first, scan)) == 1
