@@ -46,8 +46,8 @@ def gateway(shared_gateway):
     """Rechecks each request twice a second. Each test starts without requests."""
     yield shared_gateway
     pacs = shared_gateway.pacs
-    pacs.select_status = pacs.index.select_query_status = lambda _: SUCCESS
-    pacs.index.obeys_rejection_notes = False
+    pacs.select_status = pacs.index.select_query_status = pacs.index.select_note_status = lambda _: SUCCESS
+    pacs.index.obeys_rejection_notes, pacs.index.coerces_documents = False, True
     for request in shared_gateway.send_request("/v1/status").json["recent_requests"]:
         send_command(shared_gateway, "erase", request_id=request["request_id"])
 
@@ -78,7 +78,6 @@ def find_request(gateway, scan):
 
 
 def submit_scan(gateway, scan):
-    gateway.pacs.index.add_instances(scan)  # Also if it had left.
     assert store_scan(gateway, scan) == 200
 
 
@@ -98,16 +97,21 @@ def move_series(gateway, scan):
     return correction
 
 
-def list_results(gateway, scan):
-    return [instance for instance in gateway.pacs.find_reports(scan) if instance.SOPClassUID != NOTE_CLASS]
+def correct_during_last_store(gateway, scan):
+    def select_status(instance):
+        if instance.Modality == "OT":
+            move_series(gateway, scan)
+        return SUCCESS
+
+    gateway.pacs.select_status = select_status
 
 
 def list_result_uids(gateway, scan):
-    return sorted({instance.SOPInstanceUID for instance in list_results(gateway, scan)})
+    return sorted({instance.SOPInstanceUID for instance in gateway.pacs.find_reports(scan)})
 
 
 def list_notes(gateway, scan):
-    return [instance for instance in gateway.pacs.find_reports(scan) if instance.SOPClassUID == NOTE_CLASS]
+    return [note for note in gateway.pacs.index.stored_notes if note.StudyInstanceUID == scan.StudyInstanceUID]
 
 
 def list_alerts(gateway, name="misfiled"):
@@ -133,7 +137,6 @@ def wait_for_further_rechecks(gateway, scan):
 
 
 def assert_retracted_or_alerted(gateway, scan, obeys_notes):
-    gateway.pacs.index.obeys_rejection_notes = obeys_notes
     state = wait_for_recheck(gateway, scan, lambda state: len(state["rejected_instance_uids"]) == 2)
     result_uids = list_result_uids(gateway, scan)
     assert (state["is_orphaned"], sorted(state["rejected_instance_uids"])) == (True, result_uids)
@@ -157,22 +160,15 @@ def test_report_of_a_moved_series_is_retracted_or_alerted(gateway, obeys_notes):
     assert_retracted_or_alerted(gateway, scan, obeys_notes)
     wait_for_further_rechecks(gateway, scan)
     assert len(list_notes(gateway, scan)) == 1
-    gateway.pacs.index.remove_instances(*list_results(gateway, scan))
+    gateway.pacs.index.remove_instances(*gateway.pacs.find_reports(scan))
     wait_until(lambda: not list_alerts(gateway) and gateway.get_metric("misfiled_report_count") == 0, 60)
 
 
 @each_kind_of_pacs
 def test_correction_between_query_and_store_is_found_directly_after_the_store(start_gateway, obeys_notes):
     with start_gateway() as gateway:
-        scan = create_patient_scan()
-
-        def correct_during_last_store(instance):
-            if instance.Modality == "OT":
-                move_series(gateway, scan)
-            return SUCCESS
-
         gateway.pacs.index.obeys_rejection_notes = obeys_notes
-        gateway.pacs.select_status = correct_during_last_store
+        correct_during_last_store(gateway, scan := create_patient_scan())
         submit_scan(gateway, scan)
         assert_retracted_or_alerted(gateway, scan, obeys_notes)
 
@@ -195,6 +191,7 @@ def test_image_in_another_series_of_its_study_keeps_its_report(gateway):
 
 
 def test_study_under_two_patients_is_alerted_without_a_note_until_that_ends(gateway):
+    gateway.pacs.index.coerces_documents = False
     scan = deliver_scan(gateway)
     gateway.pacs.index.replace_instance(scan, change_scan(scan, PatientID="RIGHT"))
     state = wait_for_recheck(gateway, scan, lambda state: state["alert"] == "several_patients")
@@ -211,7 +208,9 @@ def test_note_conforms_and_lists_exactly_the_report_and_the_overlay(gateway, tmp
     assert_conformance(note, tmp_path)
     assert all(note.get(keyword) == value for keyword, value in patient.items())
     assert note.ConceptNameCodeSequence[0].CodeValue == "113037"
-    expected = {(item.SeriesInstanceUID, item.SOPClassUID, item.SOPInstanceUID) for item in list_results(gateway, scan)}
+    expected = {
+        (item.SeriesInstanceUID, item.SOPClassUID, item.SOPInstanceUID) for item in gateway.pacs.find_reports(scan)
+    }
     (study,) = note.CurrentRequestedProcedureEvidenceSequence
     assert expected == {
         (series.SeriesInstanceUID, reference.ReferencedSOPClassUID, reference.ReferencedSOPInstanceUID)
@@ -226,10 +225,10 @@ def test_note_conforms_and_lists_exactly_the_report_and_the_overlay(gateway, tmp
 def test_refused_note_is_alerted_and_repeated(gateway):
     scan = deliver_scan(gateway)
     gateway.pacs.index.obeys_rejection_notes = True
-    gateway.pacs.select_status = lambda _: OUT_OF_RESOURCES
+    gateway.pacs.index.select_note_status = lambda _: OUT_OF_RESOURCES
     move_series(gateway, scan)
     wait_for_recheck(gateway, scan, lambda state: state["alert"] and "A700" in state["alert_detail"])
-    gateway.pacs.select_status = lambda _: SUCCESS
+    gateway.pacs.index.select_note_status = lambda _: SUCCESS
     assert_retracted_or_alerted(gateway, scan, obeys_notes=True)
 
 
@@ -355,7 +354,7 @@ def test_erasure_rechecks_its_requests_or_says_that_it_could_not(start_gateway):
 def test_only_an_administrator_sees_the_uids_of_an_alert(start_gateway, browser):
     with start_gateway() as gateway:
         scan = create_patient_scan()
-        gateway.pacs.select_status = lambda _: move_series(gateway, scan) and SUCCESS
+        correct_during_last_store(gateway, scan)
         submit_scan(gateway, scan)
         assert_retracted_or_alerted(gateway, scan, obeys_notes=False)
         document = gateway.send_request("/openapi.json").json
@@ -384,12 +383,12 @@ def test_kill_during_the_note_loses_neither_the_alert_nor_the_note(gateway):
         is_killed.wait(120)
         return OUT_OF_RESOURCES
 
-    gateway.pacs.select_status = block_note
+    gateway.pacs.index.select_note_status = block_note
     move_series(gateway, scan)
     assert is_offered.wait(120)
     gateway.cluster.kill_node("gateway0")
     is_killed.set()
-    gateway.pacs.select_status = lambda _: SUCCESS
+    gateway.pacs.index.select_note_status = lambda _: SUCCESS
     with reject_associations(gateway.pacs):
         gateway.cluster.restart_node("gateway0")
         assert len(list_alerts(gateway)) == 1
@@ -419,7 +418,7 @@ def test_unanswered_recheck_yields_the_only_association_to_a_report(start_gatewa
         blocked_scan, is_blocked, is_released = create_patient_scan(), threading.Event(), gateway.pacs.is_released
 
         def block_recheck(query):
-            if query.StudyInstanceUID == blocked_scan.StudyInstanceUID and list_results(gateway, blocked_scan):
+            if query.StudyInstanceUID == blocked_scan.StudyInstanceUID and gateway.pacs.find_reports(blocked_scan):
                 is_blocked.set()
                 wait_until(lambda: is_released.is_set() or threading.current_thread().acse.is_aborted(), 120)
             return SUCCESS

@@ -80,6 +80,8 @@ class PacsIndex:
         self.coerces_documents = True
         self.select_query_status: Callable[[Dataset], int] = lambda _: SUCCESS
         self.queries: list[Dataset] = []
+        self.select_note_status: Callable[[Dataset], int] = lambda _: SUCCESS  # May block.
+        self.stored_notes: list[Dataset] = []
 
     def add_instances(self, *instances: Dataset) -> None:
         """Each replaces the instance with its SOP instance UID."""
@@ -169,6 +171,15 @@ class PacsIndex:
             yield PENDING, match
         yield self.select_query_status(query), None
 
+    def handle_note(self, event: pynetdicom.events.Event) -> int:
+        note = event.dataset
+        note.file_meta = event.file_meta
+        status = self.select_note_status(note)
+        if status == SUCCESS:
+            self.add_instances(note)
+            self.stored_notes.append(note)
+        return status
+
     def start_server(
         self,
         address: tuple[str, int],
@@ -176,12 +187,17 @@ class PacsIndex:
         max_association_count: int = 64,
         **options: Any,
     ) -> pynetdicom.transport.ThreadedAssociationServer:
-        """Answers queries and C-STORE requests. `options` are those of pynetdicom's AE.start_server()."""
+        """`handle_store` gets each instance except for rejection notes. `options` are those of AE.start_server()."""
+
+        def dispatch_store(event: Any) -> int:
+            is_note = event.request.AffectedSOPClassUID == uid.KeyObjectSelectionDocumentStorage
+            return self.handle_note(event) if is_note else handle_store(event)
+
         entity = pynetdicom.AE("PACS")
         entity.maximum_associations = max_association_count
         entity.supported_contexts = PACS_CONTEXTS
         handlers: list[Any] = [
-            (pynetdicom.evt.EVT_C_STORE, handle_store),
+            (pynetdicom.evt.EVT_C_STORE, dispatch_store),
             (pynetdicom.evt.EVT_C_FIND, self.handle_find),
         ]
         # Otherwise, each PDU of a response would wait for the acknowledgement of the previous one.
