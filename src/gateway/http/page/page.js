@@ -15,6 +15,7 @@ const SKIP_CAUSE_NAMES = {
   not_anatomy: "Dose screen or document",
   colour: "Colour",
   no_contrast: "No contrast",
+  erased: "Erased earlier",
 };
 const VERDICT_DESCRIPTIONS = {
   dropped: "failed a canary, and is not used",
@@ -121,6 +122,8 @@ function showFigures({ history, spool }) {
   getElement("undelivered").textContent = spool.undelivered_count ? `Undelivered reports: ${spool.undelivered_count}` : "";
   getElement("refused-reports").hidden = spool.refused_count === 0;
   getElement("refused-count").textContent = spool.refused_count;
+  getElement("overdue-reports").hidden = spool.overdue_count === 0;
+  getElement("overdue-count").textContent = spool.overdue_count;
   getElement("held-reports").hidden = spool.held_count === 0;
   getElement("held-count").textContent = spool.held_count;
   getElement("misfiled-reports").hidden = spool.misfiled_count === 0;
