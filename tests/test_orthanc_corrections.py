@@ -1,5 +1,6 @@
 """Corrections in a real Orthanc, before and after the delivery of a report. Nobody tells the gateway of them."""
 
+import contextlib
 import json
 
 import pytest
@@ -61,11 +62,10 @@ class Site:
                 self.orthanc.send_request(f"/studies/{resources['ParentStudy']}", method="DELETE")
 
 
-@pytest.fixture(scope="module")
-def site(run_twinfer, start_cluster, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("orthanc")
+@contextlib.contextmanager
+def start_site(run_twinfer, start_cluster, directory, *report_keys):
     orthanc = Orthanc(directory)
-    keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "overlays=true"]
+    keys = [f"address=127.0.0.1:{orthanc.dicom_port}", "ae_title=ORTHANC", "overlays=true", *report_keys]
     settings = [f"dicom.reports.{key}" for key in keys]
     with (
         start_cluster(gateways=1, dealers=2, round_trip_ms=0, bandwidth_mbit_s=0, gateway_set=settings) as cluster,
@@ -73,6 +73,12 @@ def site(run_twinfer, start_cluster, tmp_path_factory):
     ):
         cluster.publish_model(compile_linear_model(run_twinfer, directory, "chest"))
         yield Site(Gateway(cluster), orthanc)
+
+
+@pytest.fixture(scope="module")
+def site(run_twinfer, start_cluster, tmp_path_factory):
+    with start_site(run_twinfer, start_cluster, tmp_path_factory.mktemp("orthanc")) as running_site:
+        yield running_site
 
 
 @pytest.mark.parametrize(

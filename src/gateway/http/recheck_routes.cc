@@ -43,7 +43,6 @@ Result<Json> describe_marked_requests(Spool& spool, RecheckMark mark, std::optio
 }
 
 Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult matches) {
-  TWINFER_ASSIGN_OR_RETURN(std::vector<RequestId> orphaned_ids, list_orphaned_ids(context.spool.get_database()));
   TWINFER_ASSIGN_OR_RETURN(matches, erase_requests(context.spool.get_database(), std::move(matches)));
   std::map<RequestId, FoundRequest*> matches_by_id;
   std::vector<RecheckedRequest> requests;
@@ -56,8 +55,7 @@ Result<SearchResult> erase_and_recheck(const RouteContext& context, SearchResult
   for (RecheckedRequest& request : context.dicom_service.recheck_requests(std::move(requests))) {
     matches_by_id.at(request.id)->stored = std::move(request.stored);
   }
-  std::erase_if(orphaned_ids, [&](const RequestId& id) { return matches_by_id.contains(id); });
-  matches.orphaned_ids = std::move(orphaned_ids);
+  TWINFER_ASSIGN_OR_RETURN(matches.orphaned_ids, list_orphaned_ids(context.spool.get_database()));
   return matches;
 }
 

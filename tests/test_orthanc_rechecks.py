@@ -1,0 +1,76 @@
+"""No correction in a real Orthanc leaves a report apart from its image without an alert. Orthanc ignores notes."""
+
+import pytest
+from conftest import wait_until
+from mock_pacs import create_scan
+from test_gateway_corrections import run_command
+from test_orthanc_corrections import start_site
+
+# Whether the request is then orphaned, and its alert if the report was delivered before the correction.
+CORRECTIONS = {
+    "none": (False, None),
+    "new_uids": (True, None),
+    "same_uids": (True, None),
+    "new_uids_kept_source": (False, None),
+    "same_uids_kept_source": (True, "several_patients"),
+    "moved_series": (True, "image_absent"),
+    "rejection_note": (False, None),
+}
+
+
+@pytest.fixture(scope="module")
+def site(run_twinfer, start_cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("orthanc")
+    with start_site(run_twinfer, start_cluster, directory, "recheck_interval_s=1") as running_site:
+        yield running_site
+
+
+def list_instances(site, **query):
+    instances = site.post_json("/tools/find", {"Level": "Instance", "Query": query, "Expand": True})
+    return {instance["MainDicomTags"]["SOPInstanceUID"]: instance["ID"] for instance in instances}
+
+
+def list_alerts(site, request_id):
+    reports = site.gateway.send_request("/v1/reports/misfiled").json["reports"]
+    return [report["recheck"] for report in reports if report["request_id"] == request_id]
+
+
+@pytest.mark.parametrize("kind", CORRECTIONS)
+@pytest.mark.parametrize("timing", ["before", "after"])
+def test_no_report_stays_apart_from_its_image_without_an_alert(site, timing, kind):
+    seed = 2 * list(CORRECTIONS).index(kind) + (timing == "after")
+    scan, right_id = create_scan(seed, PatientID=f"FORMER-{seed}"), f"RIGHT-{seed}"
+    resources = site.archive_instance(scan)
+    if timing == "before":
+        site.correct_image(kind, scan, resources, right_id)
+    site.send_to_gateway(scan)
+    site.wait_for_attempt(scan)
+    if timing == "after":
+        site.correct_image(kind, scan, resources, right_id)
+
+    (request,) = run_command(site.gateway, "find", study_instance_uid=scan.StudyInstanceUID)
+    is_orphaned, alert = CORRECTIONS[kind]
+    expected_state = (is_orphaned, alert if timing == "after" else None)
+
+    def has_expected_state():
+        state = run_command(site.gateway, "find", request_id=request["request_id"])[0].get("recheck", {})
+        is_note_pending = state.get("alert") == "image_absent" and not state["rejected_instance_uids"]
+        return (state.get("is_orphaned", False), state.get("alert")) == expected_state and not is_note_pending
+
+    wait_until(has_expected_state, 120)
+    alerted_uids = [
+        item for state in list_alerts(site, request["request_id"]) for item in state["misfiled_instance_uids"]
+    ]
+    misfiled_instances = {}
+    for patient_id in (scan.PatientID, right_id):
+        if not list_instances(site, PatientID=patient_id, Modality="CR"):
+            misfiled_instances |= list_instances(site, PatientID=patient_id, Modality="SR\\OT")
+    assert set(misfiled_instances) <= set(alerted_uids)
+    assert len(misfiled_instances) == (2 if (timing, kind) == ("after", "moved_series") else 0)
+    if misfiled_instances:
+        (note_id,) = list_instances(site, PatientID=scan.PatientID, Modality="KO").values()
+        note = site.orthanc.send_request(f"/instances/{note_id}/simplified-tags").decode()
+        assert all(value in note for value in ["113037", *misfiled_instances])
+        for instance_id in misfiled_instances.values():
+            site.orthanc.send_request(f"/instances/{instance_id}", method="DELETE")
+        wait_until(lambda: not list_alerts(site, request["request_id"]), 120)
