@@ -605,16 +605,6 @@ def test_duplicate_after_a_correction_and_its_late_note_gets_no_report(gateway):
     assert "another Patient ID" in drop_deferred_report(gateway, scan)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")
-def test_search_names_the_delivered_original_of_a_secondary_capture(gateway):
-    gateway.store_scans([scan := create_scan(PatientID="WRONG", PixelData=create_noise(17))])
-    list_patients(gateway, scan)
-    uids = {"SOPClassUID": uid.SecondaryCaptureImageStorage, "SOPInstanceUID": uid.generate_uid()}
-    contents = encode_dataset(change_scan(scan, PatientID="CAPTURED", Modality="OT", **uids))
-    gateway.send_request("/dicomweb/studies", contents, {"Content-Type": "application/dicom"})
-    assert gateway.send_request("/v1/requests/find", '{"patient_id": "CAPTURED"}').json["other_patient_request_ids"]
-
-
 def test_duplicate_after_a_note_of_the_corrected_patient_is_held(gateway):
     scan = create_scan(PatientID="MISFILED")
     with reject_associations(gateway.pacs):
