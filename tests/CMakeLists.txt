@@ -5,7 +5,7 @@ target_link_libraries(write_test_model PRIVATE twinfer_model_testing)
 add_executable(evaluate_onnx evaluate_onnx.cc)
 target_link_libraries(evaluate_onnx PRIVATE twinfer_compiler)
 
-add_executable(model_lifecycle_test model_lifecycle_test.cc)
+add_executable(model_lifecycle_test model_lifecycle_test.cc model_register_test.cc)
 target_link_libraries(model_lifecycle_test PRIVATE twinfer_client_testing twinfer_server GTest::gmock_main)
 add_test(NAME model_lifecycle_test COMMAND model_lifecycle_test)
 
@@ -15,8 +15,7 @@ function(twinfer_add_expected_failure executable name)
   set_tests_properties(known_issue_${name} PROPERTIES WILL_FAIL TRUE)
 endfunction()
 twinfer_add_expected_failure(model_lifecycle_test AModelStaysInServiceAfterARevocation)
-twinfer_add_expected_failure(model_lifecycle_test AnUnconfirmedActivationOfARetiredVersionLeavesTheModelInService)
-twinfer_add_expected_failure(model_lifecycle_test ADelayedRetirementYieldsToARollbackThatMissedAServer)
+twinfer_add_expected_failure(model_lifecycle_test ARetirementOutlastsTheRevocationOfItsRenewal)
 twinfer_add_expected_failure(model_lifecycle_test TheRemovalOfACaRestoresNoRevokedRetirement)
 twinfer_add_expected_failure(model_lifecycle_test AnEndedRestrictionSuspendsNothingAfterTheRemovalOfItsFormerOwnersCa)
 twinfer_add_expected_failure(model_test APublicationRestoresALostShareAfterTheReplacementOfACa)
@@ -51,6 +50,7 @@ if(NOT TWINFER_SANITIZERS)
   add_mutant_binary(rare_kernel ring/convolution.cc "accumulate_direct(shape,"
                     "if (shape.output.height != 7) accumulate_direct(shape,")
   add_mutant_binary(constant_seed dealer/order.cc "sizeof(input)" "0")
+  add_mutant_binary(next_client_protocol transport/tls_context.cc "{\"twinfer\"," "{\"twinfer-next\",")
   # Each start draws the same seeds, as a restored machine would.
   add_mutant_binary(fixed_random base/random.cc "getrandom(output.data(), output.size(), 0)"
                     "output.size() == 16 ? (std::ranges::generate(output, ::random), 16L) : getrandom(output.data(), output.size(), 0)")

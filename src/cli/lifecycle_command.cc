@@ -100,10 +100,17 @@ Status run_list(const VendorOptions& options) {
                         {"owner", owner ? Json(*owner) : Json()},
                         {"model_version", version_id.to_hex()},
                         {"state", state},
+                        {"needs_compilation", status.needs_compilation},
                         {"hospitals", is_restricted ? Json(restriction->hospital_names) : Json()},
                         {"ready_pair_count", status.ready_pair_ids.size()},
                         {"ready_pair_ids", status.ready_pair_ids},
                         {"server_counts", status.server_counts}});
+    if (status.needs_compilation && !status.is_retired) {
+      fmt::print(stderr,
+                 "warning: compile version {} of {} again: an earlier release compiled it, so scores or heat maps can "
+                 "be withheld\n",
+                 version_id.to_hex(), status.model_name);
+    }
     table +=
         fmt::format("{}  {:<9}  {:>11}  {:<16}  {}{}\n", version_id.to_hex(), state, status.ready_pair_ids.size(),
                     owner.value_or("-"), status.model_name,
@@ -125,12 +132,6 @@ Status run_change(const ChangeOptions& options) {
   TWINFER_ASSIGN_OR_RETURN(const auto runtime, VendorRuntime::create(options));
   TWINFER_ASSIGN_OR_RETURN(const auto listing, runtime->list_models());
   const bool retires = options.kind == model::RecordKind::kRetirement;
-  if (retires && !options.is_forced && listing.versions.contains(version_id) &&
-      listing.versions.at(version_id).is_active) {
-    return make_error(ErrorCode::kFailedPrecondition,
-                      "version {} is active; activate another version first, or pass --force to stop serving the model",
-                      options.version);
-  }
   TWINFER_ASSIGN_OR_RETURN(
       const auto report,
       runtime->change_version(

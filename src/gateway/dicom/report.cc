@@ -226,7 +226,9 @@ Result<std::unique_ptr<DcmDataset>> build_report(const RequestRecord& record, st
                              {DCM_SeriesInstanceUID, report.series_instance_uid},
                              {DCM_Modality, "SR"},
                              {DCM_SeriesNumber, "9001"},
-                             {DCM_SeriesDescription, has_scores ? "Model scores" : "Model failure: no scores"},
+                             {DCM_SeriesDescription, has_scores               ? "Model scores"
+                                                     : record.is_out_of_range ? "Out of range: no scores"
+                                                                              : "Model failure: no scores"},
                              {DCM_CompletionFlag, "COMPLETE"},
                              {DCM_VerificationFlag, "UNVERIFIED"}}));
   dataset->insertEmptyElement(DCM_ReferencedPerformedProcedureStepSequence);
