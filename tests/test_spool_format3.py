@@ -54,10 +54,11 @@ def archive_queried_images(gateway, patient_ids):
     """Gives the PACS each patient's image. Only the gateway's query shows the stored spool's random series UID."""
     for patient_id in patient_ids:
         (request,) = run_command(gateway, "find", patient_id=patient_id)
-        study_uid = request["study_instance_uid"]
-        query = wait_until(
-            lambda uid=study_uid: [item for item in gateway.pacs.index.queries if item.StudyInstanceUID == uid], 60
-        )[0]
+
+        def list_image_queries(image_uid=request["sop_instance_uid"]):
+            return [query for query in gateway.pacs.index.queries if query.get("SOPInstanceUID") == image_uid]
+
+        query = wait_until(list_image_queries, 60)[0]
         gateway.pacs.index.add_instances(change_scan(query, PatientID=patient_id))
 
 
