@@ -73,10 +73,6 @@ The queries, the notes and the stored state depend on no result, and no server t
 `erase` deletes first, and then rechecks from the records that it has read, for at most 10 s. In the other order a slow PACS would delay an erasure, and a report could
 leave meanwhile. It names every other orphaned request, since any of them may be this patient's. That replaces a link between pictures, which no sketch can make for a Secondary Capture.
 
-## Cost
-
-COST
-
 ## TLS
 
 DCMTK 3.6.7 sets OpenSSL's security level to 0 in its context, whatever the profile. With release 0.2.1, 24 of the 27 cases of
