@@ -213,7 +213,7 @@ Status check_attributes(const DicomAttributes& encoded_attributes, const Eligibi
   if (const auto approval = filter.approved_views.find(description); approval != filter.approved_views.end()) {
     return check_decoded_attributes(attributes, eligibility, filter, approval->second);
   }
-  const Status status = check_decoded_attributes(attributes, eligibility, filter, "");
+  Status status = check_decoded_attributes(attributes, eligibility, filter, "");
   if (status.is_ok()) {
     return status;
   }
