@@ -52,8 +52,8 @@ void log_queue_error(const Status& status) {
 
 }  // namespace
 
-ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, ReportQueue& queue,
-                           const AccessLog& access_log, prometheus::Registry& metrics)
+ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_layers, const AssociationOpener& opener,
+                           ReportQueue& queue, const AccessLog& access_log, prometheus::Registry& metrics)
     : max_association_count_(config.report_destination->max_association_count),
       sends_overlays_(config.report_destination->overlay_policy != OverlayPolicy::kNever),
       unverified_alert_delay_(config.report_destination->unverified_alert_delay),
@@ -72,7 +72,7 @@ ReportSender::ReportSender(const DicomConfig& config, const PacsTlsLayers& tls_l
                                 .Register(metrics)
                                 .Add({})) {
   while (workers_.size() < max_association_count_) {
-    workers_.emplace_back(config, tls_layers);
+    workers_.emplace_back(config, tls_layers, opener);
   }
   for (Worker& worker : workers_) {
     worker.thread = std::jthread([this, &worker] { run_worker(worker); });

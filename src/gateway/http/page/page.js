@@ -126,6 +126,8 @@ function showFigures({ history, spool }) {
   getElement("overdue-count").textContent = spool.overdue_count;
   getElement("held-reports").hidden = spool.held_count === 0;
   getElement("held-count").textContent = spool.held_count;
+  getElement("misfiled-reports").hidden = spool.misfiled_count === 0;
+  getElement("misfiled-count").textContent = spool.misfiled_count;
 }
 
 function createPairItem(pair) {
@@ -165,6 +167,11 @@ function showUnapprovedDescriptions(countsByEntry) {
   const entries = Object.entries(countsByEntry).sort(([, first], [, second]) => second - first);
   getElement("unapproved-hint").hidden = entries.length === 0;
   showList("unapproved", entries, createUnapprovedItem);
+}
+
+function createMisfiledItem(report) {
+  const instances = report.recheck.misfiled_instance_uids.join(", ");
+  return createElement("li", "", createElement("code", "", `Study ${report.study_instance_uid}, instances ${instances}`));
 }
 
 function createRequestRow(request) {
@@ -207,6 +214,7 @@ function showStatus(status) {
   showList("verdicts", status.canary_verdicts, createVerdictItem);
   showSkippedImages(status.skipped_instances);
   showUnapprovedDescriptions(status.unapproved_descriptions ?? {});
+  showList("misfiled", status.misfiled_reports ?? [], createMisfiledItem);
   showList("requests", status.recent_requests, createRequestRow);
 }
 
