@@ -40,7 +40,8 @@ of 0.1.0 it finds all 5 misses on radiographs, and withholds 226 right results o
 ## What we had not expected
 
 The seeded test models clamp on purpose, so nearly every test would have compared two empty results, and passed. Those that run through a client now
-declare Clips, and the simulator compares the digest, which covers the logits of its random models too.
+declare Clips, and the simulator compares the digest, which covers the logits of its random models too. And in layers of few bits, rounding alone
+reached the limits: see [guard-bits.md](guard-bits.md).
 
 ## Limits
 
@@ -48,5 +49,6 @@ declare Clips, and the simulator compares the digest, which covers the logits of
 - A report without measurements is smaller, and the PACS stores it sooner. Servers do not see that connection.
 - Rounding errors of a scan that stays in range are not detected: the design study's interval bound on an error's gain is 2^74 and 2^96 for the two ResNet-18s.
 
-**Tests.** `tests/test_out_of_range.py`, `wrong_result_test.cc` with the bit set and clear, the NumPy oracle, `SizeOfARecordIsIndependentOfItsResult`,
+**Tests.** Four planted bugs each failed their test: a shorter record, the old baseline key, a digest without the logits, and a message after the bit.
+`tests/test_out_of_range.py`, `wrong_result_test.cc` with the bit set and clear, the NumPy oracle, `SizeOfARecordIsIndependentOfItsResult`,
 three tests of `CanaryMonitorTest`, and `test_an_upgrade_in_halves_to_another_client_protocol_loses_no_request`.
