@@ -147,10 +147,20 @@ class LifecycleCluster {
     return wait_for_result<Result<ServerReport>>(
         [&](auto on_done) { publisher_->renew_records(listing, includes_revoked, on_done); });
   }
-  Status apply_record(const model::LifecycleRecord& record, const identity::Identity& signer) {
+  Status apply_record(const model::LifecycleRecord& record, const identity::Identity& signer, size_t index = 0) {
     const auto signed_record = model::sign_lifecycle_record(record, identity::testing::FakeSigner(signer));
     return wait_for_result<Status>(
-        [&](auto on_done) { processes_[0]->store->get_records().apply_record(signed_record, on_done); });
+        [&](auto on_done) { processes_[index]->store->get_records().apply_record(signed_record, on_done); });
+  }
+  // Only a command of release 0.2.1 or earlier activates a version whose retirement is no longer valid.
+  void activate_formerly_retired_version(const Shares& shares) {
+    ASSERT_THAT(change_version(RecordKind::kActivation, shares).get_error().message,
+                ::testing::HasSubstr("was retired"));
+    for (size_t index = 0; index < server_count_; ++index) {
+      ASSERT_TRUE(
+          apply_record({RecordKind::kActivation, "tiny", kSecondMs, shares[0].version->id}, renewed_vendor_, index)
+              .is_ok());
+    }
   }
   // Gives server 0 a record that is in no register, as a command of release 0.2.1 could leave one.
   void apply_before_commit(const model::LifecycleRecord& record) {

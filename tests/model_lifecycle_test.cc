@@ -69,7 +69,7 @@ TEST_F(ModelLifecycleTest, ARenewalSkipsOtherVendorsRecordsAndUndoesNoLaterActiv
   EXPECT_THAT(renew_records(listing).get_error().message, HasSubstr("nothing to renew"));
   use_vendor(renewed_vendor_);
   ASSERT_TRUE(change_version(RecordKind::kActivation, second_, 1000).is_ok());
-  EXPECT_TRUE(renew_records(listing).is_ok());
+  EXPECT_THAT(renew_records(listing).get_error().message, HasSubstr("another record supersedes"));
   EXPECT_TRUE(is_serving(0, second_));
 
   ASSERT_TRUE(renew_records(list_models()).is_ok());
@@ -447,7 +447,7 @@ TEST_F(ModelLifecycleTest, ARetirementWithoutItsCaYieldsOnlyToAnActivation) {
     EXPECT_TRUE(is_serving(index, first_, /*names_version=*/true));
     EXPECT_FALSE(is_serving(index, second_, /*names_version=*/true));
   }
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  activate_formerly_retired_version(second_);
   loop_.run_for(10s);
   EXPECT_TRUE(is_serving(0, second_) && is_serving(1, second_, /*names_version=*/true));
 }
@@ -522,7 +522,8 @@ TEST_F(ModelLifecycleTest, AnActivationEndsAnUnverifiableRetirementPermanently) 
   verifier_.untrusted_names = {vendor_.name};
   reload_servers();
   use_vendor(renewed_vendor_);
-  publish_versions();
+  ASSERT_TRUE(publish_version(first_).is_ok());
+  activate_formerly_retired_version(first_);
   ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
   restart_server(1);
   replace_disk(0);

@@ -212,13 +212,13 @@ TEST_F(ModelRegisterTest, ARenewalOfRevokedRecordsRetiresNoActiveVersion) {
   verifier_.revoked_names = {vendor_.name};
   reload_servers();
   use_vendor(renewed_vendor_);
-  ASSERT_TRUE(change_version(RecordKind::kActivation, second_).is_ok());
+  activate_formerly_retired_version(second_);
   ASSERT_TRUE(renew_records(list_models(), /*includes_revoked=*/true).is_ok());
   EXPECT_TRUE(is_serving(0, second_));
 }
 
 // A thief's retirement must have no effect, and the other servers cannot tell it from the renewal of a valid one.
-TEST_F(ModelRegisterTest, DISABLED_ARetirementOutlastsTheRevocationOfItsRenewal) {
+TEST_F(ModelRegisterTest, ARetirementOutlastsTheRevocationOfItsRenewal) {
   publish_versions();
   ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
   set_isolated({4, 5}, true);
@@ -228,6 +228,100 @@ TEST_F(ModelRegisterTest, DISABLED_ARetirementOutlastsTheRevocationOfItsRenewal)
   reload_servers();
   use_vendor(vendor_);
   EXPECT_FALSE(change_version(RecordKind::kActivation, second_).is_ok());
+}
+
+TEST_F(ModelRegisterTest, ARetirementOutlastsTheRemovalOfItsRenewalsCa) {
+  publish_versions();
+  ASSERT_TRUE(change_version(RecordKind::kRetirement, second_).is_ok());
+  set_isolated({4, 5}, true);
+  use_vendor(renewed_vendor_);
+  ASSERT_TRUE(renew_records(list_models()).is_ok());
+  verifier_.untrusted_names = vendor_verifier_.untrusted_names = {renewed_vendor_.name};
+  reload_servers();
+  for (const auto& disk : disks_) {  // As in the directories of release 0.2.1.
+    disk->durable_files.erase("tiny.ballot");
+  }
+  cut_power();
+  use_vendor(vendor_);
+  ASSERT_TRUE(publish_version(second_).is_ok());
+  EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kFailedPrecondition, "retired"));
+}
+
+TEST_F(ModelRegisterTest, AnAcceptedRetirementOutlastsItsCertificateAndLaterChanges) {
+  publish_versions();
+  suspend_change(second_retirement_, VendorRequest::kCommit, renewed_vendor_);
+  for (std::set<std::string>* invalid_names : {&verifier_.revoked_names, &verifier_.untrusted_names}) {
+    invalid_names->insert(renewed_vendor_.name);
+    reload_servers();
+    ASSERT_TRUE(restrict_model({"north"}).is_ok());
+    EXPECT_THAT(change_version(RecordKind::kActivation, second_),
+                IsError(ErrorCode::kFailedPrecondition, "publish with --new-version"));
+  }
+}
+
+TEST_F(ModelRegisterTest, ACommandUndoesNoChangeThatWasConfirmedAfterItsListing) {
+  publish_versions();
+  const client::ModelListing listing = list_models();
+  const auto change_after_listing = [&](const model::LifecycleRecord& change) {
+    return wait_for_result<Result<ServerReport>>(
+        [&](auto on_done) { publisher_->change_version(listing, change, on_done); });
+  };
+  ASSERT_TRUE(change_version(RecordKind::kActivation, first_).is_ok() && restrict_model({"north"}).is_ok());
+  EXPECT_THAT(change_after_listing(second_activation_), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  EXPECT_THAT(change_after_listing({RecordKind::kRestriction, "tiny"}),
+              IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  // These undo nothing.
+  EXPECT_TRUE(change_after_listing({.version_id = first_[0].version->id}).is_ok());
+  EXPECT_TRUE(change_after_listing({RecordKind::kRetirement, "tiny", 0, second_[0].version->id, true}).is_ok());
+  EXPECT_TRUE(is_serving(0, first_) && !check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, ALateAnswerToTheListingIsNoPartOfTheBaseline) {
+  publish_versions();
+  const auto slow_network = internet_.create_network("other machine", vendor_);
+  internet_.set_link_conditions("other machine", "server5", {.delay = 1s});
+  client::Publisher slow_publisher(loop_, *slow_network, pairs_, vendor_.organisation, *signer_, vendor_verifier_);
+  slow_publisher.list_models([&](const Result<client::ModelListing>& listing) {
+    EXPECT_NE(listing->records.find_restriction("tiny"), nullptr);
+    slow_publisher.change_version(*listing, {RecordKind::kRestriction, "tiny"},
+                                  [this](Result<ServerReport> report) { other_report_ = std::move(report); });
+  });
+  loop_.run_for(100ms);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  EXPECT_THAT(resume_change(), IsError(ErrorCode::kUnavailable, "another record supersedes"));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+}
+
+TEST_F(ModelRegisterTest, ARollbackReplacesTheAcceptedActivationOfAnEarlierCommand) {
+  publish_versions();
+  suspend_change(second_activation_, VendorRequest::kCommit, renewed_vendor_);
+  EXPECT_TRUE(change_version(RecordKind::kActivation, first_).is_ok());
+  std::ignore = resume_change();
+  EXPECT_TRUE(is_serving(0, first_));
+}
+
+TEST_F(ModelRegisterTest, ServersThatAreCatchingUpVouchForEachOtherOnlyIfAllOfThemAnswer) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  set_isolated({0, 1}, true);
+  for (const size_t index : {2, 3, 4, 5}) {
+    processes_[index].reset();
+  }
+  for (const size_t index : {2, 3, 4, 5}) {
+    replace_disk(index);
+  }
+  loop_.run_for(1min);
+  EXPECT_THAT(restrict_model({}), IsError(ErrorCode::kUnavailable, "it is catching up"));
+  EXPECT_THAT(publish_version(first_), IsError(ErrorCode::kUnavailable, "it is catching up"));
+  EXPECT_FALSE(is_serving(2, first_, /*names_version=*/true));
+  for (const size_t index : {0, 1}) {
+    restart_server(index);
+    start_replication(index);
+  }
+  set_isolated({0, 1}, false);
+  loop_.run_for(10s);
+  EXPECT_EQ(change_version(RecordKind::kActivation, second_)->failures.size(), 0);
+  EXPECT_TRUE(is_serving(2, second_) && !check_access(2, "south").is_ok());
 }
 
 TEST_F(ModelRegisterTest, TheBallotsOfAnInvalidCertificateUseUpNoNumbers) {
@@ -360,6 +454,19 @@ TEST_F(SinglePairRegisterTest, AChangeNeedsBothServersAndOutlastsTheLossOfOneDis
   EXPECT_THAT(change_version(RecordKind::kActivation, second_), IsError(ErrorCode::kFailedPrecondition, "is retired"));
   ASSERT_TRUE(publish_version(first_).is_ok());
   EXPECT_TRUE(is_serving(0, first_));
+}
+
+class LargeFleetRegisterTest : public ModelRegisterTest {
+ protected:
+  LargeFleetRegisterTest() : ModelRegisterTest(60) {}
+};
+
+TEST_F(LargeFleetRegisterTest, ANewFleetTakesAPublicationAndAnActivationAtOnce) {
+  for (size_t index = 0; index < server_count_; ++index) {
+    start_replication(index);
+  }
+  publish_versions();
+  EXPECT_TRUE(is_serving(server_count_ - 1, first_));
 }
 
 class CrossingCommandsTest : public ModelRegisterTest, public ::testing::WithParamInterface<int> {};

@@ -1,11 +1,16 @@
 """The vendor's commands during outages, on real processes."""
 
+import fcntl
 import json
+import re
 import signal
+import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
 from harness.cluster import get_server_names
+from harness.polling import wait_until
 from onnx import TensorProto, helper, numpy_helper
 from small_models import IMAGE_SIZE, LOGIT_COUNT, compile_graph, compile_linear_model
 
@@ -47,6 +52,27 @@ def list_active_versions(cluster):
     return [entry["model_version"] for entry in versions if entry["state"] == "active"]
 
 
+def has_caught_up(cluster, model):
+    """Only a server that has caught up takes a publication."""
+    result = run_model_command(cluster, "publish", model, "--json", check=False)
+    return result.returncode == 0 and json.loads(result.stdout)["failed_server_count"] == 0
+
+
+def test_publication_with_activation_yields_to_a_change_during_its_upload(start_cluster, models):
+    with start_cluster(dealers=1, round_trip_ms=0) as cluster, open(models[1]) as model_file:
+        version = cluster.publish_model(models[0])
+        fcntl.flock(model_file, fcntl.LOCK_EX)  # The command takes this lock after its first listing.
+        command = cluster.program.build_command("model", "publish", models[1], "--activate", "--cluster", cluster.file)
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as publication:
+            try:
+                wait_until(lambda: re.search(rf"-> FLOCK .* {publication.pid} ", Path("/proc/locks").read_text()))
+                run_model_command(cluster, "activate", version)
+            finally:
+                fcntl.flock(model_file, fcntl.LOCK_UN)
+            assert "another record supersedes" in publication.communicate()[1]
+        assert (publication.returncode, list_active_versions(cluster)) == (1, [version])
+
+
 def test_activation_on_a_stale_minority_yields_to_a_confirmed_retirement(start_cluster, models):
     with start_cluster(**CLUSTER_FLAGS) as cluster:
         old_version, new_version = map(cluster.publish_model, models)
@@ -78,8 +104,9 @@ def test_restriction_without_a_majority_yields_to_a_confirmed_renewal(start_clus
         run_model_command(cluster, "restrict", "chest", "--hospitals", "hospital0")
         cluster.stop_nodes(MAJORITY_NAMES, signal.SIGKILL)
         run_model_command(cluster, "restrict", "chest", "--hospitals", "hospital0,hospital1", check=False)
-        cluster.stop_nodes(MINORITY_NAMES, signal.SIGKILL)
         cluster.restart_nodes(MAJORITY_NAMES)
+        wait_until(lambda: has_caught_up(cluster, models[0]))
+        cluster.stop_nodes(MINORITY_NAMES, signal.SIGKILL)
         run_model_command(cluster, "renew-records")
         cluster.restart_nodes(MINORITY_NAMES)
         (entry,) = json.loads(run_model_command(cluster, "list", "--json").stdout)["versions"]

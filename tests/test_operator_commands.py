@@ -203,7 +203,7 @@ def test_the_audit_finds_a_reuse_that_only_the_joined_exports_show(start_cluster
         database.execute(
             "UPDATE bundle_uses SET attempt_id = randomblob(16) WHERE id = (SELECT min(id) FROM bundle_uses)"
         )
-    run_twinfer("audit", exports[1])
+    assert json.loads(run_twinfer("audit", exports[1], "--json", check=False).stdout)["reused_bundle_count"] == 0
     assert "1 reused bundles" in run_twinfer("audit", *exports, check=False).stderr
 
 
@@ -223,6 +223,10 @@ def test_the_audit_fails_if_an_export_lacks_the_other_operators_records(start_cl
     run_twinfer("ledger", "export", exports[1], "--output", copy)
     assert "21 of 21 records are in only one source" in run_twinfer("audit", exports[1], copy, check=False).stderr
     assert "18 of 21 records are in only one source" in run_twinfer("audit", *exports, copy, check=False).stderr
+    directory_copy = shutil.copytree(data_directory, tmp_path / "directory_copy")
+    for sources in ([exports[1]], [data_directory], [data_directory, directory_copy], [data_directory, copy]):
+        audit = run_twinfer("audit", *sources, "--max-unmatched-fraction", 1, check=False)
+        assert (audit.returncode, "needs the ledgers of both parties" in audit.stderr) == (1, True)
 
 
 def test_the_audit_fails_if_an_export_lacks_one_record_or_one_short_session(start_cluster, run_twinfer, tmp_path):

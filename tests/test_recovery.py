@@ -49,7 +49,8 @@ def test_an_empty_disk_copies_a_large_ledger_in_few_writes(start_cluster, run_tw
             (leader / "ledger.sqlite").stat().st_size,
         )
         print(f"copied {ledger_bytes / 1e6:.0f} MB in {duration_s:.1f} s, and wrote {written_bytes / 1e6:.0f} MB")
-        assert json.loads(run_twinfer("audit", follower, "--json").stdout)["consumed_bundle_count"] == RECORD_COUNT
+        report = json.loads(run_twinfer("audit", leader, follower, "--json").stdout)
+        assert (report["consumed_bundle_count"], report["unmatched_record_count"]) == (RECORD_COUNT, 0)
         assert written_bytes < 6 * ledger_bytes
 
 

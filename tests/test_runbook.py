@@ -643,7 +643,8 @@ def test_an_abandoned_upgrade_leaves_no_converted_file_and_loses_no_record(fleet
     fleet.start_nodes(name)
     clients.check_results()
     for source, expected_count in ((fleet.root / name / f"abandoned-{name}.export", 5), (data_directory, 10)):
-        assert json.loads(run_twinfer("audit", source, "--json").stdout)["consumed_bundle_count"] == expected_count
+        report = json.loads(run_twinfer("ledger", "export", source, "--output", f"{source}.copy", "--json").stdout)
+        assert report["consumed_bundle_count"] == expected_count
     flags = ["--archive", fleet.root / name / f"abandoned-{name}/usage.sqlite", *fleet.get_client_flags("status")]
 
     def query_totals():

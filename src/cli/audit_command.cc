@@ -37,6 +37,16 @@ Status print_report(const ledger::AuditReport& report, size_t source_count, bool
   return {};
 }
 
+Status check_both_parties(const ledger::AuditReport& report, size_t source_count) {
+  const uint64_t record_count = report.consumed_bundle_count + report.opened_weight_mask_count;
+  if (source_count == 1 || (record_count > 0 && report.unmatched_record_count >= record_count)) {
+    return make_error(ErrorCode::kFailedPrecondition,
+                      "{} of {} records are in only one source; the audit needs the ledgers of both parties",
+                      report.unmatched_record_count, record_count);
+  }
+  return {};
+}
+
 Status check_completeness(const ledger::AuditReport& report, double max_unmatched_fraction) {
   if (report.skipped_record_count > 0) {
     return make_error(
@@ -76,12 +86,12 @@ Status run_audit(const AuditOptions& options) {
                       "operator. Have each operator merge its own with a current export",
                       report.unattributed_export_count);
   }
-  // One source has no counterpart, and the directory of a stopped server may lag until it catches up.
-  const bool compares_exports =
-      sources.size() > 1 && std::ranges::any_of(sources, [](const std::filesystem::path& source) {
-        std::error_code ignored;  // The audit has read each source.
-        return std::filesystem::is_regular_file(source, ignored);
-      });
+  TWINFER_RETURN_IF_ERROR(check_both_parties(report, sources.size()));
+  // The directory of a stopped server may lag until it catches up.
+  const bool compares_exports = std::ranges::any_of(sources, [](const std::filesystem::path& source) {
+    std::error_code ignored;  // The audit has read each source.
+    return std::filesystem::is_regular_file(source, ignored);
+  });
   return compares_exports ? check_completeness(report, options.max_unmatched_fraction) : Status();
 }
 
@@ -97,7 +107,8 @@ void add_audit_command(CLI::App& parent) {
   CLI::App& audit = *parent.add_subcommand("audit", "Join ledgers, and check them for reused triples and masks");
   audit.footer(
       "The servers may be running. The exit code is 1 if a reuse was recorded or refused, if a seed repeats,\n"
-      "if one operator's export lacks the other's records, or if an export does not show its party.\n\n"
+      "if the sources are of only one party, if one operator's export lacks the other's records,\n"
+      "or if an export does not show its party.\n\n"
       "Examples:\n  twinfer audit operator0.export operator1.export\n  twinfer audit --directory /tmp/cluster --json");
   audit.add_option("--directory", options->cluster_directory, "The directory given to `cluster up`");
   audit

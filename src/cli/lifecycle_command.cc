@@ -74,7 +74,9 @@ Status run_publish(const PublishOptions& options) {
   const ModelVersionId version_id = shares[0].version->id;
   TWINFER_ASSIGN_OR_RETURN(auto report, runtime->publish_version(shares));
   if (options.activates) {
+    client::Baseline baseline = std::move(listing.baseline);
     TWINFER_ASSIGN_OR_RETURN(listing, runtime->list_models());
+    listing.baseline = std::move(baseline);  // The activation undoes no change that was made during the upload.
     TWINFER_ASSIGN_OR_RETURN(report, runtime->change_version(listing, {.version_id = version_id}));
   }
   const bool is_active = options.activates || listing.versions[version_id].is_active;

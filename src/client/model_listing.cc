@@ -49,6 +49,30 @@ void merge_records(const std::vector<ServerInventory>& inventories, const std::s
 
 }  // namespace
 
+Baseline create_baseline(const std::vector<const wire::ModelInventory*>& inventories, bool is_majority) {
+  Baseline baseline;
+  std::map<std::string, std::vector<uint64_t>> promised_numbers;
+  for (const wire::ModelInventory* inventory : inventories) {
+    for (const auto* records : {&inventory->records(), &inventory->revoked_records()}) {
+      for (const wire::SignedRecord& signed_record : *records) {
+        baseline.records.insert(signed_record.record());
+      }
+    }
+    for (const wire::BallotNumbers& numbers : inventory->ballot_numbers()) {
+      uint64_t& ballot_number = baseline.ballot_numbers[numbers.model_name()];
+      ballot_number = std::max(ballot_number, numbers.accepted_number());
+      promised_numbers[numbers.model_name()].push_back(numbers.promised_number());
+    }
+  }
+  // A later ballot exceeds each number that a majority has promised, as it has for any accepted ballot.
+  for (const auto& [name, numbers] : promised_numbers) {
+    if (is_majority && numbers.size() == inventories.size()) {
+      baseline.ballot_numbers[name] = std::max(baseline.ballot_numbers[name], std::ranges::min(numbers));
+    }
+  }
+  return baseline;
+}
+
 ModelListing merge_inventories(const std::vector<ServerInventory>& inventories, const std::string& organisation,
                                const identity::SignatureVerifier& verifier) {
   ModelListing listing;

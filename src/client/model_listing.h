@@ -3,6 +3,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,15 @@ struct VersionStatus {
   std::vector<uint32_t> ready_pair_ids;   // The pairs that hold both shares, unless the version is retired.
 };
 
+// The registers as of the first majority of answers to a command's first listing. The command replaces no later record.
+struct Baseline {
+  std::set<std::string> records;  // Encoded. In force or revoked.
+  // By model name. Each command that starts after those answers has a higher ballot number.
+  std::map<std::string, uint64_t> ballot_numbers;
+};
+
 struct ModelListing {
+  Baseline baseline;  // A command that lists again must keep the first.
   ServerReport report;
   bool has_majority = false;  // Otherwise it may lack a confirmed record.
   std::map<ModelVersionId, VersionStatus> versions;
@@ -40,6 +49,9 @@ struct ServerInventory {
   size_t party_index = 0;
   wire::ModelInventory inventory;
 };
+
+// `is_majority`: the inventories are those of more than half of the servers.
+Baseline create_baseline(const std::vector<const wire::ModelInventory*>& inventories, bool is_majority);
 
 // `inventories` has both servers of each pair in turn. Where servers disagree about a name's owner, the listing shows
 // the records of `organisation`.

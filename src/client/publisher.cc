@@ -132,6 +132,7 @@ void Publisher::request_inventory(Server& server) {
     const bool had_majority = call_.has_majority();
     call_.finish_server(server, {});
     if (!had_majority && call_.has_majority()) {
+      listing_baseline_ = collect_baseline();  // A later answer may show a later command's change.
       loop_.post_after(kListingTimeout, call_timer_.bind_callback([this] {
         call_.finish_open_servers(make_error(ErrorCode::kDeadlineExceeded,
                                              "no response within {} s of most other servers'",
@@ -139,6 +140,16 @@ void Publisher::request_inventory(Server& server) {
       }));
     }
   });
+}
+
+Baseline Publisher::collect_baseline() const {
+  std::vector<const wire::ModelInventory*> inventories;
+  for (const Server& server : call_.get_servers()) {
+    if (server.has_succeeded) {
+      inventories.push_back(&server.inventory);
+    }
+  }
+  return create_baseline(inventories, call_.has_majority());
 }
 
 void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
@@ -153,6 +164,7 @@ void Publisher::list_models(Callback<void(Result<ModelListing>)> on_done) {
                            merge_inventories(call_.list_inventories(), vendor_.organisation, vendor_.verifier);
                        listing.report = std::move(report);
                        listing.has_majority = call_.has_majority();
+                       listing.baseline = listing.has_majority ? std::move(listing_baseline_) : collect_baseline();
                        on_done(std::move(listing));
                      });
 }
@@ -194,10 +206,10 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
     return entry.second.is_active && entry.second.model_name == record->model_name && entry.first != record->version_id;
   };
   if (record->kind != model::RecordKind::kActivation || std::ranges::none_of(listing.versions, is_replaced)) {
-    propose_change(*record, is_activated(listing.records, *record), std::move(on_done));
+    propose_change(listing.baseline, *record, is_activated(listing.records, *record), std::move(on_done));
     return;
   }
-  auto on_prepared = [this, requires_bundles, record = *record,
+  auto on_prepared = [this, requires_bundles, baseline = listing.baseline, record = *record,
                       on_done = std::move(on_done)](bool is_unprepared) mutable {
     if (is_unprepared && requires_bundles) {
       on_done(
@@ -207,7 +219,7 @@ void Publisher::change_version(const ModelListing& listing, model::LifecycleReco
                      record.version_id.to_hex()));
       return;
     }
-    propose_change(record, /*was_activated=*/false, std::move(on_done));
+    propose_change(baseline, record, /*was_activated=*/false, std::move(on_done));
   };
   prepare_activation(listing.versions.at(record->version_id), record->version_id, std::move(on_prepared));
 }
@@ -251,7 +263,8 @@ void Publisher::poll_preparation(Server& server, ModelVersionId version_id) {
   });
 }
 
-void Publisher::propose_change(const model::LifecycleRecord& record, bool was_activated, ReportCallback on_done) {
+void Publisher::propose_change(const Baseline& baseline, const model::LifecycleRecord& record, bool was_activated,
+                               ReportCallback on_done) {
   auto on_committed = [this, record, was_activated, on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     // A server outside the majority can hold a record that release 0.2.1 or an earlier one left unconfirmed.
     const model::RecordSet records =
@@ -273,8 +286,8 @@ void Publisher::propose_change(const model::LifecycleRecord& record, bool was_ac
     on_done(std::move(report));
   };
   proposer_.change_register(
-      record.model_name, [=](const RegisterValue& value) { return plan_change(value, record, was_activated); },
-      std::move(on_committed));
+      record.model_name, baseline,
+      [=](const RegisterValue& value) { return plan_change(value, record, was_activated); }, std::move(on_committed));
 }
 
 void Publisher::renew_records(const ModelListing& listing, bool includes_revoked, ReportCallback on_done) {
@@ -297,21 +310,21 @@ void Publisher::renew_records(const ModelListing& listing, bool includes_revoked
     return;
   }
   skipped_records_.clear();
-  renew_next_name(std::move(max_sequences), includes_revoked, std::move(on_done));
+  renew_next_name(listing.baseline, std::move(max_sequences), includes_revoked, std::move(on_done));
 }
 
-void Publisher::renew_next_name(std::map<std::string, uint64_t> max_sequences, bool includes_revoked,
-                                ReportCallback on_done) {
+void Publisher::renew_next_name(const Baseline& baseline, std::map<std::string, uint64_t> max_sequences,
+                                bool includes_revoked, ReportCallback on_done) {
   const std::pair<std::string, uint64_t> entry = *max_sequences.begin();
   max_sequences.erase(entry.first);
   const auto update = [=, this](RegisterValue value) {
     value.max_sequence = std::max(value.max_sequence, entry.second);
     return plan_renewal(value, entry.first, includes_revoked, skipped_records_);
   };
-  auto on_renewed = [this, max_sequences = std::move(max_sequences), includes_revoked,
+  auto on_renewed = [this, baseline, max_sequences = std::move(max_sequences), includes_revoked,
                      on_done = std::move(on_done)](Result<ServerReport> report) mutable {
     if (report.is_ok() && !max_sequences.empty()) {
-      renew_next_name(std::move(max_sequences), includes_revoked, std::move(on_done));
+      renew_next_name(baseline, std::move(max_sequences), includes_revoked, std::move(on_done));
       return;
     }
     if (report.is_ok() && !skipped_records_.empty()) {
@@ -322,7 +335,7 @@ void Publisher::renew_next_name(std::map<std::string, uint64_t> max_sequences, b
     }
     on_done(std::move(report));
   };
-  proposer_.change_register(entry.first, update, std::move(on_renewed));
+  proposer_.change_register(entry.first, baseline, update, std::move(on_renewed));
 }
 
 }  // namespace twinfer::client

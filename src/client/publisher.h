@@ -38,7 +38,8 @@ class Publisher {
   // `change.sequence` is a minimum. It should be the wall-clock time, which orders the record after those that the
   // servers have lost or rejected. An activation that replaces another version first waits, for at most 30 s, until the
   // pairs have bundles of the new one. With `requires_bundles`, it fails if none has any. A retirement of the active
-  // version fails unless it is forced, and `listing` shows that version as activated.
+  // version fails unless it is forced, and `listing` shows that version as activated. Any change fails if it would undo
+  // one that is later than `listing.baseline`.
   void change_version(const ModelListing& listing, model::LifecycleRecord change, ReportCallback on_done,
                       bool requires_bundles = true);
   // For the names in `listing`, signs again each of the organisation's records, so that it outlives the previous
@@ -57,14 +58,17 @@ class Publisher {
   void begin_upload(Server& server);
   void continue_upload(Server& server);
   void request_inventory(Server& server);
+  Baseline collect_baseline() const;
   Result<model::LifecycleRecord> complete_change(const ModelListing& listing, model::LifecycleRecord change) const;
   // Passes on whether no leader has reported a bundle of the version.
   void prepare_activation(const VersionStatus& status, ModelVersionId version_id, Callback<void(bool)> on_done);
   void poll_preparation(Server& server, ModelVersionId version_id);
   // `was_activated`: the listing showed the record's version as activated.
-  void propose_change(const model::LifecycleRecord& record, bool was_activated, ReportCallback on_done);
+  void propose_change(const Baseline& baseline, const model::LifecycleRecord& record, bool was_activated,
+                      ReportCallback on_done);
   // Renews the names one after the other. `max_sequences` has the listing's entry of each remaining name.
-  void renew_next_name(std::map<std::string, uint64_t> max_sequences, bool includes_revoked, ReportCallback on_done);
+  void renew_next_name(const Baseline& baseline, std::map<std::string, uint64_t> max_sequences, bool includes_revoked,
+                       ReportCallback on_done);
   void post_error(const Error& error, ReportCallback on_done);
 
   EventLoop& loop_;
@@ -72,6 +76,7 @@ class Publisher {
   QuorumCall call_;
   RegisterProposer proposer_;
 
+  Baseline listing_baseline_;  // Of the running listing.
   std::shared_ptr<const model::ModelVersion> upload_version_;
   wire::SignedRecord upload_claim_;
   std::array<std::shared_ptr<const Buffer>, 2> share_files_;

@@ -3,11 +3,24 @@
 namespace twinfer::client {
 namespace {
 
-// Includes one whose signer is revoked.
-bool has_unforced_retirement(const model::RecordSet& records, model::LifecycleRecord activation) {
-  activation.kind = model::RecordKind::kRetirement;
-  const auto entry = records.get_records().find(model::get_record_key(activation));
-  return entry != records.get_records().end() && !entry->second.is_forced;
+// Includes an invalid one.
+bool has_unforced_retirement(const RegisterValue& value, const model::LifecycleRecord& activation) {
+  if (const auto* retirement = value.records.find_retirement(activation.model_name, activation.version_id)) {
+    return !retirement->is_forced;
+  }
+  const auto entry = value.invalid_retirements.find(activation.version_id);
+  return entry != value.invalid_retirements.end() && !entry->second.is_forced;
+}
+
+// Whether another command has made the same activation or restriction since the baseline.
+bool is_already_made(const RegisterValue& value, const model::LifecycleRecord& change) {
+  const std::string key = model::get_record_key(change);
+  if (!change.is_replaceable() || !value.overtaken_keys.contains(key)) {
+    return false;
+  }
+  const model::VerifiedRecord& record = value.records.get_records().at(key);
+  return !record.signer.is_revoked && record.version_id == change.version_id &&
+         record.hospital_names == change.hospital_names;
 }
 
 }  // namespace
@@ -38,6 +51,12 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
                                                         bool was_activated) {
   if (change.kind == model::RecordKind::kActivation) {
     TWINFER_RETURN_IF_ERROR(check_not_retired(value.records, change.model_name, change.version_id));
+    // An invalid retirement may be the renewal of a valid one, which a server or a gateway still has.
+    if (value.invalid_retirements.contains(change.version_id)) {
+      return make_error(ErrorCode::kFailedPrecondition,
+                        "version {} was retired with a certificate that is no longer valid; publish with --new-version",
+                        change.version_id.to_hex());
+    }
   } else if (change.kind == model::RecordKind::kRetirement) {
     if (const auto* retirement = value.records.find_retirement(change.model_name, change.version_id)) {
       change.is_forced |= retirement->is_forced;
@@ -52,6 +71,9 @@ Result<std::vector<model::LifecycleRecord>> plan_change(const RegisterValue& val
           "a version first",
           change.model_name);
     }
+  }
+  if (is_already_made(value, change)) {
+    return std::vector<model::LifecycleRecord>();
   }
   TWINFER_ASSIGN_OR_RETURN(const uint64_t sequence, get_next_sequence(change.model_name, value.max_sequence));
   change.sequence = std::max(change.sequence, sequence);
@@ -74,16 +96,18 @@ Result<std::vector<model::LifecycleRecord>> plan_renewal(const RegisterValue& va
       continue;
     }
     // A claim changes nothing that hospitals get, so it is safe to renew whoever held the key.
-    if (record.signer.is_revoked && record.kind != model::RecordKind::kClaim) {
-      if (!includes_revoked ||
-          (record.kind == model::RecordKind::kActivation && has_unforced_retirement(value.records, record))) {
-        skipped_records.insert(
-            fmt::format("{}, signed by {}", model::describe_record(record), record.signer.to_string()));
-        continue;
-      }
-      if (record.kind == model::RecordKind::kRetirement && is_activated(value.records, record)) {
-        continue;  // A valid activation has ended it.
-      }
+    const bool is_excluded = record.signer.is_revoked && record.kind != model::RecordKind::kClaim && !includes_revoked;
+    const bool revives_retired_version = record.kind == model::RecordKind::kActivation &&
+                                         (record.signer.is_revoked || value.has_ineffective_activation) &&
+                                         has_unforced_retirement(value, record);
+    if (is_excluded || revives_retired_version) {
+      skipped_records.insert(
+          fmt::format("{}, signed by {}", model::describe_record(record), record.signer.to_string()));
+      continue;
+    }
+    if (record.signer.is_revoked && record.kind == model::RecordKind::kRetirement &&
+        is_activated(value.records, record)) {
+      continue;  // A valid activation has ended it.
     }
     model::LifecycleRecord& renewal = renewals.emplace_back(record);
     // Retirements keep their order, since a model answer lists the latest.

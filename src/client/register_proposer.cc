@@ -11,10 +11,30 @@ constexpr int kMaxPrepareCount = 12;
 constexpr Duration kFirstPrepareBackoff = std::chrono::milliseconds(50);
 constexpr Duration kMaxPrepareBackoff = std::chrono::milliseconds(2500);
 
+Status check_not_overtaken(const RegisterValue& value, const std::vector<model::LifecycleRecord>& new_records) {
+  for (model::LifecycleRecord replaced : new_records) {
+    if (replaced.is_forced) {  // It ends an activation of its version.
+      replaced.kind = model::RecordKind::kActivation;
+    }
+    const std::string key = model::get_record_key(replaced);
+    if (!replaced.is_replaceable() || !value.overtaken_keys.contains(key)) {
+      continue;
+    }
+    const model::VerifiedRecord& later_record = value.records.get_records().at(key);
+    if (!replaced.is_forced || later_record.version_id == replaced.version_id) {
+      return make_error(ErrorCode::kUnavailable,
+                        "not in force: another record supersedes the change: {}, made while this command was running",
+                        model::describe_record(later_record));
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-void RegisterProposer::change_register(std::string model_name, Update update, ReportCallback on_done) {
-  change_ = {std::move(model_name), std::move(update), std::move(on_done)};
+void RegisterProposer::change_register(std::string model_name, const Baseline& baseline, Update update,
+                                       ReportCallback on_done) {
+  change_ = {std::move(model_name), std::move(update), std::move(on_done), baseline};
   send_prepare();
 }
 
@@ -65,9 +85,10 @@ void RegisterProposer::handle_vote(QuorumCall::Server& server, const wire::Vote&
     call_.finish_server(server, make_error(ErrorCode::kInvalidArgument, "it has promised ballot {} to another command",
                                            vote.promised_number()));
   } else {
-    call_.finish_server(server,
-                        make_error(ErrorCode::kInvalidArgument,
-                                   "since its start, it has reached no other server of its operator to catch up"));
+    call_.finish_server(
+        server,
+        make_error(ErrorCode::kInvalidArgument,
+                   "it is catching up, and needs one server of its operator that has caught up, or all of them"));
   }
   // A stalled server must not delay a rollback. These servers have granted the request, or will grant a higher ballot.
   std::set<std::string> voter_names;
@@ -123,14 +144,18 @@ void RegisterProposer::retry_or_fail(const Error& cause, const ServerReport& rep
                    lifetime_.bind_callback([this] { send_prepare(); }));
 }
 
-RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ineffective_records) const {
+const wire::Vote& RegisterProposer::find_latest_vote() const {
   const wire::Vote* latest_vote = &wire::Vote::default_instance();
   for (const auto& [index, vote] : change_.votes) {
     if (vote.accepted_number() > latest_vote->accepted_number()) {
       latest_vote = &vote;
     }
   }
-  const wire::ModelInventory& accepted_value = latest_vote->accepted_value();
+  return *latest_vote;
+}
+
+RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ineffective_records) const {
+  const wire::ModelInventory& accepted_value = find_latest_vote().accepted_value();
   ineffective_records.assign(accepted_value.revoked_records().begin(), accepted_value.revoked_records().end());
   std::vector<ServerInventory> inventories = call_.list_inventories();
   const model::RecordSet records_in_force =
@@ -149,9 +174,23 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
       value.adopted_records.push_back(*model::parse_lifecycle_record(signed_record));
     }
   }
+  // Servers do not copy every invalid retirement, so the value keeps them.
+  for (const auto& [index, vote] : change_.votes) {
+    for (const wire::SignedRecord& signed_record : vote.inventory().revoked_records()) {
+      const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+      if (record.is_ok() && record->kind == model::RecordKind::kRetirement &&
+          record->model_name == change_.model_name) {
+        ineffective_records.push_back(signed_record);
+      }
+    }
+  }
   // Such a record may be committed on a server that did not answer, so it stays until a later one replaces it.
   std::erase_if(ineffective_records, [&](const wire::SignedRecord& signed_record) {
     const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+    if (record.is_ok() && record->kind == model::RecordKind::kRetirement) {
+      return value.records.find_retirement(record->model_name, record->version_id) != nullptr ||
+             !value.invalid_retirements.emplace(record->version_id, *record).second;
+    }
     if (!record.is_ok() || !record->is_replaceable() || record->sequence > model::kMaxRevokedSequence) {
       return true;
     }
@@ -166,26 +205,23 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
   return value;
 }
 
-Status RegisterProposer::check_not_overtaken(const RegisterValue& value,
-                                             const std::vector<model::LifecycleRecord>& new_records) const {
-  for (model::LifecycleRecord replaced : new_records) {
-    if (replaced.is_forced) {  // It ends an activation of its version.
-      replaced.kind = model::RecordKind::kActivation;
-    }
-    const auto entry = value.records.get_records().find(model::get_record_key(replaced));
-    if (change_.has_sent_value && replaced.is_replaceable() && entry != value.records.get_records().end() &&
-        !change_.first_records.contains(entry->second.signed_record.record()) &&
-        !change_.own_records.contains(entry->second.signed_record.record())) {
-      return make_error(ErrorCode::kUnavailable, "not in force: another record supersedes the change: {}",
-                        model::describe_record(entry->second));
+void RegisterProposer::compare_with_baseline(RegisterValue& value) {
+  const bool precedes_baseline =
+      find_latest_vote().accepted_number() <= change_.baseline.ballot_numbers[change_.model_name];
+  for (const auto& [key, record] : value.records.get_records()) {
+    const std::string& encoded_record = record.signed_record.record();
+    if (precedes_baseline) {
+      change_.baseline.records.insert(encoded_record);
+    } else if (!change_.baseline.records.contains(encoded_record) && !change_.own_records.contains(encoded_record)) {
+      value.overtaken_keys.insert(key);
     }
   }
-  return {};
 }
 
 void RegisterProposer::send_accept() {
   std::vector<wire::SignedRecord> ineffective_records;
-  const RegisterValue value = merge_votes(ineffective_records);
+  RegisterValue value = merge_votes(ineffective_records);
+  compare_with_baseline(value);
   Result<std::vector<model::LifecycleRecord>> new_records = change_.update(value);
   const Status status = new_records.is_ok() ? check_not_overtaken(value, *new_records) : new_records.get_error();
   if (!status.is_ok() && value.adopted_records.empty()) {
@@ -197,13 +233,10 @@ void RegisterProposer::send_accept() {
 
   // An adopted record keeps its signature.
   std::map<std::string, wire::SignedRecord> records_by_key;
-  const bool is_first_value = !std::exchange(change_.has_sent_value, true);
+  change_.has_sent_value = true;
   for (const auto& [key, record] : value.records.get_records()) {
     if (record.model_name == change_.model_name && !record.signer.is_revoked) {
       records_by_key[key] = record.signed_record;
-    }
-    if (record.model_name == change_.model_name && is_first_value) {
-      change_.first_records.insert(record.signed_record.record());
     }
   }
   for (const model::LifecycleRecord& record : change_.new_records) {

@@ -5,7 +5,7 @@
 // 2. Check the change against that value, add its records, and have a majority accept the result.
 // 3. Commit, which puts the value in force. Servers, clients and gateways pass on only committed records.
 //
-// So a confirmed change never yields to a command that was already sending when it started.
+// So a confirmed change never yields to a command that had already listed a majority when it started.
 #pragma once
 
 #include "client/quorum_call.h"
@@ -27,6 +27,10 @@ struct RegisterValue {
   std::vector<model::LifecycleRecord> adopted_records;
   // The latest activation is accepted, not in force and no longer valid. The one that it replaced is then unknown.
   bool has_ineffective_activation = false;
+  // The accepted or committed retirements that are revoked or unverifiable, and that no valid one replaces.
+  std::map<ModelVersionId, model::LifecycleRecord> invalid_retirements;
+  // Of `records`: the keys that another command has changed since this one's baseline.
+  std::set<std::string> overtaken_keys;
 };
 
 // Used on `loop`, one change at a time.
@@ -41,13 +45,14 @@ class RegisterProposer {
 
   // Confirms the change once its records are in force on a majority, and QuorumCall::check_copies() passes. The call's
   // servers then have their inventories. If `update` refuses, it still commits the adopted records.
-  void change_register(std::string model_name, Update update, ReportCallback on_done);
+  void change_register(std::string model_name, const Baseline& baseline, Update update, ReportCallback on_done);
 
  private:
   struct Change {
     std::string model_name;
     Update update;
     ReportCallback on_done;
+    Baseline baseline;
     int attempt_count = 0;
     uint64_t ballot_number = 0;  // The highest that this command has used or seen.
     // The servers in each voter's cluster file.
@@ -57,8 +62,7 @@ class RegisterProposer {
     std::vector<model::LifecycleRecord> new_records;
     std::optional<Error> refusal;
     bool has_sent_value = false;
-    std::set<std::string> first_records;  // Encoded. The value that the first accept replaced.
-    std::set<std::string> own_records;    // Encoded. All that this command has signed.
+    std::set<std::string> own_records;  // Encoded. All that this command has signed.
     bool is_superseded = false;
   };
 
@@ -70,10 +74,11 @@ class RegisterProposer {
   // Needs a majority of the vendor's servers and of each of `server_sets`, so that two cluster files cannot give
   // disjoint majorities.
   Status check_majority(const std::set<std::string>& server_names) const;
-  // Adds to `ineffective_records` the accepted records that are revoked or unverifiable.
+  const wire::Vote& find_latest_vote() const;
+  // Adds to `ineffective_records` the revoked or unverifiable records that the next value must keep.
   RegisterValue merge_votes(std::vector<wire::SignedRecord>& ineffective_records) const;
-  // Fails if another command has changed what `new_records` replace, after this one first sent a value.
-  Status check_not_overtaken(const RegisterValue& value, const std::vector<model::LifecycleRecord>& new_records) const;
+  // Adds the records of `value` to the baseline if its ballot precedes it, and otherwise finds the overtaken keys.
+  void compare_with_baseline(RegisterValue& value);
   void send_accept();
   void send_commit();
   Status check_records_in_force(const wire::ModelInventory& inventory);

@@ -1,6 +1,14 @@
 #include "model_store/register_store.h"
 
 namespace twinfer::model_store {
+namespace {
+
+bool is_retirement_of(const wire::SignedRecord& signed_record, const std::string& model_name) {
+  const Result<model::LifecycleRecord> record = model::parse_lifecycle_record(signed_record);
+  return record.is_ok() && record->kind == model::RecordKind::kRetirement && record->model_name == model_name;
+}
+
+}  // namespace
 
 Result<model::VerifiedRecord> RegisterStore::verify_ballot(const wire::SignedRecord& ballot,
                                                            const std::string& organisation) const {
@@ -71,6 +79,8 @@ void RegisterStore::add_accepted_value(const wire::RegisterState& state, const s
     if (record.is_ok() && record->signer.identity.organisation == organisation) {
       wire::ModelInventory& value = *vote.mutable_accepted_value();
       *(record->signer.is_revoked ? value.add_revoked_records() : value.add_records()) = signed_record;
+    } else if (is_retirement_of(signed_record, state.model_name())) {
+      *vote.mutable_accepted_value()->add_revoked_records() = signed_record;
     }
   }
 }
@@ -85,6 +95,11 @@ void RegisterStore::promise_ballot(wire::SignedRecord ballot, std::string organi
         wire::Vote vote = create_vote(state, claim.sequence - 1);
         if (vote.kind() == wire::Vote::KIND_GRANTED) {
           records_.list_records(*vote.mutable_inventory(), organisation);
+          for (const auto& [signed_record, cause] : catalog_.get_records().get_rejected_records()) {
+            if (is_retirement_of(signed_record, claim.model_name)) {
+              *vote.mutable_inventory()->add_revoked_records() = signed_record;
+            }
+          }
           add_accepted_value(state, organisation, vote);
         }
         *state.mutable_promised_ballot() = ballot;
@@ -176,7 +191,20 @@ void RegisterStore::copy_states(const wire::ModelInventory& inventory, Callback<
       });
 }
 
+void RegisterStore::list_ballot_numbers(wire::ModelInventory& inventory, const std::string& organisation) const {
+  for (const auto& [name, state] : states_) {
+    const Result<model::VerifiedRecord> ballot = model::verify_lifecycle_record(state.promised_ballot(), verifier_);
+    if (ballot.is_ok() && ballot->signer.identity.organisation == organisation) {
+      wire::BallotNumbers& numbers = *inventory.add_ballot_numbers();
+      numbers.set_model_name(name);
+      numbers.set_promised_number(get_ballot_number(name, state.promised_ballot()));
+      numbers.set_accepted_number(get_ballot_number(name, state.accepted_ballot()));
+    }
+  }
+}
+
 void RegisterStore::list_states(wire::ModelInventory& inventory) const {
+  inventory.set_has_caught_up(!is_catching_up_);
   for (const auto& [name, state] : states_) {
     wire::RegisterState& listed = *inventory.add_registers();
     listed.set_model_name(name);

@@ -28,10 +28,12 @@ class RegisterStore {
   void set_cluster(const config::ClusterConfig& cluster) { cluster_ = &cluster; }
   // While it is set, no vote is granted.
   void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
+  bool is_catching_up() const { return is_catching_up_; }
   // Adopts each higher ballot in the inventory of a server of the same operator. Requires that the inventory's records
   // were applied, since its accepted values omit them.
   void copy_states(const wire::ModelInventory& inventory, Callback<void(Status)> on_done);
   void list_states(wire::ModelInventory& inventory) const;
+  void list_ballot_numbers(wire::ModelInventory& inventory, const std::string& organisation) const;
 
  private:
   Result<model::VerifiedRecord> verify_ballot(const wire::SignedRecord& ballot, const std::string& organisation) const;

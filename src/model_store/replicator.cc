@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include <set>
-
 namespace twinfer::model_store {
 namespace {
 
@@ -18,6 +16,8 @@ constexpr size_t kCatchUpSourceCount = 8;
 constexpr Duration kCatchUpTimeout = 1s;
 // The timeout is counted in these steps, so that a slow start or a blocked event loop uses only one of them.
 constexpr Duration kCatchUpTimerInterval = 50ms;
+// The delay before the next catch-up grows by this step, up to kRoundInterval.
+constexpr Duration kCatchUpBackoffStep = 10ms;
 
 // The records in force, the revoked ones that supersede earlier records, and the rejected activations and retirements
 // of stored versions. Adds them to `known_records`.
@@ -55,6 +55,12 @@ ModelReplicator::ModelReplicator(EventLoop& loop, transport::Network& network, R
                                  const config::NodeConfig& config, ModelStore& store)
     : loop_(loop), network_(network), random_(random), config_(config), store_(store) {
   store_.get_registers().set_cluster(config.cluster);
+  if (list_sources().empty()) {
+    schedule_round(0s);
+    return;
+  }
+  store_.set_catching_up(true);
+  store_.get_registers().set_catching_up(true);
   start_catch_up();
 }
 
@@ -70,17 +76,23 @@ std::vector<const config::Endpoint*> ModelReplicator::list_sources() const {
   return sources;
 }
 
-void ModelReplicator::start_catch_up() {
+std::vector<const config::Endpoint*> ModelReplicator::list_uncopied_sources() const {
   std::vector<const config::Endpoint*> sources = list_sources();
+  std::erase_if(sources, [this](const auto* source) { return copied_source_names_.contains(source->identity.name); });
+  return sources;
+}
+
+void ModelReplicator::start_catch_up() {
+  std::vector<const config::Endpoint*> sources = list_uncopied_sources();
   if (sources.empty()) {
-    schedule_round(0s);
+    store_.get_registers().set_catching_up(false);
+  }
+  if (!store_.get_registers().is_catching_up()) {
     return;
   }
   while (sources.size() > kCatchUpSourceCount) {
     sources.erase(sources.begin() + static_cast<ptrdiff_t>(random_.generate_uint64() % sources.size()));
   }
-  store_.set_catching_up(true);
-  store_.get_registers().set_catching_up(true);
   catch_up_ = std::make_unique<CatchUp>();
   for (size_t index = 0; index < sources.size(); ++index) {
     request_records(index, *sources[index]);
@@ -102,7 +114,8 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
       finish_catch_up();
     }
   };
-  const auto handle_inventory = [this, close_link](const wire::VendorResponse& response, Buffer) {
+  const auto handle_inventory = [this, close_link, source_name = source.identity.name](
+                                    const wire::VendorResponse& response, Buffer) {
     for (const auto& [record, record_source] : list_new_records(response.inventory(), catch_up_->seen_records)) {
       // The rounds repeat a failed record, and log it.
       store_.get_records().apply_record(
@@ -110,7 +123,10 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
     }
     catch_up_->offered.mutable_names()->MergeFrom(response.inventory().names());
     catch_up_->offered.mutable_registers()->MergeFrom(response.inventory().registers());
-    catch_up_->has_answer = true;
+    if (response.inventory().has_caught_up()) {
+      catch_up_->offered.set_has_caught_up(true);
+    }
+    catch_up_->source_names.insert(source_name);
     close_link();
   };
   const auto request_inventory = [this, link_index, handle_inventory] {
@@ -126,23 +142,30 @@ void ModelReplicator::request_records(size_t link_index, const config::Endpoint&
 void ModelReplicator::finish_catch_up() {
   // The store runs this after the records.
   store_.get_records().copy_names(catch_up_->offered, lifetime_.bind_callback([this](const Status& /*status*/) {
-    store_.set_catching_up(false);
-    schedule_round(0s);
+    if (catch_up_count_++ == 0) {
+      store_.set_catching_up(false);
+      schedule_round(0s);
+    }
+    loop_.post_after(std::min<Duration>(kCatchUpBackoffStep * catch_up_count_, kRoundInterval),
+                     lifetime_.bind_callback([this] { start_catch_up(); }));
   }));
-  if (catch_up_->has_answer) {
-    copy_registers(catch_up_->offered);
-  }
+  copy_registers(catch_up_->offered, std::move(catch_up_->source_names));
   catch_up_.reset();
 }
 
-void ModelReplicator::copy_registers(const wire::ModelInventory& offered) {
-  store_.get_registers().copy_states(offered, lifetime_.bind_callback([this](const Status& status) {
+void ModelReplicator::copy_registers(const wire::ModelInventory& offered, std::set<std::string> source_names) {
+  auto on_copied = [this, source_has_caught_up = offered.has_caught_up(),
+                    source_names = std::move(source_names)](const Status& status) {
     if (status.is_ok()) {
-      store_.get_registers().set_catching_up(false);
+      copied_source_names_.insert(source_names.begin(), source_names.end());
+      if (source_has_caught_up || list_uncopied_sources().empty()) {
+        store_.get_registers().set_catching_up(false);
+      }
     } else {
       spdlog::warn("cannot copy the ballots of another server: {}", status.get_error().message);
     }
-  }));
+  };
+  store_.get_registers().copy_states(offered, lifetime_.bind_callback(std::move(on_copied)));
 }
 
 void ModelReplicator::schedule_round(Duration mean_delay) {
@@ -154,7 +177,6 @@ void ModelReplicator::schedule_round(Duration mean_delay) {
 void ModelReplicator::start_round() {
   const std::vector<const config::Endpoint*> sources = list_sources();
   if (sources.empty()) {
-    store_.get_registers().set_catching_up(false);
     schedule_round(kRoundInterval);
     return;
   }
@@ -214,7 +236,7 @@ void ModelReplicator::copy_next_item() {
   store_.get_records().copy_names(round_->offered, round_->lifetime.bind_callback([this](const Status& status) {
     status.is_ok() ? copy_next_share() : fail_round(status.get_error());
   }));
-  copy_registers(round_->offered);
+  copy_registers(round_->offered, {round_->source_name});
 }
 
 // A failure ends the round, so a share that fails repeatedly goes last. Otherwise an active version goes first,

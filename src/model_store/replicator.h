@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <memory>
+#include <set>
 
 #include "config/node_config.h"
 #include "model_store/store.h"
@@ -12,9 +13,9 @@ namespace twinfer::model_store {
 
 // Each round asks one random server, so the cost does not grow with the fleet, and a change reaches n servers in about
 // log(n) rounds. Before the first round, and before the server answers hospitals, it takes the records of several
-// servers at once, since any one of them may have been down too. The server serves after a timeout, but votes only
-// after it has copied the records and ballots of another server, if its operator has any. Used on the server's event
-// loop.
+// servers at once, since any one of them may have been down too. The server serves after a timeout. Since its disk may
+// be old or empty, it votes only after it has copied the records and ballots of one server that votes, or of all other
+// servers of its operator. Used on the server's event loop.
 class ModelReplicator {
  public:
   // The references outlive the replicator. Each round reads the current cluster from `config`.
@@ -38,17 +39,19 @@ class ModelReplicator {
   struct CatchUp {
     std::map<size_t, std::unique_ptr<transport::ModelStoreLink>> links;  // Those that have not answered.
     std::set<std::string> seen_records;
-    wire::ModelInventory offered;  // Only the names and the registers.
-    bool has_answer = false;
+    wire::ModelInventory offered;        // Only the names, the registers and whether any source has caught up.
+    std::set<std::string> source_names;  // Those that have answered.
     Lifetime lifetime;
   };
 
   std::vector<const config::Endpoint*> list_sources() const;
+  std::vector<const config::Endpoint*> list_uncopied_sources() const;
+  // Repeats until the server votes.
   void start_catch_up();
   void request_records(size_t link_index, const config::Endpoint& source);
   void schedule_catch_up_timeout(Duration remaining_time);
   void finish_catch_up();
-  void copy_registers(const wire::ModelInventory& offered);
+  void copy_registers(const wire::ModelInventory& offered, std::set<std::string> source_names);
   void schedule_round(Duration mean_delay);
   void start_round();
   void fail_round(const Error& error);
@@ -66,6 +69,8 @@ class ModelReplicator {
   const config::NodeConfig& config_;
   ModelStore& store_;
   std::unique_ptr<CatchUp> catch_up_;
+  size_t catch_up_count_ = 0;
+  std::set<std::string> copied_source_names_;  // Since the start: the servers whose ballots are copied.
   std::unique_ptr<Round> round_;
   std::map<ModelVersionId, size_t> failure_counts_;  // Of the copies that have not succeeded.
   Lifetime lifetime_;

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxQueuedResponseBytes = 8 * model::kUploadChunkBytes;
 // Holds 4,096 retirements of one name, each with 8 KiB of signatures and certificates.
 constexpr size_t kMaxProposalBytes = size_t{32} << 20;
+// The vendor retries at once, and a starting server usually catches up in this time.
+constexpr Duration kUploadRefusalDelay = std::chrono::seconds(1);
 
 wire::VendorResponse make_response(const Error& error) {
   wire::VendorResponse response;
@@ -120,7 +122,14 @@ Status ModelService::start_request(uint64_t peer_id, const wire::VendorRequest& 
     }
     send_response(peer_id, response);
   });
-  if (request.has_begin_upload()) {
+  if (request.has_begin_upload() && store_.get_registers().is_catching_up()) {
+    // It would serve the share without the restriction or the retirement that its disk may lack.
+    loop_.post_after(kUploadRefusalDelay, [on_done]() mutable {
+      on_done(Status(
+          make_error(ErrorCode::kUnavailable,
+                     "it is catching up, and needs one server of its operator that has caught up, or all of them")));
+    });
+  } else if (request.has_begin_upload()) {
     TWINFER_ASSIGN_OR_RETURN(const auto version_id, ModelVersionId::parse_bytes(request.begin_upload().version_id()));
     store_.get_shares().begin_upload(request.begin_upload().model_name(), version_id,
                                      request.begin_upload().byte_count(),

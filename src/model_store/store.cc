@@ -46,7 +46,9 @@ wire::ModelInventory ModelStore::get_inventory(const std::optional<std::string>&
   wire::ModelInventory inventory;
   shares_.list_versions(inventory, /*is_for_vendor=*/vendor_organisation.has_value());
   records_.list_records(inventory, vendor_organisation);
-  if (!vendor_organisation) {
+  if (vendor_organisation) {
+    registers_.list_ballot_numbers(inventory, *vendor_organisation);
+  } else {
     registers_.list_states(inventory);
   }
   return inventory;

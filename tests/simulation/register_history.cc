@@ -3,9 +3,6 @@
 namespace twinfer::simulation {
 
 void RegisterHistory::record_request(const std::string& command_name, const wire::VendorRequest& request) {
-  if (request.has_accept()) {
-    sending_names_.insert(command_name);
-  }
   if (request.has_commit()) {
     Commit commit{command_name, {}, verifier_.revoked_names};
     for (const wire::SignedRecord& signed_record : request.commit().records()) {
@@ -79,6 +76,14 @@ std::string RegisterHistory::find_retired_activation() const {
   for (const auto& [key, record] : list_latest_records()) {
     signed_records.push_back(record.signed_record);
   }
+  // A server or a gateway may have missed the renewal of a retirement.
+  for (const auto& [ballot, commit] : commits_) {
+    for (const auto& [key, record] : commit.records) {
+      if (record.kind == model::RecordKind::kRetirement) {
+        signed_records.push_back(record.signed_record);
+      }
+    }
+  }
   const model::RecordSet records = model::RecordSet::restore_records(signed_records, verifier_);
   const model::VerifiedRecord* activation = records.find_activation("tiny");
   if (activation != nullptr && records.find_retirement("tiny", activation->version_id) != nullptr) {
@@ -100,6 +105,7 @@ std::string RegisterHistory::find_undone_change(const model::RecordSet& server_r
   const std::map<std::string, model::VerifiedRecord> latest_records = list_latest_records();
   for (const model::VerifiedRecord* confirmed : list_confirmed_records()) {
     const std::string key = model::get_record_key(*confirmed);
+    // Servers copy only the latest renewal of a retirement or a claim, and none whose certificate is revoked.
     const std::string& signer_name =
         (confirmed->is_replaceable() ? *confirmed : latest_records.at(key)).signer.identity.name;
     const auto entry = server_records.get_records().find(key);

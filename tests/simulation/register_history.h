@@ -16,7 +16,9 @@ class RegisterHistory {
  public:
   explicit RegisterHistory(const identity::testing::FakeSignatureVerifier& verifier) : verifier_(verifier) {}
 
-  void record_start(const std::string& command_name) { predecessor_names_[command_name] = sending_names_; }
+  void record_start(const std::string& command_name) { predecessor_names_[command_name] = listed_names_; }
+  // A majority of the servers have answered the command's listing.
+  void record_listing(const std::string& command_name) { listed_names_.insert(command_name); }
   void record_request(const std::string& command_name, const wire::VendorRequest& request);
   void record_confirmation(const std::string& command_name) { confirmed_names_.insert(command_name); }
   size_t get_confirmed_count() const { return confirmed_names_.size(); }
@@ -37,13 +39,13 @@ class RegisterHistory {
   std::string find_overtaken_change() const;
   std::string find_retired_activation() const;
   std::vector<const model::VerifiedRecord*> list_confirmed_records() const;
-  // By key. A retirement or a claim ends with the certificate of its latest renewal.
+  // By key.
   std::map<std::string, model::VerifiedRecord> list_latest_records() const;
 
   const identity::testing::FakeSignatureVerifier& verifier_;
-  std::set<std::string> sending_names_;
+  std::set<std::string> listed_names_;
   std::set<std::string> confirmed_names_;
-  std::map<std::string, std::set<std::string>> predecessor_names_;  // Those that were sending at a command's start.
+  std::map<std::string, std::set<std::string>> predecessor_names_;  // `listed_names_` at a command's start.
   std::map<std::pair<uint64_t, std::string>, Commit> commits_;      // By ballot number and command.
 };
 

@@ -41,7 +41,8 @@ class RegisterSimulation : LifecycleCluster {
     EXPECT_TRUE(run_command(Operation::kActivation, first_));
   }
 
-  // Each epoch has at most one lost disk or new pair, and ends when the servers have copied what they lack.
+  // Each epoch has at most one lost disk, new pair or simultaneous loss of disks, and ends when the servers have copied
+  // what they lack.
   void run_epoch() {
     const size_t special_event_index = generator_.draw_index(kEventsPerEpoch);
     for (size_t index = 0; index < kEventsPerEpoch; ++index) {
@@ -113,6 +114,8 @@ class RegisterSimulation : LifecycleCluster {
     server::testing::PausableEventLoop loop;
     std::unique_ptr<transport::Network> network;
     client::Publisher publisher;
+    size_t server_count = 0;
+    std::set<std::string> listed_server_names;
     size_t message_count = 0;  // From the first prepare on, in both directions.
     std::optional<bool> is_confirmed;
     Lifetime lifetime;
@@ -127,6 +130,11 @@ class RegisterSimulation : LifecycleCluster {
       is_prepare = request.has_prepare();
     }
     for (Command& command : commands_) {
+      if (command.identity == receiver && message.parse_header<wire::VendorResponse>()->has_inventory() &&
+          command.listed_server_names.insert(sender.name).second &&
+          2 * command.listed_server_names.size() > command.server_count) {
+        history_.record_listing(receiver.name);
+      }
       if ((command.identity == sender || command.identity == receiver) && (is_prepare || command.message_count > 0)) {
         ++command.message_count;
       }
@@ -137,6 +145,7 @@ class RegisterSimulation : LifecycleCluster {
   Command& start_command(Operation operation, const Shares& shares, size_t pair_count, uint64_t clock_ms) {
     const std::string name = fmt::format("command{}", command_count_++);
     Command& command = commands_.emplace_back(*this, name, pair_count);
+    command.server_count = 2 * pair_count;
     history_.record_start(name);
     model::LifecycleRecord change{RecordKind::kRestriction, "tiny", clock_ms, {}, false, {name}};
     if (operation != Operation::kRestriction) {
@@ -217,9 +226,11 @@ class RegisterSimulation : LifecycleCluster {
     }
   }
   void start_special_event() {
-    const size_t event_index = generator_.draw_index(5);
+    const size_t event_index = generator_.draw_index(6);
     if (event_index == 0) {
       revoke_certificates();
+    } else if (event_index == 2 && pair_count_ > 2) {
+      lose_disks_while_first_pair_is_isolated();
     } else if (event_index == 1 && pair_count_ > 1 && 2 * pair_count_ < server_count_) {
       add_pair();
     } else {
@@ -228,6 +239,20 @@ class RegisterSimulation : LifecycleCluster {
       std::erase_if(disks_[index]->durable_files,
                     [this](const auto& file) { return pair_count_ > 1 || !file.first.ends_with(".share"); });
       if (generator_.draw_event(50) && old_files_.contains(index)) {
+        disks_[index]->durable_files = old_files_.at(index);
+      }
+      restart_after_power_loss(index);
+    }
+  }
+  // The first pair has all ballots and records. The others restart together, on empty or old disks.
+  void lose_disks_while_first_pair_is_isolated() {
+    finish_commands();
+    set_isolated({0, 1}, true);
+    loop_.post_after(generator_.draw_duration(20s), [this] { set_isolated({0, 1}, false); });
+    const bool restores_old_files = generator_.draw_event(50);
+    for (size_t index = 2; index < 2 * pair_count_; ++index) {
+      std::erase_if(disks_[index]->durable_files, [](const auto& file) { return !file.first.ends_with(".share"); });
+      if (restores_old_files) {
         disks_[index]->durable_files = old_files_.at(index);
       }
       restart_after_power_loss(index);
