@@ -205,23 +205,29 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
   return value;
 }
 
-void RegisterProposer::compare_with_baseline(RegisterValue& value) {
+std::set<std::string> RegisterProposer::find_overtaken_keys(const model::RecordSet& records) const {
+  // A voter may still have a later command's commit. That command's ballot then preempts this one's accept.
+  const auto baseline_number = change_.baseline.ballot_numbers.find(change_.model_name);
   const bool precedes_baseline =
-      find_latest_vote().accepted_number() <= change_.baseline.ballot_numbers[change_.model_name];
-  for (const auto& [key, record] : value.records.get_records()) {
+      find_latest_vote().accepted_number() <=
+      (baseline_number == change_.baseline.ballot_numbers.end() ? 0 : baseline_number->second);
+  if (precedes_baseline) {
+    return {};
+  }
+  std::set<std::string> keys;
+  for (const auto& [key, record] : records.get_records()) {
     const std::string& encoded_record = record.signed_record.record();
-    if (precedes_baseline) {
-      change_.baseline.records.insert(encoded_record);
-    } else if (!change_.baseline.records.contains(encoded_record) && !change_.own_records.contains(encoded_record)) {
-      value.overtaken_keys.insert(key);
+    if (!change_.baseline.records.contains(encoded_record) && !change_.own_records.contains(encoded_record)) {
+      keys.insert(key);
     }
   }
+  return keys;
 }
 
 void RegisterProposer::send_accept() {
   std::vector<wire::SignedRecord> ineffective_records;
   RegisterValue value = merge_votes(ineffective_records);
-  compare_with_baseline(value);
+  value.overtaken_keys = find_overtaken_keys(value.records);
   Result<std::vector<model::LifecycleRecord>> new_records = change_.update(value);
   const Status status = new_records.is_ok() ? check_not_overtaken(value, *new_records) : new_records.get_error();
   if (!status.is_ok() && value.adopted_records.empty()) {

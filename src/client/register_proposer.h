@@ -77,8 +77,7 @@ class RegisterProposer {
   const wire::Vote& find_latest_vote() const;
   // Adds to `ineffective_records` the revoked or unverifiable records that the next value must keep.
   RegisterValue merge_votes(std::vector<wire::SignedRecord>& ineffective_records) const;
-  // Adds the records of `value` to the baseline if its ballot precedes it, and otherwise finds the overtaken keys.
-  void compare_with_baseline(RegisterValue& value);
+  std::set<std::string> find_overtaken_keys(const model::RecordSet& records) const;
   void send_accept();
   void send_commit();
   Status check_records_in_force(const wire::ModelInventory& inventory);

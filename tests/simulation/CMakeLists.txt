@@ -166,8 +166,8 @@ add_mutant(last_activation_wins lifecycle "one version" model/record_set.cc
 add_mutant(half_suffices register "ordered changes" client/quorum_call.cc "2 * count > server_count" "2 * count >= server_count")
 add_mutant(unadopted_value register "ordered changes" client/register_proposer.cc
            "vote.accepted_number() > latest_vote->accepted_number()" "false")
-add_mutant(overtaking_retry register "ordered changes" client/register_proposer.cc "value.overtaken_keys.insert(key)"
-           "if (!change_.has_sent_value) value.overtaken_keys.insert(key)")
+add_mutant(overtaking_retry register "ordered changes" client/register_proposer.cc "if (precedes_baseline)"
+           "if (precedes_baseline || change_.has_sent_value)")
 add_mutant(late_baseline register "ordered changes" client/register_proposer.cc "if (precedes_baseline)"
            "if (precedes_baseline || !change_.has_sent_value)")
 add_mutant(mutual_catch_up register "ordered changes" model_store/replicator.cc "if (source_has_caught_up ||"
