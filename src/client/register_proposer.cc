@@ -170,7 +170,7 @@ RegisterValue RegisterProposer::merge_votes(std::vector<wire::SignedRecord>& ine
   RegisterValue value{std::move(listing.records), listing.max_sequences[change_.model_name]};
   for (const wire::SignedRecord& signed_record : adopted.records()) {
     if (value.records.contains_record(signed_record) && !records_in_force.contains_record(signed_record) &&
-        !change_.own_records.contains(signed_record.record())) {
+        !change_.own_records.contains(signed_record.SerializeAsString())) {
       value.adopted_records.push_back(*model::parse_lifecycle_record(signed_record));
     }
   }
@@ -216,8 +216,8 @@ std::set<std::string> RegisterProposer::find_overtaken_keys(const model::RecordS
   }
   std::set<std::string> keys;
   for (const auto& [key, record] : records.get_records()) {
-    const std::string& encoded_record = record.signed_record.record();
-    if (!change_.baseline.records.contains(encoded_record) && !change_.own_records.contains(encoded_record)) {
+    if (!change_.baseline.records.contains(record.signed_record.record()) &&
+        !change_.own_records.contains(record.signed_record.SerializeAsString())) {
       keys.insert(key);
     }
   }
@@ -248,7 +248,7 @@ void RegisterProposer::send_accept() {
   for (const model::LifecycleRecord& record : change_.new_records) {
     wire::SignedRecord& signed_record = records_by_key[model::get_record_key(record)];
     signed_record = model::sign_lifecycle_record(record, vendor_.signer, vendor_.scope);
-    change_.own_records.insert(signed_record.record());
+    change_.own_records.insert(signed_record.SerializeAsString());
   }
   for (const auto& [key, signed_record] : records_by_key) {
     *change_.proposal.add_records() = signed_record;

@@ -62,7 +62,7 @@ class RegisterProposer {
     std::vector<model::LifecycleRecord> new_records;
     std::optional<Error> refusal;
     bool has_sent_value = false;
-    std::set<std::string> own_records;  // Encoded. All that this command has signed.
+    std::set<std::string> own_records;  // With their signatures, since another command may sign an equal record.
     bool is_superseded = false;
   };
 
