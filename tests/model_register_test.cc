@@ -363,6 +363,24 @@ TEST_F(ModelRegisterTest, OnlyTheOwnerOfANameGetsAPromiseOrItsAcceptedValue) {
   EXPECT_FALSE(has_restriction(*response));
 }
 
+TEST_F(ModelRegisterTest, TheReturnOfANameRestoresNoRecordThatTheOtherOwnerHasReplaced) {
+  publish_versions();
+  ASSERT_TRUE(restrict_model({"north", "south"}).is_ok());
+  const auto transfer_name = [this](const identity::Identity& owner) {
+    verifier_.assigned_owners = vendor_verifier_.assigned_owners = {{"tiny", owner.organisation}};
+    reload_servers();
+    use_vendor(owner);
+  };
+  transfer_name(other_vendor_);
+  ASSERT_TRUE(restrict_model({"north"}).is_ok() && change_version(RecordKind::kActivation, second_).is_ok());
+  transfer_name(vendor_);
+  EXPECT_FALSE(is_serving(0, first_));
+  EXPECT_FALSE(check_access(0, "south").is_ok());
+  ASSERT_TRUE(restrict_model({"north"}).is_ok());
+  EXPECT_FALSE(is_serving(0, first_));
+  EXPECT_TRUE(change_version(RecordKind::kActivation, second_).is_ok() && is_serving(0, second_));
+}
+
 TEST_F(ModelRegisterTest, AServerTakesOnlyAClaimOutsideTheRegister) {
   publish_versions();
   VendorRequest request;

@@ -275,21 +275,25 @@ def test_status_fails_while_a_pair_lacks_shares_of_which_it_knows_nothing(start_
     with start_cluster(dealers=2, pairs=2, round_trip_ms=0) as cluster, reserve_address() as closed_address:
         status = ["status", "--cluster", cluster.file]
         guard = [*status, "--min-serving-pairs", 1, "--without-server", "pair0-party0"]
-        for party, name in enumerate(names):
-            cluster.add_address_overrides(name, {f"pair0-party{party}": closed_address})
         model = compile_linear_model(run_twinfer, tmp_path, "linear")
+
+        def restart_second_pair(source_addresses):
+            cluster.stop_nodes(names, signal.SIGTERM)
+            for party, name in enumerate(names):
+                cluster.add_address_overrides(name, {f"pair0-party{party}": source_addresses[party]})
+                shutil.rmtree(cluster.get_node_directory(name) / "data")
+            cluster.restart_nodes(names)
+
         for flags, expected_error in (([], ""), (["--activate"], "0 pairs serve every active model")):
             output = run_twinfer("model", "publish", model, "--cluster", cluster.file, "--json", *flags).stdout
             wait_until(lambda: run_twinfer(*guard, check=False).returncode == 0)
             run_twinfer(*status)
-            cluster.stop_nodes(names, signal.SIGTERM)
-            for name in names:
-                shutil.rmtree(cluster.get_node_directory(name) / "data")
-            cluster.restart_nodes(names)
+            restart_second_pair([closed_address] * 2)
             wait_until(lambda: "2 servers lack the share" in run_twinfer(*status, check=False).stderr)
             result = run_twinfer(*guard, check=not expected_error)
             assert expected_error in result.stderr
             assert result.stdout.count(f"lacks the share of version {json.loads(output)['model_version']}") == 2
+            restart_second_pair([f"127.0.0.1:{cluster.get_listen_port(name)}" for name in get_server_names(0)])
 
 
 def test_status_counts_no_pair_that_its_own_release_cannot_use(start_cluster, run_twinfer):

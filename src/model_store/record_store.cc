@@ -57,7 +57,14 @@ void RecordStore::adopt_record(model::VerifiedRecord record) {
                                                             .version_id = record.version_id}));
     catalog_.set_records(std::move(records));
   }
-  catalog_.put_record(std::move(record));
+  if (catalog_.get_records().get_rejected_records().empty()) {
+    catalog_.put_record(std::move(record));
+  } else {  // The record replaces the file of a rejected one, which a later cluster file must not restore from memory.
+    model::RecordSet records = catalog_.get_records();
+    records.remove_rejected_record(model::get_record_key(record));
+    records.put_record(std::move(record));
+    catalog_.set_records(std::move(records));
+  }
   save_owners();
 }
 
