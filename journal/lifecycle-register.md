@@ -32,14 +32,14 @@ The vendor's command is the proposer, so servers need no new link. Clients, gate
 
 | Case | Decision | What lost |
 |---|---|---|
-| A preempted command retries | It fails if another command has replaced its key since its first accept | A plain retry signs a higher sequence and undoes the confirmed change. The model had no retries. The simulator finds that in 23 of 60 seeds |
+| A preempted command retries | It fails if another command has replaced its key since its [baseline](#what-the-first-version-missed) | A plain retry signs a higher sequence and undoes the confirmed change. The model had no retries. The simulator finds that in 23 of 60 seeds |
 | A refusal after an adoption | The command still commits the adopted value | Otherwise `activate` says "retired" while `model list` says "published" |
 | A renewal adopts a record | It commits the record unchanged, names it and fails | Signing it again would give a thief's unseen record the new certificate |
 | A thief promises ballot 2^64 - 1 | A ballot is a signed claim, and an invalid one counts only up to 2^62, like a sequence | A limit on each step blocks a lagging server of a single pair. A server has no trusted clock to bound it |
 | An accepted record is then revoked | It is never committed, but bounds the next sequence. If it is an activation, no unforced retirement passes before the next one | Dropping it forgets the activation that it replaced, which may be in force on a minority. Keeping replaced records would revive an old restriction after the removal of a CA |
 | Transfer of a name | The former owner's ballots count as 0, and a promise has only the requester's own records | Honouring them lets a rival that wins a name on one empty server hide the owner's value |
 | Two cluster files | Each vote lists the server's pairs, and the command needs a majority of each list | A file with one of three pairs had a majority of its own |
-| Old or empty disk | The server copies higher ballots with the records, and votes once one other server of its operator has answered | Waiting for all of them stops every change while one pair is down. The 1 s timeout of serving is no evidence |
+| Old or empty disk | The server copies higher ballots with the records, and votes once it has copied from one that votes, or from all of its operator | Always waiting for all of them stops every change while one pair is down. The 1 s timeout of serving is no evidence |
 | Full disk | No vote. The commit still reaches the server, and a forced retirement frees its disk | A vote from memory is a lost disk at each restart |
 | Crash within a commit | Restriction, activation and retirements are written in that order, also by a server that copies them | In key order, a retirement preceded the activation that replaced its version |
 
@@ -49,14 +49,30 @@ The vendor's command is the proposer, so servers need no new link. Clients, gate
   A single pair with a full disk cannot retire a version to free it.
 - A change takes four calls after the listing (a prepare that finds the ballot number, prepare, accept, commit), where it took three. The first three
   end with the first majority, so a stalled server delays only the listing and the confirmation. Wall times were not measured.
-- Two disks that are lost before either has caught up can lose a ballot. A transfer drops the former owner's uncommitted changes.
-- **A retirement ends when the certificate of its renewal is revoked**, although the first certificate is valid. A server that missed the renewal still
-  has it, so an activation can meet it there. The simulator found this in seeds 33 and 397 of 400, and 0.2.1 has it too. Keeping each certificate's copy
-  would multiply the value and its verification by the number of renewals. It is a known issue, and the checker judges a retirement by its latest renewal.
+- Two disks that are lost before a change has reached all servers can lose it. A transfer drops the former owner's uncommitted changes.
+- After a restart of the whole fleet, one missing pair stops changes and publications until it returns or the cluster file omits it.
+
+## What the first version missed
+
+Tests on real processes broke it in three ways, and the simulator in a fourth. The checker had passed because it shared the code's assumptions:
+it ordered commands from their first accept, lost one disk at a time, and exempted renewed retirements.
+
+| Fault | Fix | What lost |
+|---|---|---|
+| `publish --activate` waited for bundles, and then undid a rollback. The baseline was the value at its first accept | The baseline is the first majority of answers to its first listing | The whole listing: a stalled server answers after the later command. Its records alone: they lack a killed command's accepted value, so a rollback would commit that value and fail. The listing therefore also has ballot numbers |
+| Two new or restored pairs caught up from each other while the third was down, and confirmed the activation of a retired version | A source must vote itself, unless all servers of the operator have answered. Until then a server takes no publication either, which it would serve without its restriction | A marker on the disk: an old disk has it too. Half of the operator's servers as voting sources: with three pairs that is all of them, so one dead pair and one restart would prevent a rollback |
+| A retirement ended with the certificate of its renewal, so an activation met the first retirement on a server that had missed the renewal (seeds 33 and 397 of 400) | The value keeps revoked and unverifiable retirements, and they bar an activation. After a theft, the vendor may need `--new-version` | Keeping each certificate's copy multiplies the value and its verification by the number of renewals |
+| A name returned to its former owner, whose replaced records came back from memory | A record that replaces a file also drops the rejected record of that key | |
+
+With the stricter checker, the simulator found two more faults within 11 seeds:
+
+- The first fix added a prepare's value to the baseline if its accepted ballot preceded the listing. But a server applies a commit without a promise, so
+  it can grant an old ballot and show a later record. That accept is preempted, and the retry then took the record for an old one. Each attempt now decides anew.
+- A preempted renewal had signed the same bytes as a later activation of the same version, and took that record for its own. Own records now include the signature.
 
 ## Tests
 
-The simulator's first 60 seeds find these mutants: half suffices in 35, an unadopted value in 42, the plain retry in 23, and an unsynced promise in 4.
+In the first version, the simulator's first 60 seeds found these mutants: half suffices in 35, an unadopted value in 42, the plain retry in 23, and an unsynced promise in 4.
 The last needs a power loss on a majority between two commands' prepare and accept, so the test has 100 seeds. A second test kills each of the four commands
 after each message, and follows it with each command. A seed took 0.7 s on a loaded Intel family 6 model 207.
 
