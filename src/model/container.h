@@ -29,7 +29,7 @@ struct Container {
 
 Result<Container> parse_container(const Format& format, Bytes file);
 
-// Appends each node's weights and then its bias.
+// Appends each node's weights and then its bias, and with 64-bit words then their high words.
 void append_parameters(const Parameters& parameters, std::vector<Bytes>& parts);
 
 // The inverse, for a valid program.

@@ -1,148 +1,72 @@
 #include "model/evaluator.h"
 
-#include <algorithm>
-
-#include "model/bounds.h"
 #include "model/manifest.h"
-#include "model/window.h"
+#include "model/operations/common.h"
 
 namespace twinfer::model {
 namespace {
 
-using Tensor = std::span<const uint32_t>;
-
-Status check_range(Tensor values, Interval range) {
-  const auto minimum = static_cast<uint32_t>(range.minimum);
-  uint32_t largest_offset = 0;
-  for (const uint32_t value : values) {
-    largest_offset = std::max(largest_offset, value - minimum);
+template <ring::RingWord Word>
+SecretArray<Word> load_words(const RingArray& low_words, const RingArray& high_words) {
+  SecretArray<Word> words(low_words.size());
+  for (size_t index = 0; index < words.size(); ++index) {
+    words[index] = static_cast<Word>(join_words(low_words, high_words, index));
   }
-  if (largest_offset > range.maximum - range.minimum) {
-    return make_error(ErrorCode::kInvalidArgument, "a value is outside the declared range [{}, {}]", range.minimum,
-                      range.maximum);
-  }
-  return {};
+  return words;
 }
 
-void repeat_values(Tensor values, std::span<uint32_t> output) {
-  for (size_t offset = 0; offset < output.size(); offset += values.size()) {
-    std::ranges::copy(values, output.subspan(offset).begin());
-  }
+RingArray keep_low_words(RingArray words) { return words; }
+
+RingArray keep_low_words(const ring::WideRingArray& words) {
+  RingArray low_words(words.size());
+  std::ranges::copy(words, low_words.begin());
+  return low_words;
 }
 
-// Computes one node's tensor modulo 2^32.
-struct NodeEvaluator {
-  const Program& program;
-  TensorIndex node_index;
-  const std::optional<ring::Convolution>& convolution;
-  Tensor bias;
-  const std::vector<RingArray>& tensors;
-  std::span<uint32_t> output;
-  size_t& clamped_count;
-  const Node& node = program.nodes[node_index];
-
-  Tensor get_input(size_t index = 0) const { return tensors[node.inputs[index]]; }
-
-  template <typename Function>
-  void pool_input(const ring::Window& window, uint32_t initial_value, Function combine_values) const {
-    const ring::Shape& input_shape = program.nodes[node.inputs[0]].shape;
-    const size_t channel_count = node.shape.channel_count;
-    std::ranges::fill(output, initial_value);
-    for (size_t pixel = 0; pixel < output.size() / channel_count; ++pixel) {
-      uint32_t* results = &output[pixel * channel_count];
-      for (uint32_t tap = 0; tap < window.rows.size * window.columns.size; ++tap) {
-        const int64_t row = get_input_position(window.rows, pixel / node.shape.width, tap / window.columns.size);
-        const int64_t column = get_input_position(window.columns, pixel % node.shape.width, tap % window.columns.size);
-        if (is_inside(row, input_shape.height) && is_inside(column, input_shape.width)) {
-          const uint32_t* values = &get_input()[(row * input_shape.width + column) * channel_count];
-          std::transform(results, results + channel_count, values, results, combine_values);
-        }
-      }
-    }
+template <ring::RingWord Word>
+Status evaluate_checked_node(const EvaluationContext<Word>& context) {
+  if (const std::optional<Interval> range = get_declared_range(context.node.operation)) {
+    TWINFER_RETURN_IF_ERROR(check_range(context.get_input_values(), *range));
   }
-
-  Status operator()(const Input& input) const { return check_range(output, {input.minimum, input.maximum}); }
-  Status operator()(const Convolution& /*operation*/) const {
-    TWINFER_CHECK(convolution.has_value());
-    repeat_values(bias, output);
-    convolution->accumulate_region(get_input(), output, {{0, node.shape.height}, {0, node.shape.channel_count}});
-    return {};
-  }
-  Status operator()(const WeightedSum& sum) const {
-    std::ranges::fill(output, static_cast<uint32_t>(sum.constant));
-    for (size_t term = 0; term < node.inputs.size(); ++term) {
-      const auto multiplier = static_cast<uint32_t>(sum.multipliers[term]);
-      std::ranges::transform(output, get_input(term), output.begin(),
-                             [multiplier](uint32_t total, uint32_t value) { return total + multiplier * value; });
-    }
-    return {};
-  }
-  Status operator()(const Constant& /*constant*/) const {
-    repeat_values(bias, output);
-    return {};
-  }
-  Status operator()(const Concatenation& /*concatenation*/) const {
-    auto destination = output.begin();
-    for (size_t pixel = 0; destination != output.end(); ++pixel) {
-      for (size_t index = 0; index < node.inputs.size(); ++index) {
-        const size_t channel_count = program.nodes[node.inputs[index]].shape.channel_count;
-        destination =
-            std::ranges::copy(get_input(index).subspan(pixel * channel_count, channel_count), destination).out;
-      }
-    }
-    return {};
-  }
-  Status operator()(const SumPool& pool) const {
-    pool_input(pool.window, 0, std::plus<>());
-    return {};
-  }
-  Status operator()(const MaxPool& pool) const {
-    TWINFER_RETURN_IF_ERROR(check_range(get_input(), get_allowed_range(pool)));
-    pool_input(pool.window, pool.minimum, [](uint32_t left, uint32_t right) {
-      return static_cast<uint32_t>(std::max(static_cast<int32_t>(left), static_cast<int32_t>(right)));
-    });
-    return {};
-  }
-  Status operator()(const Requantize& requantize) const {
-    TWINFER_RETURN_IF_ERROR(check_range(get_input(), get_allowed_range(requantize)));
-    const auto minimum = static_cast<uint32_t>(requantize.minimum);
-    const int32_t limit = 1 << requantize.activation_bits;
-    const RangeChecks checks = get_range_checks(requantize);
-    const int32_t lowest_exact = checks.checks_lower ? 0 : INT32_MIN;
-    const int32_t highest_exact = checks.checks_upper ? limit - 1 : INT32_MAX;
-    const uint32_t shift = requantize.shift;
-    const Tensor input = get_input();
-    uint32_t inexact_count = 0;
-    for (size_t index = 0; index < input.size(); ++index) {
-      const int32_t value = static_cast<int32_t>(input[index] - (minimum << shift)) >> shift;
-      inexact_count += static_cast<uint32_t>(value < lowest_exact) + static_cast<uint32_t>(value > highest_exact);
-      output[index] = minimum + std::clamp(value, 0, limit);
-    }
-    clamped_count += inexact_count;
-    return {};
-  }
-};
+  return visit_definition(context.node.operation, [&](const auto& definition, const auto& operation) {
+    return definition.evaluate_node(operation, context);
+  });
+}
 
 }  // namespace
+
+template <ring::RingWord Word>
+void Evaluator::prepare_nodes(const Parameters& parameters) {
+  std::vector<PreparedNode<Word>> nodes(parameters.size());
+  for (TensorIndex index = 0; index < nodes.size(); ++index) {
+    const NodeParameters& values = parameters[index];
+    if (!values.weights.empty()) {
+      nodes[index].convolution.emplace(get_convolution_shape(program_, index),
+                                       load_words<Word>(values.weights, values.high_weights), ring::kWordBits<Word>);
+    }
+    nodes[index].bias = load_words<Word>(values.bias, values.high_bias);
+  }
+  nodes_ = std::move(nodes);
+}
 
 Result<Evaluator> Evaluator::create(const Program& program, const Parameters& parameters) {
   TWINFER_RETURN_IF_ERROR(validate_program(program));
   TWINFER_RETURN_IF_ERROR(verify_no_wraparound(program, parameters));
   Evaluator evaluator;
   evaluator.program_ = program;
-  evaluator.nodes_.resize(program.nodes.size());
+  if (program.word_bits == 64) {
+    evaluator.prepare_nodes<uint64_t>(parameters);
+  } else {
+    evaluator.prepare_nodes<uint32_t>(parameters);
+  }
+  evaluator.last_consumers_.resize(program.nodes.size());
   for (TensorIndex index = 0; index < program.nodes.size(); ++index) {
-    PreparedNode& prepared = evaluator.nodes_[index];
-    if (std::holds_alternative<Convolution>(program.nodes[index].operation)) {
-      prepared.convolution.emplace(get_convolution_shape(program, index), parameters[index].weights, 32);
-    }
-    prepared.bias = RingArray::copy_from(parameters[index].bias);
     for (const TensorIndex input : program.nodes[index].inputs) {
-      evaluator.nodes_[input].last_consumer = index;
+      evaluator.last_consumers_[input] = index;
     }
   }
   for (const Output& output : program.outputs) {
-    evaluator.nodes_[output.tensor].last_consumer = program.nodes.size();
+    evaluator.last_consumers_[output.tensor] = program.nodes.size();
   }
   return evaluator;
 }
@@ -154,7 +78,10 @@ Result<std::vector<int64_t>> Evaluator::evaluate_scan(std::span<const uint32_t> 
 
 Result<Evaluation> Evaluator::evaluate_with_clamp_count(std::span<const uint32_t> input) const {
   size_t clamped_count = 0;
-  TWINFER_ASSIGN_OR_RETURN(const auto tensors, evaluate_nodes(input, /*keeps_all_tensors=*/false, clamped_count));
+  const auto evaluate = [&](const auto& nodes) {
+    return evaluate_nodes(nodes, input, /*keeps_all_tensors=*/false, clamped_count);
+  };
+  TWINFER_ASSIGN_OR_RETURN(const auto tensors, std::visit(evaluate, nodes_));
   std::vector<uint32_t> ring_values;
   for (const Output& output : program_.outputs) {
     ring_values.insert(ring_values.end(), tensors[output.tensor].begin(), tensors[output.tensor].end());
@@ -164,36 +91,48 @@ Result<Evaluation> Evaluator::evaluate_with_clamp_count(std::span<const uint32_t
 
 Result<std::vector<RingArray>> Evaluator::evaluate_tensors(std::span<const uint32_t> input) const {
   size_t clamped_count = 0;
-  return evaluate_nodes(input, /*keeps_all_tensors=*/true, clamped_count);
+  return std::visit(
+      [&](const auto& nodes) { return evaluate_nodes(nodes, input, /*keeps_all_tensors=*/true, clamped_count); },
+      nodes_);
 }
 
-Result<std::vector<RingArray>> Evaluator::evaluate_nodes(std::span<const uint32_t> input, bool keeps_all_tensors,
+template <ring::RingWord Word>
+Result<std::vector<RingArray>> Evaluator::evaluate_nodes(const std::vector<PreparedNode<Word>>& nodes,
+                                                         std::span<const uint32_t> input, bool keeps_all_tensors,
                                                          size_t& clamped_count) const {
   if (const size_t expected_size = program_.nodes[0].shape.get_element_count(); input.size() != expected_size) {
     return make_error(ErrorCode::kInvalidArgument, "the input has {} elements, expected {}", input.size(),
                       expected_size);
   }
-  std::vector<RingArray> tensors(nodes_.size());
-  for (TensorIndex index = 0; index < nodes_.size(); ++index) {
+  std::vector<SecretArray<Word>> tensors(nodes.size());
+  for (TensorIndex index = 0; index < nodes.size(); ++index) {
     const Node& node = program_.nodes[index];
-    tensors[index] = index == 0 ? RingArray::copy_from(input) : RingArray(node.shape.get_element_count());
-    const NodeEvaluator evaluator{program_,       index,        nodes_[index].convolution, nodes_[index].bias, tensors,
-                                  tensors[index], clamped_count};
-    if (const Status status = std::visit(evaluator, node.operation); !status.is_ok()) {
+    tensors[index] = SecretArray<Word>(node.shape.get_element_count());
+    if (index == 0) {
+      std::ranges::transform(input, tensors[0].begin(), [](uint32_t word) { return static_cast<int32_t>(word); });
+    }
+    const auto& convolution = nodes[index].convolution;
+    const EvaluationContext<Word> context{{program_, node},  convolution ? &*convolution : nullptr,
+                                          nodes[index].bias, tensors,
+                                          tensors[index],    clamped_count};
+    if (const Status status = evaluate_checked_node(context); !status.is_ok()) {
       return add_context(status.get_error(), describe_node(program_, index));
     }
     for (const TensorIndex consumed : node.inputs) {
-      if (!keeps_all_tensors && nodes_[consumed].last_consumer == index) {
+      if (!keeps_all_tensors && last_consumers_[consumed] == index) {
         tensors[consumed] = {};
       }
     }
   }
   for (const Output& output : program_.outputs) {
-    if (const Status status = check_range(tensors[output.tensor], get_allowed_range(output)); !status.is_ok()) {
+    if (const Status status = check_range<Word>(tensors[output.tensor], get_allowed_range(output)); !status.is_ok()) {
       return add_context(status.get_error(), "output " + describe_node(program_, output.tensor));
     }
   }
-  return tensors;
+  std::vector<RingArray> low_tensors(tensors.size());
+  std::ranges::transform(tensors, low_tensors.begin(),
+                         [](SecretArray<Word>& tensor) { return keep_low_words(std::move(tensor)); });
+  return low_tensors;
 }
 
 }  // namespace twinfer::model

@@ -38,7 +38,7 @@ struct Evaluation {
 // Immutable and thread-safe. Keeps no reference to its arguments. One evaluation runs on the calling thread.
 class Evaluator {
  public:
-  // Validates the program, and proves from the weights that arithmetic modulo 2^32 equals integer arithmetic.
+  // Validates the program, and proves from the weights that arithmetic in its words equals integer arithmetic.
   static Result<Evaluator> create(const Program& program, const Parameters& parameters);
 
   // The fixed-point logits for an input in two's complement. Fails if a value is outside its declared width.
@@ -51,19 +51,24 @@ class Evaluator {
   Result<std::vector<RingArray>> evaluate_tensors(std::span<const uint32_t> input) const;
 
  private:
+  template <ring::RingWord Word>
   struct PreparedNode {
-    std::optional<ring::Convolution> convolution;
-    RingArray bias;
-    // The last node that reads this tensor. Past the last node for an output.
-    TensorIndex last_consumer = 0;
+    std::optional<ring::BasicConvolution<Word>> convolution;
+    SecretArray<Word> bias;
   };
 
   Evaluator() = default;
-  Result<std::vector<RingArray>> evaluate_nodes(std::span<const uint32_t> input, bool keeps_all_tensors,
+  template <ring::RingWord Word>
+  void prepare_nodes(const Parameters& parameters);
+  template <ring::RingWord Word>
+  Result<std::vector<RingArray>> evaluate_nodes(const std::vector<PreparedNode<Word>>& nodes,
+                                                std::span<const uint32_t> input, bool keeps_all_tensors,
                                                 size_t& clamped_count) const;
 
   Program program_;
-  std::vector<PreparedNode> nodes_;
+  std::variant<std::vector<PreparedNode<uint32_t>>, std::vector<PreparedNode<uint64_t>>> nodes_;
+  // By tensor, the last node that reads it. Past the last node for an output.
+  std::vector<TensorIndex> last_consumers_;
 };
 
 }  // namespace twinfer::model

@@ -3,96 +3,20 @@
 #include <cmath>
 #include <utility>
 
+#include "model/operations/definition.h"
+
 namespace twinfer::model {
 namespace {
 
-void encode_axis(const ring::WindowAxis& axis, wire::WindowAxis& message) {
-  message.set_size(axis.size);
-  message.set_stride(axis.stride);
-  message.set_dilation(axis.dilation);
-  message.set_pad_begin(axis.pad_begin);
-}
-
-void encode_window(const ring::Window& window, wire::Window& message) {
-  encode_axis(window.rows, *message.mutable_rows());
-  encode_axis(window.columns, *message.mutable_columns());
-}
-
-ring::Window decode_window(const wire::Window& message) {
-  const auto decode_axis = [](const wire::WindowAxis& axis) {
-    return ring::WindowAxis{axis.size(), axis.stride(), axis.dilation(), axis.pad_begin()};
-  };
-  return {decode_axis(message.rows()), decode_axis(message.columns())};
-}
-
-struct OperationEncoder {
-  wire::ProgramNode& message;
-
-  void operator()(const Input& input) const {
-    message.mutable_input()->set_minimum(input.minimum);
-    message.mutable_input()->set_maximum(input.maximum);
+// Tries the alternatives of Operation from kIndex on.
+template <size_t kIndex = 0>
+Result<Operation> decode_operation(const wire::ProgramNode& message) {
+  if constexpr (kIndex == std::variant_size_v<Operation>) {
+    return make_error(ErrorCode::kInvalidArgument, "a node has no operation");
+  } else {
+    auto operation = get_definition(std::variant_alternative_t<kIndex, Operation>()).decode_operation(message);
+    return operation ? Operation(*std::move(operation)) : decode_operation<kIndex + 1>(message);
   }
-  void operator()(const Convolution& convolution) const {
-    encode_window(convolution.window, *message.mutable_convolution()->mutable_window());
-    message.mutable_convolution()->set_group_count(convolution.group_count);
-  }
-  void operator()(const WeightedSum& sum) const {
-    message.mutable_weighted_sum()->mutable_multipliers()->Assign(sum.multipliers.begin(), sum.multipliers.end());
-    message.mutable_weighted_sum()->set_constant(sum.constant);
-  }
-  void operator()(const Constant& constant) const {
-    message.mutable_constant()->set_is_per_element(constant.is_per_element);
-  }
-  void operator()(const Concatenation& /*concatenation*/) const { message.mutable_concatenation(); }
-  void operator()(const SumPool& pool) const {
-    encode_window(pool.window, *message.mutable_sum_pool()->mutable_window());
-  }
-  void operator()(const MaxPool& pool) const {
-    encode_window(pool.window, *message.mutable_max_pool()->mutable_window());
-    message.mutable_max_pool()->set_minimum(pool.minimum);
-    message.mutable_max_pool()->set_value_bits(pool.value_bits);
-  }
-  void operator()(const Requantize& requantize) const {
-    wire::ProgramNode::Requantize& fields = *message.mutable_requantize();
-    fields.set_input_bits(requantize.input_bits);
-    fields.set_shift(requantize.shift);
-    fields.set_activation_bits(requantize.activation_bits);
-    fields.set_minimum(requantize.minimum);
-    fields.set_is_clip(requantize.is_clip);
-    fields.set_has_narrow_input(requantize.has_narrow_input);
-    fields.set_is_unclamped(requantize.is_unclamped);
-  }
-};
-
-Result<Operation> decode_operation(const wire::Manifest& message, const wire::ProgramNode& node) {
-  switch (node.operation_case()) {
-    case wire::ProgramNode::kInput:
-      return Operation(Input{node.input().minimum(), node.input().maximum(), message.is_input_reduced_exactly()});
-    case wire::ProgramNode::kConvolution:
-      return Operation(Convolution{decode_window(node.convolution().window()), node.convolution().group_count()});
-    case wire::ProgramNode::kWeightedSum: {
-      const auto& multipliers = node.weighted_sum().multipliers();
-      return Operation(WeightedSum{{multipliers.begin(), multipliers.end()}, node.weighted_sum().constant()});
-    }
-    case wire::ProgramNode::kConstant:
-      return Operation(Constant{node.constant().is_per_element()});
-    case wire::ProgramNode::kConcatenation:
-      return Operation(Concatenation{});
-    case wire::ProgramNode::kSumPool:
-      return Operation(SumPool{decode_window(node.sum_pool().window())});
-    case wire::ProgramNode::kMaxPool: {
-      const auto& pool = node.max_pool();
-      return Operation(MaxPool{decode_window(pool.window()), pool.minimum(), pool.value_bits()});
-    }
-    case wire::ProgramNode::kRequantize: {
-      const auto& gate = node.requantize();
-      return Operation(Requantize{gate.input_bits(), gate.shift(), gate.activation_bits(), gate.minimum(),
-                                  gate.is_clip(), gate.has_narrow_input(), gate.is_unclamped()});
-    }
-    case wire::ProgramNode::OPERATION_NOT_SET:
-      break;
-  }
-  return make_error(ErrorCode::kInvalidArgument, "a node has no operation");
 }
 
 void encode_node(const Node& node, wire::ProgramNode& message) {
@@ -101,7 +25,9 @@ void encode_node(const Node& node, wire::ProgramNode& message) {
   message.mutable_shape()->set_height(node.shape.height);
   message.mutable_shape()->set_width(node.shape.width);
   message.mutable_shape()->set_channel_count(node.shape.channel_count);
-  std::visit(OperationEncoder{message}, node.operation);
+  visit_definition(node.operation, [&](const auto& definition, const auto& operation) {
+    definition.encode_operation(operation, message);
+  });
 }
 
 template <typename Enumeration>
@@ -203,6 +129,7 @@ wire::Manifest encode_manifest(const Manifest& manifest) {
       message.set_is_input_reduced_exactly(input_node->is_reduced_exactly);
     }
   }
+  message.set_has_wide_words(manifest.program.word_bits == 64);
   message.set_conversion(static_cast<uint32_t>(manifest.program.conversion));
   for (const Node& node : manifest.program.nodes) {
     encode_node(node, *message.add_nodes());
@@ -259,12 +186,16 @@ Result<Manifest> decode_manifest(const wire::Manifest& message) {
     manifest.thresholds.push_back(std::isnan(threshold) ? std::nullopt : std::optional(threshold));
   }
   for (const wire::ProgramNode& node : message.nodes()) {
-    TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(message, node));
+    TWINFER_ASSIGN_OR_RETURN(Operation operation, decode_operation(node));
+    if (auto* input = std::get_if<Input>(&operation)) {
+      input->is_reduced_exactly = message.is_input_reduced_exactly();
+    }
     manifest.program.nodes.push_back({node.name(),
                                       std::move(operation),
                                       {node.inputs().begin(), node.inputs().end()},
                                       {node.shape().height(), node.shape().width(), node.shape().channel_count()}});
   }
+  manifest.program.word_bits = message.has_wide_words() ? 64 : 32;
   TWINFER_RETURN_IF_ERROR(decode_input(message, manifest));
   TWINFER_RETURN_IF_ERROR(decode_preprocessing(message.preprocessing(), manifest.preprocessing));
   if (message.has_eligibility()) {

@@ -63,7 +63,7 @@ struct MaxPool {
 // clamp(floor(x / 2^shift), minimum, minimum + 2^activation_bits).
 // With range_size = 2^(shift + activation_bits) and u = x - minimum * 2^shift, each input element satisfies
 // -(2^(input_bits - 1) - 2 * range_size) <= u < 2^(input_bits - 1) - range_size,
-// and shift + activation_bits + 3 <= input_bits <= 32.
+// and shift + activation_bits + 3 <= input_bits <= get_max_ring_bits().
 struct Requantize {
   uint32_t input_bits = 0;
   uint32_t shift = 0;
@@ -109,19 +109,37 @@ struct Program {
   std::vector<Node> nodes;
   std::vector<Output> outputs;
   Conversion conversion = Conversion::kTable;
+  // Of parameters and their shares: 32, or 64, which allows rings of up to kMaxWideRingBits bits. Weights, activations
+  // and outputs have at most 32 bits either way.
+  uint32_t word_bits = 32;
 };
 
-// The secret values of one node, or one party's shares of them, modulo 2^32. Empty for nodes without any.
+inline constexpr uint32_t kMaxWideRingBits = 56;
+
+inline uint32_t get_max_ring_bits(const Program& program) { return program.word_bits == 64 ? kMaxWideRingBits : 32; }
+
+// The secret values of one node, or one party's shares of them, in two's complement. Empty for nodes without any.
 struct NodeParameters {
   RingArray weights;  // In the order of ring::ConvolutionShape.
   RingArray bias;
+  // With 64-bit words, the upper 32 bits of each. Otherwise empty.
+  RingArray high_weights;
+  RingArray high_bias;
 };
+
+// Element `index` of NodeParameters' weights or bias.
+inline int64_t join_words(const RingArray& low_words, const RingArray& high_words, size_t index) {
+  return high_words.empty() ? static_cast<int32_t>(low_words[index])
+                            : static_cast<int64_t>(uint64_t{high_words[index]} << 32 | low_words[index]);
+}
 
 // Indexed by node.
 using Parameters = std::vector<NodeParameters>;
 
 inline constexpr size_t kMaxNodeCount = 8192;
 inline constexpr size_t kMaxNodeInputCount = 256;
+inline constexpr uint32_t kMaxSideLength = 4096;
+inline constexpr size_t kMaxParameterCount = size_t{1} << 28;
 inline constexpr size_t kMaxTotalElementCount = size_t{1} << 30;
 inline constexpr double kMaxOperationCount = 0x1p38;
 // A server receives no larger share. Earlier releases compiled such models, so validate_program() accepts them.

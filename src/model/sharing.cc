@@ -18,14 +18,28 @@ Seed derive_seed(const Seed& seed, const Digest& model_checksum, std::string_vie
   return compute_seed({seed.bytes, model_checksum, view_as_bytes(purpose)});
 }
 
-void split_values(const RingArray& values, const ring::Prg& prg, ring::StreamId stream, RingArray& leader_share,
-                  RingArray& follower_share) {
+RingArray draw_masks(const ring::Prg& prg, ring::StreamId stream, size_t word_count) {
   constexpr size_t kPrgWordMultiple = 16;
-  RingArray masks(ring::divide_rounding_up(values.size(), kPrgWordMultiple) * kPrgWordMultiple);
+  RingArray masks(ring::divide_rounding_up(word_count, kPrgWordMultiple) * kPrgWordMultiple);
   prg.fill_words(stream, 0, masks);
-  leader_share = RingArray::copy_from(std::span(masks).first(values.size()));
-  follower_share = RingArray(values.size());
-  std::ranges::transform(values, leader_share, follower_share.begin(), std::minus<>());
+  return RingArray::copy_from(std::span(masks).first(word_count));
+}
+
+// The low words take the stream `stream`, and the high words the second next one.
+void split_values(const NodeParameters& values, RingArray NodeParameters::*low, RingArray NodeParameters::*high,
+                  const ring::Prg& prg, ring::StreamId stream, NodeParameters& leader, NodeParameters& follower) {
+  leader.*low = draw_masks(prg, stream, (values.*low).size());
+  leader.*high = draw_masks(prg, {stream.gate_index, stream.stream_index + 2}, (values.*high).size());
+  follower.*low = RingArray((values.*low).size());
+  follower.*high = RingArray((values.*high).size());
+  for (size_t index = 0; index < (values.*low).size(); ++index) {
+    const uint64_t difference = static_cast<uint64_t>(join_words(values.*low, values.*high, index)) -
+                                static_cast<uint64_t>(join_words(leader.*low, leader.*high, index));
+    (follower.*low)[index] = static_cast<uint32_t>(difference);
+    if (!(values.*high).empty()) {
+      (follower.*high)[index] = static_cast<uint32_t>(difference >> 32);
+    }
+  }
 }
 
 std::vector<Bytes> list_body_parts(const ModelShare& share) {
@@ -40,6 +54,7 @@ Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const 
   TWINFER_RETURN_IF_ERROR(validate_manifest(model.manifest));
   TWINFER_RETURN_IF_ERROR(check_ambiguous_windows(model.manifest));
   TWINFER_RETURN_IF_ERROR(verify_bit_widths(model.manifest.program, model.parameters));
+  // It covers word_bits, so that one seed gives unrelated shares in both widths.
   const Digest checksum = compute_model_checksum(model);
   const ring::Prg prg(derive_seed(seed, checksum, "mask"));
   ModelShare leader{nullptr, Party::kLeader, derive_seed(seed, checksum, "salt 0"),
@@ -48,8 +63,10 @@ Result<std::array<ModelShare, 2>> share_model(const CompiledModel& model, const 
                       Parameters(model.parameters.size())};
   for (TensorIndex index = 0; index < model.parameters.size(); ++index) {
     const NodeParameters& node = model.parameters[index];
-    split_values(node.weights, prg, {index, 0}, leader.parameters[index].weights, follower.parameters[index].weights);
-    split_values(node.bias, prg, {index, 1}, leader.parameters[index].bias, follower.parameters[index].bias);
+    split_values(node, &NodeParameters::weights, &NodeParameters::high_weights, prg, {index, 0},
+                 leader.parameters[index], follower.parameters[index]);
+    split_values(node, &NodeParameters::bias, &NodeParameters::high_bias, prg, {index, 1}, leader.parameters[index],
+                 follower.parameters[index]);
   }
   const std::array digests = {compute_digest(list_body_parts(leader)), compute_digest(list_body_parts(follower))};
   TWINFER_ASSIGN_OR_RETURN(leader.version, create_version(model.manifest, digests));

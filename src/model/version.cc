@@ -12,7 +12,7 @@ constexpr Format kDescriptionFormat{"version description", "TWINVERS", 2, 1};
 Format select_description_format(const Manifest& manifest) {
   const imaging::Preprocessing& preprocessing = manifest.preprocessing;
   const bool needs_second_version =
-      preprocessing.is_floating_point() || preprocessing.is_transposed ||
+      manifest.program.word_bits == 64 || preprocessing.is_floating_point() || preprocessing.is_transposed ||
       preprocessing.resize_mode > imaging::ResizeMode::kPad ||
       preprocessing.resize_filter > imaging::ResizeFilter::kOpenCvNearest ||
       preprocessing.equalization > imaging::Equalization::kClahe ||
