@@ -288,6 +288,10 @@ std::vector<unsigned> derive_ring_bits(const model::Program& program) {
 Result<std::shared_ptr<const Plan>> create_plan(model::Program program, Mode mode, size_t max_memory_bytes,
                                                 const LinkProfile& link) {
   TWINFER_RETURN_IF_ERROR(model::validate_program(program));
+  if (program.word_bits != 32) {
+    return make_error(ErrorCode::kInvalidArgument, "the program has {}-bit words, and the gates take only 32",
+                      program.word_bits);
+  }
   const PlanMemoryBound bound = bound_plan_memory(program);
   TWINFER_RETURN_IF_ERROR(check_plan_memory(bound.total_bytes, max_memory_bytes));
   return Lowering(std::move(program), mode, link).lower_program(bound.expression_bytes);

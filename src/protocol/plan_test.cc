@@ -122,6 +122,13 @@ TEST_P(PlanModeTest, NarrowInputOfAnotherPoolOrOfAnOutputIsClampedFirst) {
   }
 }
 
+TEST(PlanWordsTest, AProgramWithWideWordsIsRefused) {
+  model::Program program = model::testing::build_tiny_model(0).manifest.program;
+  program.word_bits = 64;
+  EXPECT_EQ(create_plan(program, Mode::kDealer).get_error().message,
+            "the program has 64-bit words, and the gates take only 32");
+}
+
 TEST(PlanTest, ModelFileKeepsHasNarrowInputAndItsProofIsTight) {
   model::CompiledModel model = *model::parse_model(*model::serialize_model(build_narrow_pool_model(0)));
   auto& requantize = std::get<model::Requantize>(model.manifest.program.nodes[2].operation);
