@@ -1,9 +1,9 @@
 #include "protocol/cost_model.h"
 
 #include <algorithm>
-#include <bit>
 #include <map>
 
+#include "protocol/lowering/lowering.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/tensor_store.h"
 
@@ -23,15 +23,9 @@ constexpr uint64_t kMaxLatencyPerMille = 750;
 // Both shares of E, and both lattice messages with their padding.
 constexpr double kOpenedBitCost = 2 + 2.4;
 
-// With gates of three flights.
-uint64_t count_nominal_flights(const model::Operation& operation) {
-  if (const auto* pool = std::get_if<model::MaxPool>(&operation)) {
-    return uint64_t{3} * (std::bit_width(pool->window.rows.size - 1) + std::bit_width(pool->window.columns.size - 1));
-  }
-  if (std::holds_alternative<model::Requantize>(operation)) {
-    return 3;
-  }
-  return std::holds_alternative<model::Convolution>(operation) || std::holds_alternative<model::Input>(operation);
+NominalFlights count_nominal_flights(const model::Node& node) {
+  return visit_lowering(
+      node, [](const auto& lowering, const auto& operation) { return lowering.count_nominal_flights(operation); });
 }
 
 // The numbers of flights on the longest paths through a node.
@@ -41,7 +35,10 @@ struct PathLengths {
 };
 
 std::vector<PathLengths> measure_paths(const model::Program& program) {
-  const auto count_flights = [&](size_t index) { return count_nominal_flights(program.nodes[index].operation); };
+  const auto count_flights = [&](size_t index) {
+    const NominalFlights flights = count_nominal_flights(program.nodes[index]);
+    return flights.in_gates + flights.in_openings;
+  };
   std::vector<PathLengths> paths(program.nodes.size());
   for (size_t index = 0; index < paths.size(); ++index) {
     for (const model::TensorIndex input : program.nodes[index].inputs) {
@@ -105,9 +102,8 @@ CostModel::CostModel(const model::Program& program, Mode mode, const LinkProfile
   // A flight is saved only if every critical gate at its depth saves it, so those share its cost.
   std::map<uint64_t, std::vector<size_t>> critical_gates;
   for (size_t index = 0; index < paths.size(); ++index) {
-    const model::Operation& operation = program.nodes[index].operation;
-    if (paths[index].remaining == flight_count - paths[index].preceding && count_nominal_flights(operation) > 0 &&
-        !std::holds_alternative<model::Convolution>(operation)) {
+    if (paths[index].remaining == flight_count - paths[index].preceding &&
+        count_nominal_flights(program.nodes[index]).in_gates > 0) {
       critical_gates[paths[index].preceding].push_back(index);
     }
   }

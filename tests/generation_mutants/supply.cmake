@@ -21,7 +21,7 @@ add_test_mutant(unreported_check supply AFailedCheckCountsOnce supply/two_party_
 add_test_mutant(shared_ot_context supply EitherNonceChangesBoth ot/parameters.cc "get_bytes(sender)," "")
 
 # A gate takes the guard bits only of products that have no other use.
-add_test_mutant(uncounted_output protocol OtsRemoveOnlyTheGuardBits protocol/plan.cc
+add_test_mutant(uncounted_output protocol OtsRemoveOnlyTheGuardBits protocol/lowering/analysis.cc
                 "++consumer_counts[output.tensor]" "(void)output")
-add_test_mutant(scaled_guard_bit protocol OtsRemoveOnlyTheGuardBits protocol/plan.cc
+add_test_mutant(scaled_guard_bit protocol OtsRemoveOnlyTheGuardBits protocol/lowering/analysis.cc
                 "sum->multipliers[index] == 1" "true")

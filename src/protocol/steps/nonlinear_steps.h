@@ -1,5 +1,4 @@
-// The non-linear functions of the lowering. Each selects the gate of the plan's mode and conversion
-// that costs least.
+// The non-linear functions that the lowering composes from the gates of a GateBackend.
 #pragma once
 
 #include "protocol/gates/gate.h"
@@ -12,12 +11,6 @@ struct Accumulator {
   Expression value;
   std::optional<ProductRecord> products;
 };
-
-// See create_requantize_gate().
-Expression apply_requantize(PlanBuilder& builder, const RequantizeWidths& widths, const Accumulator& input);
-
-// See create_truncate_gate().
-Expression apply_truncate(PlanBuilder& builder, const TruncateWidths& widths, const Accumulator& input);
 
 // Values in [minimum, minimum + 2^(bit_count - 1)), which are shared modulo 2^bit_count.
 struct NarrowRing {

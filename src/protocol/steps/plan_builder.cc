@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "protocol/backends/gate_backend.h"
 #include "protocol/ot_gates/catalog.h"
 #include "protocol/plan_memory.h"
 
@@ -27,7 +28,10 @@ ByRole<size_t> get_pad_bytes_per_block(const PadRecord& record) {
 }  // namespace
 
 PlanBuilder::PlanBuilder(model::Program program, Mode mode, const LinkProfile& link)
-    : cost_model_(program, mode, link), plan_(std::make_shared<Plan>()), layout_(std::make_shared<Layout>()) {
+    : backend_(mode == Mode::kPair ? get_ot_backend() : get_dealer_backend(program.conversion)),
+      cost_model_(program, mode, link),
+      plan_(std::make_shared<Plan>()),
+      layout_(std::make_shared<Layout>()) {
   plan_->node_costs.resize(program.nodes.size());
   plan_->program = std::move(program);
   plan_->mode = mode;

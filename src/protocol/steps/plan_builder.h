@@ -14,14 +14,18 @@
 
 namespace twinfer::protocol {
 
+class GateBackend;
+
 class PlanBuilder {
  public:
   PlanBuilder(model::Program program, Mode mode, const LinkProfile& link);
 
   const model::Program& get_program() const { return plan_->program; }
   Mode get_mode() const { return plan_->mode; }
+  const GateBackend& get_backend() const { return backend_; }
   // For gates of the current node that run in the same flights, on `element_count` elements in total.
   CostWeights get_weights(size_t element_count) const { return cost_model_.get_weights(node_index_, element_count); }
+  CostWeights get_weights(const Expression& input) const { return get_weights(input.shape.get_element_count()); }
   // Adds a gate of Mode::kDealer to the plan's digest and memory.
   void add_gate(const Gate& gate, const std::vector<Expression>& inputs);
   // What is added from now on counts toward this node.
@@ -69,6 +73,7 @@ class PlanBuilder {
   void compute_buffer_lifetimes();
   void compute_digest();
 
+  const GateBackend& backend_;
   CostModel cost_model_;
   std::shared_ptr<Plan> plan_;
   std::shared_ptr<Layout> layout_;
