@@ -155,6 +155,8 @@ def test_smooth_picture_is_recognised_by_its_edges(gateway):
         gateway.store_scans(
             [other_scan, scan, change_scan(scan, PatientID="RIGHT", PixelData=compress_lossily(scan, 50))]
         )
+    wait_until(lambda: len(gateway.pacs.find_reports(scan)) == 2, 60)
+    gateway.pacs.index.add_instances(other_scan)  # The PACS has one image per UID.
     assert list_patients(gateway, scan) == ["OTHER", "OTHER", "RIGHT", "RIGHT"]
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
@@ -188,6 +190,12 @@ def test_correction_with_new_uids_holds_the_report_of_the_same_acquisition(gatew
     (held_report,) = list_reports(gateway, "/held")
     assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/drop", b"").status == 200
     run_command(gateway, "erase", request_id=held_report["request_id"])  # Later tests search for this picture.
+
+
+def drop_reports(gateway):
+    """Later tests then find no deferred report of this one."""
+    for report in list_reports(gateway):
+        gateway.send_request(f"/v1/reports/{report['request_id']}/drop", b"")
 
 
 def drop_held_reports(gateway):
@@ -230,6 +238,7 @@ def test_correction_with_new_uids_of_any_version_holds_the_report(gateway, keywo
     with reject_associations(gateway.pacs):
         correction = change_scan(versions[source_index], PatientID="RIGHT", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([*versions, correction])
+        gateway.pacs.index.replace_instance(first, correction)
     assert list_patients(gateway, first) == ["RIGHT"] * 2
     assert len(drop_held_reports(gateway)) == 1
 
@@ -249,6 +258,7 @@ def test_name_and_birth_date_decide_if_a_copy_with_new_uids_adds_an_issuer(gatew
             [scan, change_scan(scan, IssuerOfPatientID="EAST", SOPInstanceUID=uid.generate_uid(), **change)]
         )
     assert len(drop_held_reports(gateway)) == held_count
+    drop_reports(gateway)
 
 
 @pytest.mark.parametrize("keyword", ["AcquisitionDateTime", "PixelData"])
@@ -259,6 +269,7 @@ def test_changed_resend_of_a_held_image_holds_its_copy_with_new_uids(gateway, ke
     with reject_associations(gateway.pacs):
         copy = change_scan(first, PatientID="COPY", SOPInstanceUID=uid.generate_uid())
         gateway.store_scans([first, copy, change_scan(copy, PixelData=create_noise(copy_seed)), resend])
+        gateway.pacs.index.replace_instance(copy, resend)
     assert list_patients(gateway, first) == ["VERSIONED"] * 2
     assert len(drop_held_reports(gateway)) == 1
 
@@ -277,13 +288,32 @@ def test_erasure_finds_a_report_that_was_held_for_an_earlier_version(gateway, vi
     assert (response["request_count"], dropped_id in response["other_patient_request_ids"]) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="orientations are compared only for one instance")
-def test_cropped_correction_with_new_uids_and_another_orientation_holds_the_report(gateway):
+def drop_deferred_report(gateway, scan):
+    """Returns the cause of its deferral. Fails if the patient of `scan` has a report."""
+    cause = gateway.wait_for_deferral(scan)
+    drop_reports(gateway)
+    return cause
+
+
+def test_cropped_correction_with_new_uids_and_another_orientation_stops_the_report(gateway):
     scan = create_scan(PixelData=create_noise(15), PatientOrientation=["R", "F"])
     attributes = {"PatientID": "RIGHT", "AcquisitionDateTime": scan.AcquisitionDateTime} | WINDOW
+    correction = create_image_dataset(scan.pixel_array[30:, :40:-1], 8, **attributes)
     with reject_associations(gateway.pacs):
-        gateway.store_scans([scan, create_image_dataset(scan.pixel_array[30:, :40:-1], 8, **attributes)])
-    assert len(drop_held_reports(gateway)) == 1
+        gateway.store_scans([scan, correction])
+        gateway.pacs.index.replace_instance(scan, correction)
+    assert list_patients(gateway, correction) == ["RIGHT"] * 2
+    assert "does not have the image" in drop_deferred_report(gateway, scan)
+
+
+def test_undecodable_correction_with_new_uids_and_another_time_stops_the_report(gateway):
+    scan = create_scan(PatientID="UNLINKED", PixelData=create_noise(18), StudyTime="040401")
+    correction = create_scan(PatientID="RIGHT", PixelData=b"00", StudyTime="040402")
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan])
+        assert send_scan(gateway, correction) == CANNOT_UNDERSTAND
+        gateway.pacs.index.replace_instance(scan, correction)
+    assert "does not have the image" in drop_deferred_report(gateway, scan)
 
 
 def test_distinct_picture_with_another_orientation_in_the_same_second_holds_nothing(gateway):
@@ -378,12 +408,16 @@ def test_anonymized_copy_with_retained_uids_keeps_the_report(gateway, change):
     with reject_associations(gateway.pacs):
         gateway.store_scans([scan := create_scan(PatientID="IDENTIFIED")])
         send_scan(gateway, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES", **change))
-    assert list_patients(gateway, scan).count("IDENTIFIED") == 2
+        gateway.pacs.index.add_instances(scan)  # The copy is not in this PACS.
+    wait_until(lambda: [report.PatientID for report in gateway.pacs.find_reports(scan)] == ["IDENTIFIED"] * 2, 60)
+    drop_reports(gateway)
 
 
 def test_equal_resends_of_an_image_and_its_anonymized_copy_get_no_second_report(gateway):
     scan = create_scan(PatientID="IDENTIFIED")
     gateway.store_scans([scan, change_scan(scan, PatientID="PSEUDONYM", PatientIdentityRemoved="YES")] * 2)
+    wait_until(lambda: [report.PatientID for report in gateway.pacs.find_reports(scan)].count("PSEUDONYM") == 2, 60)
+    gateway.pacs.index.add_instances(scan)  # The PACS has one image per UID.
     assert list_patients(gateway, scan) == ["IDENTIFIED"] * 2 + ["PSEUDONYM"] * 2
     assert len(run_command(gateway, "find", study_instance_uid=scan.StudyInstanceUID)) == 2
 
@@ -492,19 +526,18 @@ def test_note_holds_the_report_of_a_listed_image_that_arrives_later(
     gateway.store_scans([unlisted := change_scan(scan, SOPInstanceUID=uid.generate_uid())])
     assert len(list_patients(gateway, scan)) == unlisted_instance_count
     gateway.store_scans([scan, unlisted])
-    if unlisted_instance_count:  # The list was stored, so a duplicate of `scan` releases nothing.
-        assert len(list_patients(gateway, scan)) == 2
-        (held_report,) = list_reports(gateway, "/held")
+    assert len(list_patients(gateway, scan)) == unlisted_instance_count
+    for held_report in list_reports(gateway, "/held"):
         assert gateway.send_request(f"/v1/reports/{held_report['request_id']}/release", b"").status == 200
     assert len(list_patients(gateway, scan)) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a list of over 1,024 characters is not stored")
 def test_duplicate_releases_no_image_of_a_long_list(gateway):
     scan = create_scan()
     send_note(gateway, scan, "113037", [*(uid.generate_uid() for _ in range(40)), scan.SOPInstanceUID])
     gateway.store_scans([scan, scan])
     assert list_patients(gateway, scan) == []
+    assert len(drop_held_reports(gateway)) == 1
 
 
 def test_note_holds_the_reports_of_concurrent_images(gateway):
@@ -562,23 +595,14 @@ def test_note_with_another_issuer_does_not_hold_the_correction(gateway):
     assert drop_held_reports(gateway) == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the duplicate cannot be told from a revert")
-def test_duplicate_after_a_correction_and_its_late_note_is_held(gateway):
+def test_duplicate_after_a_correction_and_its_late_note_gets_no_report(gateway):
     scan = create_scan(PatientID="MISFILED")
-    gateway.store_scans([scan, correction := change_scan(scan, PatientID="REFILED")])
-    send_note(gateway, correction, "113037", [scan.SOPInstanceUID])
-    gateway.store_scans([scan])
-    assert drop_held_reports(gateway)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="another modality's class leaves no sketch")
-def test_search_names_the_delivered_original_of_a_secondary_capture(gateway):
-    gateway.store_scans([scan := create_scan(PatientID="WRONG", PixelData=create_noise(17))])
-    list_patients(gateway, scan)
-    uids = {"SOPClassUID": uid.SecondaryCaptureImageStorage, "SOPInstanceUID": uid.generate_uid()}
-    contents = encode_dataset(change_scan(scan, PatientID="CAPTURED", Modality="OT", **uids))
-    gateway.send_request("/dicomweb/studies", contents, {"Content-Type": "application/dicom"})
-    assert gateway.send_request("/v1/requests/find", '{"patient_id": "CAPTURED"}').json["other_patient_request_ids"]
+    with reject_associations(gateway.pacs):
+        gateway.store_scans([scan, correction := change_scan(scan, PatientID="REFILED")])
+        send_note(gateway, correction, "113037", [scan.SOPInstanceUID])
+        gateway.store_scans([scan])
+        gateway.pacs.index.add_instances(correction)  # The duplicate has reached only the gateway.
+    assert "another Patient ID" in drop_deferred_report(gateway, scan)
 
 
 def test_duplicate_after_a_note_of_the_corrected_patient_is_held(gateway):

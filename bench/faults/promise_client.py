@@ -16,6 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import pydicom
 from harness.dicom_peers import run_dcmtk
 from harness.faults.evidence import MODEL_NAME
 from harness.json_lines import Json, append_line
@@ -229,7 +230,15 @@ class ScanClient:
         self.correction.record_arrival(time.time())
         self.correction.run_request()
 
+    def archive_image(self) -> None:
+        """Omits the patient's name, which a report would adopt: the checker tells a scan's versions apart by it."""
+        image = pydicom.dcmread(io.BytesIO(self.encode_scan(self.scan_index)), stop_before_pixels=True)
+        del image.PatientName
+        self.options.pacs_index.add_instances(image)
+
     def run_request(self) -> None:
+        if self.interface in DICOM_INTERFACES:
+            self.archive_image()
         if self.scan_index % DUPLICATE_INTERVAL == 2:
             self.record_exchange("status", self.fetch_status)
         if not is_acknowledgement(response := self.submit_scan()):
@@ -264,7 +273,9 @@ class ScanClient:
             for superseded_id in client.poll_request(request_id)["body"].get("supersedes", []):
                 self.poll_request(superseded_id)
             if self.interface in DICOM_INTERFACES:
-                path, contents = f"/v1/requests/{request_id}/overlay", client.encode_scan(client.scan_index)
+                # Only a PNG file shows the identifiers, and the checker compares it with the Secondary Capture.
+                contents = client.encode_scan(client.scan_index, PatientID="", PatientName="")
+                path = f"/v1/requests/{request_id}/overlay"
                 client.select_gateway(client.gateway_index)  # Skips a lost gateway.
                 client.repeat_exchange("overlay", lambda: client.send_http(path, contents))
         if self.erased_request_id:

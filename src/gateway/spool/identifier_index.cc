@@ -14,10 +14,6 @@ constexpr uint64_t kMaxExpiredCount = 250;
 constexpr int kMaxEarlierImageCount = 32;
 constexpr const char* kInsertStatement = "INSERT INTO identifiers VALUES (?1, ?2) ON CONFLICT DO NOTHING";
 
-std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
-  return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
-}
-
 std::string compute_exclusion_id(Transaction& transaction, const wire::Exclusion& exclusion) {
   const wire::ImageIdentifiers& image = exclusion.identifiers();
   std::string text = "exclusion";
@@ -89,6 +85,10 @@ void add_earlier_images(const wire::Exclusion& previous, wire::Exclusion& exclus
 }
 
 }  // namespace
+
+std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value) {
+  return transaction.get_key().compute_keyed_digest(fmt::format("identifier:{}:{}", int(kind), value));
+}
 
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers) {
   for (const auto& [kind, value] : {std::pair(IdentifierKind::kPatientId, identifiers.patient_id()),
@@ -173,15 +173,14 @@ void store_exclusion(Transaction& transaction, wire::Exclusion exclusion) {
        transaction.get_key().seal_value("exclusions", id, exclusion.SerializeAsString())});
 }
 
-bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image, bool includes_whole_study) {
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image) {
   if (transaction.get_state().exclusion_count() == 0) {
     return false;
   }
   const SqlRows rows = transaction.query_rows(
       "SELECT id, record FROM exclusions WHERE id IN (SELECT id FROM identifiers WHERE digest IN (?1, ?2))",
       {compute_rejection_digest(transaction, image, image.sop_instance_uid()),
-       compute_rejection_digest(transaction, image,
-                                includes_whole_study ? imaging::kAllInstances : image.sop_instance_uid())});
+       compute_rejection_digest(transaction, image, imaging::kAllInstances)});
   return std::ranges::any_of(rows, [&](const SqlRow& row) {
     const std::optional<wire::Exclusion> note = open_exclusion(transaction, row[0].bytes, row[1].bytes);
     return !note || !has_other_patient(note->identifiers(), image) || !names_former_patient(transaction, *note, image);

@@ -13,7 +13,8 @@ enum class IdentifierKind : uint8_t {
   kRequestId = 3,
   kAcquisitionTime = 4,        // While the report is undelivered. The value may be empty.
   kFormerAcquisitionTime = 5,  // Afterwards.
-  kRejectedInstance = 6        // Of the exclusion of a rejection note.
+  kRejectedInstance = 6,       // Of the exclusion of a rejection note.
+  kRecheckMark = 7             // See recheck_state.h.
 };
 
 inline constexpr uint64_t kMaxExclusionCount = 100'000;
@@ -21,6 +22,8 @@ inline constexpr uint64_t kMaxExclusionCount = 100'000;
 inline constexpr std::string_view kRejectionNoteCause =
     "the instance is a rejection note, which holds its study's reports";
 
+// The key of a row.
+std::string compute_identifier_digest(Transaction& transaction, IdentifierKind kind, std::string_view value);
 // `id` is that of a request or of an exclusion.
 void index_identifiers(Transaction& transaction, const std::string& id, const wire::ImageIdentifiers& identifiers);
 // For a request that enters the spool with a report.
@@ -36,9 +39,9 @@ std::vector<std::string> list_indexed_ids(Transaction& transaction, IdentifierKi
 // Adds it to the stored one. Without a count, it is one submission at the present time.
 void store_exclusion(Transaction& transaction, wire::Exclusion exclusion);
 // Whether a rejection note of the same study lists the instance. A note of another patient counts too, unless that
-// patient has a request that it rejects: `image` is then the correction. With `includes_whole_study`, a list that
-// was too long to be stored has every instance.
-bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image, bool includes_whole_study);
+// patient has a request that it rejects: `image` is then the correction. A list that was too long to be stored has
+// every instance.
+bool is_rejected_instance(Transaction& transaction, const wire::ImageIdentifiers& image);
 // Absent if it is damaged.
 std::optional<wire::Exclusion> open_exclusion(Transaction& transaction, const std::string& id, std::string_view sealed);
 void delete_exclusion(Transaction& transaction, const std::string& id);

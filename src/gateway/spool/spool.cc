@@ -174,8 +174,7 @@ Result<Acceptance> Spool::add_request(const NewRequest& request) {
     insert_request(transaction, contents, acceptor_token_);
     index_earlier_acquisitions(transaction, contents.id, contents.stored);
     hold_concurrent_copies(transaction, contents.id, copy_ids, contents.stored.message_id());
-    if (!request.delivery_context.empty() &&
-        is_rejected_instance(transaction, request.origin.identifiers(), /*includes_whole_study=*/true)) {
+    if (!request.delivery_context.empty() && is_rejected_instance(transaction, request.origin.identifiers())) {
       spdlog::warn("an earlier rejection note holds the report of request {}", request.record.id.to_hex());
       ReportQueue::hold_report(transaction, contents.id, HoldCause::kPossibleCorrection);
     }
@@ -369,8 +368,9 @@ SpoolUsage Spool::delete_expired_requests(Transaction& transaction) const {
   delete_expired_exclusions(transaction, options_.retention);
   const wire::SpoolState& state = transaction.get_state();
   const auto to_size = [](int64_t count) { return size_t(std::max<int64_t>(count, 0)); };
-  return {to_size(state.used_bytes()), to_size(state.undelivered_count()),           to_size(state.refused_count()),
-          to_size(state.held_count()), transaction.get_connection().is_replicated(), read_oldest_ages(transaction)};
+  return {to_size(state.used_bytes()),     to_size(state.undelivered_count()),           to_size(state.refused_count()),
+          to_size(state.held_count()),     transaction.get_connection().is_replicated(), read_oldest_ages(transaction),
+          count_recheck_marks(transaction)};
 }
 
 }  // namespace twinfer::gateway
