@@ -40,5 +40,7 @@ determines the time: the texts that Pango lays out, the sizes of the copied cell
 
 ## Found on the way
 
+Burned In Annotation was first set to `NO`. A tester showed that the scan itself can carry a name, so it stays `YES`.
+
 A map without a label got its row only while one of the five colours was free, so the number of rows, and with it the
 picture's height, depended on the number of positive findings. The row now always exists, and says `not drawn`.

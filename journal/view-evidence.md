@@ -43,3 +43,9 @@ several views, the weak statements, the list of ambiguous lateral words and the 
   "lateral" in an undeclared character set would have passed the allow-list.
 - **The entry stays out of the log**, since a device's free text can name a patient. Only administrators get it from the status page.
 - **A study sends such files again** when it is resumed. Otherwise their rows would stay `excluded` after the approval.
+
+## Found by a tester
+
+- The first version replaced each undecodable byte of an entry by U+FFFD. In undeclared GBK, "frontal" and "lateral" then had one entry, so
+  approving the former scored the latter. Such a text now keeps its bytes, as escapes.
+- Patient Position and the posture codes, which can say "decubitus", were not read.

@@ -45,8 +45,8 @@ if(NOT TWINFER_SANITIZERS)
   add_mutant_binary(reversed_digits protocol/gates/comparison.cc "(bit_count + index)" "(bit_count + digit_count - 1 - index)")
   add_mutant_binary(reversed_ot_digits protocol/ot_gates/digit_planner.cc "rise + index" "rise + count - 1 - index")
   # Differs only for tensors with 7 rows, which the known answer's program lacks.
-  add_mutant_binary(rare_gate protocol/steps/nonlinear_steps.cc "uses_adder(builder) ? create_adder_requantize"
-                    "input.value.shape.height == 7 ? create_adder_requantize")
+  add_mutant_binary(rare_gate protocol/backends/dealer_backend.cc "create_requantize_gate(widths,"
+                    "input.value.shape.height == 7 ? create_adder_requantize_gate(widths) : create_requantize_gate(widths,")
   add_mutant_binary(rare_kernel ring/convolution.cc "accumulate_direct(shape,"
                     "if (shape.output.height != 7) accumulate_direct(shape,")
   add_mutant_binary(constant_seed dealer/order.cc "sizeof(input)" "0")

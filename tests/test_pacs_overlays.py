@@ -127,7 +127,7 @@ def test_stored_overlay_shows_no_identifier_that_a_correction_could_change(gatew
         gateway.store_scans([scan])
         overlays.append(wait_for_instances(gateway, scan)[0])
     assert overlays[0].PixelData == overlays[1].PixelData
-    assert overlays[0].BurnedInAnnotation == "NO"
+    assert overlays[0].BurnedInAnnotation == "YES"  # The scan itself may show identifiers.
 
 
 @pytest.mark.parametrize(

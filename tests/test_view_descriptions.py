@@ -333,6 +333,36 @@ def test_approval_covers_only_its_exact_description(model, tmp_path):
     assert [result["status"] for result in results] == ["succeeded", "failed", "failed", "failed"]
 
 
+@pytest.mark.parametrize("encoding", ["gbk", "shift_jis"])
+def test_approval_distinguishes_undecodable_descriptions(model, tmp_path, encoding):
+    cases = [
+        {"ViewPosition": "", "SpecificCharacterSet": "", "SeriesDescription": text.encode(encoding)}
+        for text in ("胸部正位", "胸部側位")
+    ]
+    entries = [get_suggested_entry(result) for result in classify_cases(model, tmp_path, cases)]
+    assert [result["status"] for result in classify_cases(model, tmp_path, cases, entries[:1])] == [
+        "succeeded",
+        "failed",
+    ]
+
+
+def test_coded_decubitus_contradicts_a_frontal_view_position(model, tmp_path):
+    def code_posture(value):
+        posture, orientation = Dataset(), Dataset()
+        posture.CodeValue, posture.CodingSchemeDesignator, posture.CodeMeaning = value, "SCT", "x"
+        orientation.PatientOrientationModifierCodeSequence = [posture]
+        return {"PatientOrientationCodeSequence": [orientation]}
+
+    cases = [
+        {"PatientPosition": "HFDL"},
+        code_posture("102536004"),
+        {"PatientPosition": "HFS"},
+        code_posture("40199007"),
+    ]
+    statuses = [result["status"] for result in classify_cases(model, tmp_path, cases)]
+    assert statuses == ["failed", "failed", "succeeded", "succeeded"]
+
+
 def test_approval_overrides_no_other_attribute(model, tmp_path):
     lateral_code = Dataset()
     lateral_code.CodeValue, lateral_code.CodingSchemeDesignator, lateral_code.CodeMeaning = "399067008", "SCT", "x"

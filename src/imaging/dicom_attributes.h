@@ -30,6 +30,8 @@ struct DicomAttributes {
   std::string anatomic_region;
   std::string view_code;
   std::string patient_orientation;
+  std::string patient_position;
+  std::string patient_posture;  // The modifiers of Patient Orientation Code Sequence.
   std::string series_description;
   std::string protocol_name;
   std::string processing_description;

@@ -65,7 +65,7 @@ Result<std::unique_ptr<DcmDataset>> build_secondary_capture(const RequestRecord&
                              {DCM_Laterality, ""},
                              {DCM_ImageType, kImageType},
                              {DCM_ConversionType, "WSD"},
-                             {DCM_BurnedInAnnotation, "NO"},
+                             {DCM_BurnedInAnnotation, "YES"},  // The scan itself may show identifiers.
                              {DCM_PatientOrientation, has_orientation ? source.patient_orientation : ""}}));
   DcmItem* reference = nullptr;
   TWINFER_CHECK(dataset->findOrCreateSequenceItem(DCM_SourceImageSequence, reference).good());

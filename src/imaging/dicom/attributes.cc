@@ -59,6 +59,12 @@ std::string read_field(DcmItem& dataset, const DcmTagKey& tag) {
   if (tag == DCM_AcquisitionDateTime) {
     return read_acquisition_time(dataset);
   }
+  if (tag == DCM_PatientOrientationModifierCodeSequence) {
+    DcmItem* orientation = nullptr;
+    return dataset.findAndGetSequenceItem(DCM_PatientOrientationCodeSequence, orientation).good()
+               ? read_codes(*orientation, tag)
+               : "";
+  }
   if (tag == DCM_AnatomicRegionSequence || tag == DCM_ViewCodeSequence || tag == DCM_ConceptNameCodeSequence) {
     return read_codes(dataset, tag);
   }
@@ -94,6 +100,8 @@ const std::vector<AttributeField>& get_attribute_fields() {
       {DCM_AnatomicRegionSequence, &DicomAttributes::anatomic_region},
       {DCM_ViewCodeSequence, &DicomAttributes::view_code},
       {DCM_PatientOrientation, &DicomAttributes::patient_orientation},
+      {DCM_PatientPosition, &DicomAttributes::patient_position},
+      {DCM_PatientOrientationModifierCodeSequence, &DicomAttributes::patient_posture},
       {DCM_SeriesDescription, &DicomAttributes::series_description},
       {DCM_ProtocolName, &DicomAttributes::protocol_name},
       {DCM_AcquisitionDeviceProcessingDescription, &DicomAttributes::processing_description},

@@ -1,7 +1,9 @@
 #include "imaging/dicom/views.h"
 
+#include <absl/strings/escaping.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
+#include <glib.h>
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -17,9 +19,11 @@ struct ViewStatement {
   std::vector<NamedView> views;
 };
 
-// A JSON string is a TOML string, unless it has the character DEL.
+// Distinct texts give distinct strings, so one that is not UTF-8 gets C escapes for its bytes. A JSON string is a TOML
+// string, unless it has the character DEL.
 std::string quote_toml_string(std::string_view text) {
-  const std::string quoted = nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  const bool is_utf8 = g_utf8_validate(text.data(), std::ssize(text), nullptr) != 0 || text.empty();
+  const std::string quoted = nlohmann::json(is_utf8 ? std::string(text) : absl::CHexEscape(std::string(text))).dump();
   return absl::StrReplaceAll(quoted, {{"\x7f", "\\u007f"}});
 }
 
@@ -72,6 +76,10 @@ ViewEvidence collect_view_evidence(const DicomAttributes& attributes, const Term
     add_statement(evidence.proofs, "ViewPosition", list_views_of_term(attributes.view_position, listed_views));
   }
   add_statement(evidence.proofs, "ViewCodeSequence", list_views(attributes.view_code));
+  for (const auto& [attribute, value] : {std::pair("PatientPosition", attributes.patient_position),
+                                         {"PatientOrientationModifierCodeSequence", attributes.patient_posture}}) {
+    add_statement(evidence.constraints, attribute, list_views(value));
+  }
   const bool has_coded_view = !evidence.proofs.empty();
   if (!has_coded_view) {
     const std::string code_meaning = attributes.view_code.substr(attributes.view_code.rfind('\\') + 1);
