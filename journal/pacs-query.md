@@ -29,7 +29,8 @@ The proofs that "no fix exists" all assumed that the gateway asks nobody. The PA
 
 - **A match must repeat the query's UIDs.** A PACS may ignore a key, and the gateway accepts UIDs with `*`, which is a wildcard.
 - **Orthanc answers in Latin-1 by default, and omits other characters.** Taking the name from the answer would turn `Иванов^Иван` into `^`. So a
-  value that differs only by such omissions is no update. A Patient ID gets no such tolerance, and its report waits.
+  value that differs only by such omissions is no update. A Patient ID gets no such tolerance, and its report waits: Orthanc answered `003` for `Я003`.
+  No answer shows that loss, so such a site must set `DefaultEncoding` to `Utf8`, with which both values were intact.
 - **The report's reference is now stored after the query**, and no longer in the transaction of its claim. Otherwise a successor would name a
   predecessor that never left. It costs one more transaction per report, and also catches a withdrawal during the query.
 - **An overdue report is marked by a prefix of `last_error`.** A counter in the spool's state would have to be maintained by each hold, erasure, move
@@ -41,6 +42,10 @@ The proofs that "no fix exists" all assumed that the gateway asks nobody. The PA
 
 The design study measured 11 ms for both queries with 1,000 studies in Orthanc, and 100 ms unless Orthanc runs with `TCP_NODELAY=1`.
 
+`gateway/dicom_syntaxes.py --syntaxes uncompressed --duration-s 8 --rate 4 --gateway-cores 2` ran alternately, against its socket PACS, on a
+loaded Intel family 6 model 207. The median time to the report exceeded that to the C-STORE's response by 14, 24 and 22 ms on 0.2.1, and
+by 34, 34 and 36 ms with the query. The second binary was a development build with other changes, so this only bounds the cost.
+
 A study under two patients gets no report, also not for the right one, until a person has removed the former patient's instances. An anonymised copy
 with retained UIDs in the same PACS is such a case. While a PACS keeps the original beside a copy with new UIDs, the original gets its report.
 C-STORE has no precondition, so a correction can still fall between the query and the store.
@@ -51,7 +56,8 @@ The mock PACS archives each image that a test sends, and an equal SOP Instance U
 in the first files still failed or followed a failed one. Most used spools of earlier releases, a second gateway, or one study under two patients.
 The tests of the old rules still fail without those rules, because a deferred report stays listed.
 
-`tests/test_orthanc_corrections.py` runs seven kinds of correction in Orthanc, before and after the delivery.
+`tests/test_orthanc_corrections.py` runs seven kinds of correction in Orthanc, before and after the delivery. With the query removed from
+the sender, all 33 selected tests that expect it to stop a report failed.
 
 ## Rejection notes with long lists
 

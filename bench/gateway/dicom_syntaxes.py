@@ -48,7 +48,7 @@ def write_scan(directory: Path, syntax: str, size: int = LARGE_SIZE, patient_id:
     dataset = pydicom.dcmread(path, force=True)
     dataset.file_meta.TransferSyntaxUID = uid.ExplicitVRLittleEndian
     dataset.SOPInstanceUID, dataset.SeriesInstanceUID = PLACEHOLDER_UID, "2.25.2"
-    dataset.StudyInstanceUID = derive_study_uid(patient_id)
+    dataset.StudyInstanceUID, dataset.ViewPosition = derive_study_uid(patient_id), "PA"
     dataset.Modality, dataset.BodyPartExamined, dataset.PatientID = "CR", "CHEST", patient_id
     if syntax == "jpeg-2000-lossless":
         dataset.compress(uid.JPEG2000Lossless, generate_instance_uid=False)
