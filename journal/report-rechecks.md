@@ -73,6 +73,18 @@ The queries, the notes and the stored state depend on no result, and no server t
 `erase` deletes first, and then rechecks from the records that it has read, for at most 10 s. In the other order a slow PACS would delay an erasure, and a report could
 leave meanwhile. It names every other orphaned request, since any of them may be this patient's. That replaces a link between pictures, which no sketch can make for a Secondary Capture.
 
+## Cost
+
+With Orthanc 1.10.1 (`TCP_NODELAY=1`), 100 retained requests and 30 further scans in sequence, on 4 cores of a heavily loaded Intel family 6 model 207, in alternating runs:
+
+| `recheck_interval_s` | Rechecks/s | Median time from outcome to delivery | Maximum |
+|---|---|---|---|
+| 86400 | 2.1, 2.1, 2.3 | 60, 55, 52 ms | 93, 84, 86 ms |
+| 0.001, so that rechecks run almost without pause | 99, 82, 129 | 64, 50, 46 ms | 85, 83, 78 ms |
+
+So continuous rechecks delayed no report measurably. An earlier series that did not alternate gave 31, 32 and 51 ms against 51, 48 and 50 ms, while the host's load rose.
+The first start after an upgrade rechecks every retained request, which at these rates takes about 20 minutes per 100,000.
+
 ## TLS
 
 DCMTK 3.6.7 sets OpenSSL's security level to 0 in its context, whatever the profile. With release 0.2.1, 24 of the 27 cases of

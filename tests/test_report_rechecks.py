@@ -415,19 +415,26 @@ def test_restored_spool_retracts_a_report_whose_delivery_it_has_lost(start_gatew
 def test_unanswered_recheck_yields_the_only_association_to_a_report(start_gateway):
     """A recheck that kept the association until its timeout would count as failed."""
     with start_gateway(pacs_association_count=1) as gateway:
-        blocked_scan, is_blocked, is_released = create_patient_scan(), threading.Event(), gateway.pacs.is_released
+        blocked_scan, later_scan, is_blocked = create_patient_scan(), create_patient_scan(), threading.Event()
+        gateway.pacs.index.receives_sent_images = False
+        submit_scan(gateway, later_scan)
+        gateway.wait_for_deferral(later_scan)
 
-        def block_recheck(query):
-            if query.StudyInstanceUID == blocked_scan.StudyInstanceUID and gateway.pacs.find_reports(blocked_scan):
+        def block_first_recheck(query):
+            is_delivered = len(gateway.pacs.find_reports(blocked_scan)) == 2
+            is_recheck = is_delivered and query.StudyInstanceUID == blocked_scan.StudyInstanceUID
+            if is_recheck and not is_blocked.is_set():
                 is_blocked.set()
-                wait_until(lambda: is_released.is_set() or threading.current_thread().acse.is_aborted(), 120)
+                wait_until(threading.current_thread().acse.is_aborted, 120)
             return SUCCESS
 
-        gateway.pacs.index.select_query_status = block_recheck
+        gateway.pacs.index.select_query_status = block_first_recheck
+        gateway.pacs.index.add_instances(blocked_scan)
         submit_scan(gateway, blocked_scan)
         assert is_blocked.wait(120)
-        deliver_scan(gateway)
-        is_released.set()
+        gateway.pacs.index.add_instances(later_scan)
+        gateway.send_request(f"/v1/reports/{find_request(gateway, later_scan)['request_id']}/retry", method="POST")
+        wait_for_delivery(gateway, later_scan)
         wait_until(lambda: gateway.get_metric('dicom_rechecks_total{outcome="confirmed"}') >= 2, 120)
         assert gateway.get_metric('dicom_rechecks_total{outcome="failed"}') == 0
 
