@@ -1,6 +1,6 @@
 # An audit passes only on evidence of two parties
 
-**The problem.** Two copies of one export of 0.1.0 passed, as an expected failure showed. [The earlier fix](bug-audit-accepts-copied-export.md) finds a
+**The problem.** Two copies of one export of 0.1.0 passed, as an expected failure showed. [The earlier fix](bugs/audit-accepts-copied-export.md) finds a
 source's party by its seeds, which those files lack, and the two operators' files are byte-identical. We had concluded that no fix exists. That
 assumed that the audit may not refuse. Also, by default an export could lack the last 1% of all records.
 

@@ -54,7 +54,7 @@ restarts gave errors for the damaged requests, and no changed result. Lifecycle 
 
 ## What remains
 
-- Eligibility reads free text by [word lists](bug-view-words.md). A lateral view that is named only by another word gets a score,
+- Eligibility reads free text by [word lists](bugs/view-words.md). A lateral view that is named only by another word gets a score,
   as does a knee with Body Part Examined `CHEST`.
 - A model that 0.1.0 compiled keeps its clamping (fault 11) until it is compiled again.
 - Faults 3, 4, 8, 11, 18 and 25, the clock of 26, and the partition and ledger of 30 were matched with their tests, and not tried again.

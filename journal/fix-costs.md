@@ -13,7 +13,7 @@ has the median and the range.
 | Formats: spool, ledger export, usage | 3, 2, 1 | 4, 3, 2 |
 | Protocols: client, dealer, evaluation | 7, 1, 3 | 9, 2, 4 |
 
-The client's [upload window](bug-slow-uplink-stops-results.md) is newer than this measurement.
+The client's [upload window](bugs/slow-uplink-stops-results.md) is newer than this measurement.
 
 The lists below give the cost in availability. Each bug's entry has the details.
 

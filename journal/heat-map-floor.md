@@ -1,6 +1,6 @@
 # A heat map below its floor is empty
 
-**Problem.** No precision serves a nearly empty ReLU map, and a steep Sigmoid map needs rings above 32 bits ([bug-empty-heat-maps.md](bug-empty-heat-maps.md)).
+**Problem.** No precision serves a nearly empty ReLU map, and a steep Sigmoid map needs rings above 32 bits ([bug-empty-heat-maps.md](bugs/empty-heat-maps.md)).
 An overlay stretches a map between its extremes, so it tinted rounding errors. The compiler already stops refining an output at a tenth of its calibration magnitude.
 The manifest now has that value, the floor, so that a client can refuse what is below it.
 

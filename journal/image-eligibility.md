@@ -81,4 +81,4 @@ On 422826b, 72 of the 94 tests in `tests/test_eligibility.py` fail, and 138 of t
 | 13, ineligible images get scores | `test_default_is_a_frontal_chest_radiograph`, `test_blank_dicom_image_is_ineligible`, `test_every_interface_refuses_and_the_gateway_counts`, `test_chest_is_turned_upright`, `test_attributes_beyond_the_first_128_kib_count` |
 | 14, chest scans skipped without a trace | `test_chest_scans_with_other_terms_get_reports`, `test_ineligible_scan_shows_its_cause_and_is_counted` |
 | 15, misread and refused files | `tests/test_unusual_images.py` |
-| 19, `class_0` | `test_model_without_labels_gets_no_dicom_scan_until_it_has_them`, [but not for scans of 0.1.0](bug-scores-become-failure.md) |
+| 19, `class_0` | `test_model_without_labels_gets_no_dicom_scan_until_it_has_them`, [but not for scans of 0.1.0](bugs/scores-become-failure.md) |

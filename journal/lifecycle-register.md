@@ -10,8 +10,8 @@ failures showed what that costs:
 - An activation on a stale minority met a confirmed retirement, in either order, and took the model out of service.
 - A suspended `retire` did the same to a rollback, once its announcements had ended with their connections.
 
-Each earlier fix had added a mechanism: [announcements](bug-announcement-ends-with-connection.md), their
-[timeout](bug-idle-retirement-blocks-rollback.md), and [reserved sequence numbers](bug-unconfirmed-records.md). The cause stayed: a record took effect before a majority had ordered it.
+Each earlier fix had added a mechanism: [announcements](bugs/announcement-ends-with-connection.md), their
+[timeout](bugs/idle-retirement-blocks-rollback.md), and [reserved sequence numbers](bugs/unconfirmed-records.md). The cause stayed: a record took effect before a majority had ordered it.
 
 ## Options
 

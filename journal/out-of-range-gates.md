@@ -3,7 +3,7 @@
 ## Problem
 
 A `Requantize` clamps at a limit that the float model lacks, and a clamped scan's score can be wrong by any amount
-([unusual scans](bug-unusual-scans.md): 0.026 for 0.252). The client must learn whether that happened, and nothing else. The servers must
+([unusual scans](bugs/unusual-scans.md): 0.026 for 0.252). The client must learn whether that happened, and nothing else. The servers must
 learn nothing. The bit has to equal the reference's for every mask, in three gate families, and take no flight.
 
 ## The definition

@@ -1,7 +1,7 @@
 # What a hospital gets for a scan that is out of range
 
 **Problem.** A clamped activation is the one error without a bound: a matched filter gave 0.026 for 0.252, and models of 0.1.0 missed by up to 0.39
-([bug-unusual-scans.md](bug-unusual-scans.md)). Only `twinfer reference` could tell. That entry rejected a flag, because a server that deviates can
+([bug-unusual-scans.md](bugs/unusual-scans.md)). Only `twinfer reference` could tell. That entry rejected a flag, because a server that deviates can
 set it to a bit of its choice, such as the diagnosis, and watch for the repetition. The design study found the way out: the request *succeeds*.
 
 **Invariant.** No score is shown if an activation reached a limit that the float model lacks, and no server can observe that bit.

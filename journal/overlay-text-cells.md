@@ -5,7 +5,7 @@
 - After a patient's correction in Orthanc, the stored overlay followed its study, but its pixels still showed the former
   Patient ID. The design study measured that on 0.2.1.
 - Pango's time depends on the text, its weight and its line breaks, so the drawing time depended on the findings
-  ([the bug](bug-drawing-time.md)). On busy cores it shifts later scans, which servers see.
+  ([the bug](bugs/drawing-time.md)). On busy cores it shifts later scans, which servers see.
 
 ## Options
 

@@ -63,7 +63,7 @@ replaces "timeouts start again at a restart". The cost: results outlive their re
 Encryption was needed for PostgreSQL, and its tag is the checksum that fault 26 asks for, so SQLite gets it too. Everything
 that a client sees is in one sealed record. The other columns only find it. Counters are rebuilt, and a request that a damaged
 row has removed from its queue fails at the next start. Damaged pages are in [spool-recovery.md](spool-recovery.md).
-The record also [confirms its expiry](bug-retention-column.md).
+The record also [confirms its expiry](bugs/retention-column.md).
 
 ## A restored copy
 
@@ -77,7 +77,7 @@ Hiding every failure after a restart would break "an explicit failure", so a res
 | **The inode and change time of an untouched file**, or the table's OID | Finds a restored directory or dump |
 | **The highest event count seen**, in memory and in a file | Finds a restored database file, and a promoted standby that lagged |
 
-A false alarm, such as after `chown -R`, holds the undelivered reports. Failures [are no longer hidden](bug-failure-after-restore.md). A restore can also
+A false alarm, such as after `chown -R`, holds the undelivered reports. Failures [are no longer hidden](bugs/failure-after-restore.md). A restore can also
 bring back a withdrawn report, and a snapshot of the whole volume leaves neither kind of evidence: see [held-reports.md](held-reports.md).
 
 ## A full disk

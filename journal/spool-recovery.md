@@ -19,7 +19,7 @@ A page that is not a valid table leaf is searched at every offset, so a damaged 
 an outdated copy of a row. The copy with the most progress wins, a superseded request gets no report, and all reports are
 [held](held-reports.md).
 
-Format 1, a valid page with fewer cells, and the ids of lost records are in [a later fix](bug-recovery-loses-requests.md).
+Format 1, a valid page with fewer cells, and the ids of lost records are in [a later fix](bugs/recovery-loses-requests.md).
 
 ## Tests
 

@@ -53,7 +53,7 @@ unchanged workloads, limits and assertions, and so does the forced retirement, w
 | A short and a long pause, without dealers | One pair must generate 118 bundles in 44 s, and served 70 scans |
 | A retirement during a backlog | 21 requests were pending, and the test requires over 50. The uploads were probably too slow |
 | Unanswered reports of a backfill | A report's timeout passed before the test's last scan had its report |
-| The runbook's pair replacement and model update | A slow supply triggered [a bug](bug-late-gateway-request-starves.md) |
+| The runbook's pair replacement and model update | A slow supply triggered [a bug](bugs/late-gateway-request-starves.md) |
 
 The fault test with three pairs and 3 scans per mask failed there too. By its clients' histories, each pair served 1.5 scans/s, so even three could
 not carry its 5 scans/s, and 84 of 494 requests expired. No new scan overtook them. That test is unchanged. The simulator's tests ran beside it at the

@@ -3,7 +3,7 @@
 ## The problem
 
 A restored spool lacks the erasures, cancellations and drops since its backup. Release 0.2.1
-[repeated them from the access log](bug-restore-revives-erased-reports.md), and left the rest to a manual step. Two expected failures
+[repeated them from the access log](bugs/restore-revives-erased-reports.md), and left the rest to a manual step. Two expected failures
 showed that this cannot be completed:
 
 - The log is optional and rotated, and each gateway has its own. An entry that ended with `incomplete` did not say which part had
@@ -39,7 +39,7 @@ conversion adds rows behind them.
 | An exclusion | Erased up to its last time | Its id alone would also erase the exclusion of a later image, or a later rejection note, at each start |
 | The default path | A second `StateDirectory` for the package, and otherwise beside `data_directory` | The package's unit cannot write beside its data directory. `$CACHE_DIRECTORY` is unset for `spool move`, and a cache may be deleted |
 
-A cancellation's tombstone says whether the request was pending, so that a restore [changes no outcome](bug-repeated-cancellation-fails-result.md). If the request ends
+A cancellation's tombstone says whether the request was pending, so that a restore [changes no outcome](bugs/repeated-cancellation-fails-result.md). If the request ends
 between the search and the commit, a second tombstone overrides the first.
 
 ## Costs
@@ -61,7 +61,7 @@ is `cluster restart`, and each range has three runs.
 
 - An erased image is refused until an administrator lifts that, one image at a time.
 - A tombstone is final. If only a stopped gateway has it during a restore, a resend can be confirmed as the restored request's duplicate, which that
-  gateway's start then erases or cancels. Release 0.2.1 [skipped such an entry](bug-logged-change-undoes-resend.md), and so undid the erasure. An erased image that was accepted as a new request
+  gateway's start then erases or cancels. Release 0.2.1 [skipped such an entry](bugs/logged-change-undoes-resend.md), and so undid the erasure. An erased image that was accepted as a new request
   in that time stays. So the runbook starts every gateway first.
 - A cancellation or a drop concerns a request, not its image. A replay after a restore gets a report, as any resend does.
 - While a tombstone cannot be applied, as with a damaged page of PostgreSQL, every transaction of that gateway fails.

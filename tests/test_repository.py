@@ -49,7 +49,7 @@ def test_the_readme_lists_every_page():
 
 
 def test_every_relative_link_reaches_a_file_and_a_heading():
-    directories = (".", "docs", "docs/operations", "journal", "models")
+    directories = (".", "docs", "docs/operations", "journal", "journal/bugs", "models")
     paths = [path for directory in directories for path in (REPOSITORY / directory).glob("*.md")]
     links = [(path, link) for path in paths for link in re.findall(r"\]\((?!https?:)([^)\s]+)\)", read_prose(path))]
     assert links

@@ -36,7 +36,7 @@ constexpr size_t kMaxCoresPerScan = 4;
 constexpr double kSlotUtilisation = 0.8;
 // The queueing model alone would run a fast model at 99% of a capacity that is itself an estimate.
 constexpr double kMaxPairUtilisation = 0.85;
-// Without dealers, as measured on separate machines (journal/bug-plan-without-dealers.md): the share of its cores' and
+// Without dealers, as measured on separate machines (journal/bugs/plan-without-dealers.md): the share of its cores' and
 // link's limit at which a pair saturates, and the share of that capacity at which fleets held the latency target.
 constexpr double kGenerationEfficiency = 0.6;
 constexpr double kMaxGeneratingPairUtilisation = 0.65;

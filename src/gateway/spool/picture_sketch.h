@@ -1,7 +1,7 @@
 // Recognises a picture after a lossy compression, another window, an inversion, a rotation or a mirroring.
 //
 // The whole image is divided into at most 32 x 32 cells. The sketch has the sign of the mixed second difference of
-// each 2 x 2 cells. That removes the anatomy that all scans share. See journal/bug-correction-with-other-pixels.md.
+// each 2 x 2 cells. That removes the anatomy that all scans share. See journal/bugs/correction-with-other-pixels.md.
 #pragma once
 
 #include <bitset>
