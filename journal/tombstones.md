@@ -34,7 +34,7 @@ conversion adds rows behind them.
 | Writing the file | Replace it atomically, with one SHA-256 | Appending, as in the study. A torn last record cannot be told from a damaged or truncated confirmed one, so a gateway would either lose an erasure silently or refuse to start after a power loss |
 | A damaged file | Refuse to start | Rebuilding it from the spool is right only if the spool is no backup, which nothing proves |
 | A request's id | In the clear. It is random, and the logs and the database have it | A keyed digest, as in the study. `spool move` changes the key, a restored spool of format 1 gets a new one, and applying a digest needs a scan of all requests |
-| An image's id | A keyed digest. A move stores the source's digest key in the target | An unkeyed digest confirms a guessed patient to whoever reads the file |
+| An image's id | A keyed digest. A move gives each spool the other's digest key | An unkeyed digest confirms a guessed patient to whoever reads the file |
 | The image's patient | The Patient ID | With the issuer, which a PACS may add, a replay would pass. Without the patient, erasing a misfiled copy would refuse its correction |
 | An exclusion | Erased up to its last time | Its id alone would also erase the exclusion of a later image, or a later rejection note, at each start |
 | The default path | A second `StateDirectory` for the package, and otherwise beside `data_directory` | The package's unit cannot write beside its data directory. `$CACHE_DIRECTORY` is unset for `spool move`, and a cache may be deleted |
@@ -63,9 +63,25 @@ is `cluster restart`, and each range has three runs.
 - A tombstone is final. If only a stopped gateway has it during a restore, a resend can be confirmed as the restored request's duplicate, which that
   gateway's start then erases or cancels. Release 0.2.1 [skipped such an entry](bug-logged-change-undoes-resend.md), and so undid the erasure. An erased image that was accepted as a new request
   in that time stays. So the runbook starts every gateway first.
-- A cancellation or a drop concerns a request, not its image. A replay after a restore gets a report, as any resend does.
+- The access log names no image. So a command of release 0.2.1 covers its image only once a spool has had the row, and an imported erasure then also refuses another patient's earlier version.
+- Erasing a patient does not refuse the image under a former patient. A replayed history brings that version back, and the erased version then holds its report for a person.
 - While a tombstone cannot be applied, as with a damaged page of PostgreSQL, every transaction of that gateway fails.
 - The import skips a stored request whose command had failed. Nothing shows that the administrator still means it.
+
+## Faults of the first version
+
+Independent tests found the first five. The sixth was a regression from 0.2.1, which I had documented and removed from its test.
+
+| Fault | Cause | Fix | Rejected |
+|---|---|---|---|
+| A replay undid an imported erasure | Only a command created an image's tombstone | An imported tombstone derives it from the row that it meets, with counter 1, so every lift overrides it | Deriving it for every tombstone, which repeats the third fault after a restore |
+| An erased copy under a wrong patient deleted the right patient's confirmed report | A refused image withdraws a report with its pixels | An erased image only holds it | No effect: the same messages arise when the erased patient is the right one |
+| Erasing a wrong patient refused the image under the right one | Every erased request refused its image, also another patient's predecessor | Only those that the selector matches do | Refusing both. "Right, wrong, erase, right again" equals "wrong, right, erase, replay of wrong", and only the PACS can tell them apart, which it does before each report |
+| A database from before a move accepted erased images | The source's digest key was only in the database, so the file did not suffice | The key is a tombstone, sealed under the other spool's key, in both directions | A clear key in the file, which would confirm guessed patients |
+| A symbolic link to another volume was replaced | The atomic rename | The write resolves it, and fails for a dangling one | Creating the target, which may be on an unmounted volume |
+| A replay gave a cancelled or dropped image a report | Those tombstones named only the request | They also name the image. A release of all holds turns its report into `cancelled_image`. A resend outside a restore is never held, so it is unaffected | Holding at the arrival, which misses a late tombstone or witness, and which a second replay would release. Cancelling again, which loses a deliberate resend that the restore had lost |
+
+The last fix costs one tombstone per cancelled image, and a release by id if a deliberate resend's report is undelivered during a long outage.
 
 ## Wrong guess
 

@@ -110,12 +110,11 @@ def test_documented_steps_keep_a_scan_that_followed_the_repeated_command(gateway
     gateway.cluster.restart_node("gateway0")
     gateway.run_requests_command(command, "--patient-id", "PATIENT")
     restore_spool(gateway, backup_directory)
-    if command == "erase":  # The steps send no cancelled image again.
-        assert send_scan(gateway, first_scan) == SKIPPED
+    assert send_scan(gateway, first_scan) == (SKIPPED if command == "erase" else SUCCESS)
     gateway.store_scans([later_scan := create_scan(2, PatientID="PATIENT")])
     end_restore(gateway)
     deliver_reports(gateway)
-    assert list_hold_causes(gateway) == []
+    assert list_hold_causes(gateway) == ([] if command == "erase" else ["cancelled_image"])
     assert [len(gateway.pacs.find_reports(scan)) for scan in (first_scan, later_scan)] == [0, 1]
 
 

@@ -15,6 +15,8 @@ from spool_operations import (
     SKIPPED,
     deliver_reports,
     discard_witnesses,
+    end_restore,
+    list_hold_causes,
     read_start_error,
     restart_with_library,
     run_spool_command,
@@ -65,6 +67,51 @@ def test_erased_image_is_refused_until_its_lift_also_after_a_restore(gateway):
     assert send_scan(gateway, scan) == 0
     gateway.run_requests_command("erase", "--patient-id", "ERASED")
     assert send_scan(gateway, scan) == SKIPPED
+
+
+def test_erased_copy_holds_the_report_of_its_correction_and_does_not_withdraw_it(gateway):
+    gateway.store_scans([wrong := create_scan(PatientID="WRONG")])
+    gateway.run_requests_command("erase", "--patient-id", "WRONG")
+    gateway.store_scans([right := change_scan(wrong, PatientID="RIGHT")])
+    assert send_scan(gateway, wrong) == SKIPPED
+    assert (deliver_reports(gateway), list_hold_causes(gateway)) == ([], ["possible_correction"])
+    gateway.store_scans([right])
+    assert deliver_reports(gateway) == ["RIGHT"]
+
+
+@pytest.mark.parametrize(
+    ("selector", "expected_status"),
+    [("--patient-id", 0), ("--accession-number", SKIPPED)],
+    ids=["patient", "accession"],
+)
+def test_erasure_refuses_an_image_only_under_the_patients_that_it_selects(gateway, selector, expected_status):
+    right = create_scan(PatientID="RIGHT", AccessionNumber="WRONG")
+    gateway.store_scans([right, wrong := change_scan(right, PatientID="WRONG")])
+    gateway.run_requests_command("erase", selector, "WRONG")
+    assert count_matches(gateway, "RIGHT") == 0
+    assert [send_scan(gateway, scan) for scan in (wrong, right)] == [SKIPPED, expected_status]
+    assert deliver_reports(gateway) == ([] if expected_status == SKIPPED else ["RIGHT"])
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_replay_of_a_cancelled_or_dropped_image_gets_a_report_only_by_a_later_action(gateway, is_in_backup):
+    scans = [create_scan(index, PatientID=name) for index, name in enumerate(["CANCELLED", "KEPT", "DROPPED"])]
+    gateway.store_scans(scans if is_in_backup else [])
+    backup_directory = back_up_spool(gateway)
+    gateway.cluster.restart_node("gateway0")
+    gateway.store_scans(scans)
+    gateway.send_request(f"/v1/reports/{list_requests(gateway)[0]['request_id']}/drop", method="POST")
+    gateway.run_requests_command("cancel", "--patient-id", "CANCELLED")
+    restore_spool(gateway, backup_directory)
+    gateway.store_scans(scans * 2)
+    assert end_restore(gateway) == 1
+    assert gateway.send_request("/v1/reports/release", method="POST").json["report_count"] == 0
+    assert (deliver_reports(gateway), list_hold_causes(gateway)) == (["KEPT"], ["cancelled_image"] * 2)
+    gateway.store_scans(scans[:1])
+    assert deliver_reports(gateway) == ["CANCELLED", "KEPT"]
+    (held_report,) = gateway.send_request("/v1/reports/held").json["reports"]
+    gateway.send_request(f"/v1/reports/{held_report['request_id']}/release", method="POST")
+    assert deliver_reports(gateway) == ["CANCELLED", "DROPPED", "KEPT"]
 
 
 def test_later_exclusion_of_an_erased_study_outlasts_a_restart(gateway):
@@ -208,11 +255,44 @@ def test_spool_keeps_its_tombstones_through_a_command_without_the_file(gateway, 
     assert send_scan(gateway, scan) == 0
 
 
+def test_erased_image_is_refused_by_either_spool_of_a_move_as_it_was_before(gateway, replicated_postgres):
+    first_scan, second_scan = (create_scan(index, PatientID=name) for index, name in enumerate(["FIRST", "SECOND"]))
+    gateway.store_scans([first_scan])
+    gateway.run_requests_command("erase", "--patient-id", "FIRST")
+    backup_directory = back_up_spool(gateway)
+    sqlite_text = set_database_url(gateway, replicated_postgres.create_database())
+    run_spool_command(gateway, "move")
+    gateway.config_file.write_text(sqlite_text)
+    shutil.rmtree(gateway.data_directory)
+    set_database_url(gateway, replicated_postgres.create_database())  # Has the target's key, and none of its rows.
+    gateway.cluster.restart_node("gateway0")
+    assert send_scan(gateway, first_scan) == SKIPPED
+    gateway.store_scans([second_scan])
+    gateway.run_requests_command("erase", "--patient-id", "SECOND")
+    gateway.config_file.write_text(sqlite_text)
+    restore_spool(gateway, backup_directory)
+    assert [send_scan(gateway, scan) for scan in (first_scan, second_scan)] == [SKIPPED] * 2
+
+
+def test_symbolic_link_stays_and_its_target_gets_the_tombstones(gateway, tmp_path):
+    gateway.store_scans([create_scan(PatientID="ERASED")])
+    backup_directory = back_up_spool(gateway)
+    saved_file = gateway.tombstone_file.rename(tmp_path / "saved")
+    gateway.tombstone_file.symlink_to(target := tmp_path / "target")
+    assert "cannot resolve the symbolic link" in read_start_error(gateway)
+    saved_file.rename(target)
+    gateway.cluster.restart_node("gateway0")
+    gateway.run_requests_command("erase", "--patient-id", "ERASED")
+    assert gateway.tombstone_file.is_symlink()
+    restore_spool(gateway, backup_directory)
+    assert count_matches(gateway, "ERASED") == 0
+
+
 def test_new_file_imports_the_access_log_once(gateway, tmp_path):
     set_access_log_file(gateway, log_file := tmp_path / "access.log")
     names = ["ERASED", "CANCELLED", "KEPT", "DROPPED"]
-    gateway.store_scans(create_scan(index, PatientID=name) for index, name in enumerate(names))
-    store_scan(gateway, create_scan(PatientID="ERASED", ViewPosition="LL"))
+    gateway.store_scans(scans := [create_scan(index, PatientID=name) for index, name in enumerate(names)])
+    store_scan(gateway, lateral := create_scan(PatientID="ERASED", ViewPosition="LL"))
     dropped_id, kept_id = (request["request_id"] for request in list_requests(gateway)[:2])
     backup_directory = back_up_spool(gateway)
     gateway.cluster.restart_node("gateway0")
@@ -231,6 +311,10 @@ def test_new_file_imports_the_access_log_once(gateway, tmp_path):
     restore_spool(gateway, backup_directory)
     log_erasure("ok")
     restore_spool(gateway, backup_directory)
+    assert [send_scan(gateway, scan) for scan in (*scans, lateral)] == [SKIPPED, 0, 0, 0, SKIPPED]
     gateway.send_request("/v1/reports/release", method="POST")
-    assert deliver_reports(gateway) == ["KEPT"]
+    assert (deliver_reports(gateway), list_hold_causes(gateway)) == (["KEPT"], ["cancelled_image"] * 2)
     assert count_matches(gateway, "ERASED") == 0
+    gateway.run_requests_command("lift", "--patient-id", "ERASED", "--instance-uid", scans[0].SOPInstanceUID)
+    restore_spool(gateway, backup_directory)
+    assert send_scan(gateway, scans[0]) == 0

@@ -99,6 +99,9 @@ Result<TombstoneBatch> import_access_log(SpoolDatabase& database, const std::fil
       }
     }
   }
+  for (wire::Tombstone& tombstone : tombstones) {
+    tombstone.set_is_imported(true);
+  }
   return tombstones;
 }
 

@@ -130,7 +130,7 @@ Status SpoolingService::apply_refused_image(Submission& submission, std::string_
        [&](const model::Manifest& manifest) {
          return inspect_image(file_contents, manifest, {submission.priority, submission.sender});
        },
-       &submission.invalidated_requests});
+       &submission.invalidated_requests, submission.identifiers});
 }
 
 Status SpoolingService::hold_other_patients_copies(Submission& submission, std::string_view file_contents) {

@@ -75,6 +75,12 @@ ReportStatus explain_undelivered_report(const UndeliveredReport& report, bool is
     return {"held", fmt::format("{}; finish the restore with /v1/reports/release?cause=possible_replay",
                                 get_name(*report.hold_cause))};
   }
+  if (report.hold_cause == HoldCause::kCancelledImage) {
+    return {"held",
+            fmt::format(
+                "{}; an earlier report of the image was cancelled or dropped, so drop or release this one by its id",
+                get_name(*report.hold_cause))};
+  }
   if (report.hold_cause) {
     return {"held", fmt::format("{}; send the image again, or see /v1/reports/held", get_name(*report.hold_cause))};
   }

@@ -45,7 +45,7 @@ SqlRows list_candidates(Transaction& transaction, const ResendKey& key, const In
 }  // namespace
 
 Status apply_refused_correction(Transaction& transaction, const RefusedImage& image, const InputDigests& input_digests,
-                                const std::set<std::string>& ineligible_version_ids) {
+                                const std::set<std::string>& ineligible_version_ids, bool is_erased) {
   ResendMatch match;
   std::set<std::string> ids;
   for (const SqlRow& row : list_candidates(transaction, image.resend_key, input_digests)) {
@@ -56,7 +56,7 @@ Status apply_refused_correction(Transaction& transaction, const RefusedImage& im
     const Action action = select_action(transaction, *stored, image.resend_key, input_digests,
                                         ineligible_version_ids.contains(stored->version_id()));
     if (action != Action::kKeep && ids.insert(row[0].bytes).second) {
-      match.similar_requests.push_back({row[0].bytes, *std::move(stored), action == Action::kWithdraw});
+      match.similar_requests.push_back({row[0].bytes, *std::move(stored), action == Action::kWithdraw && !is_erased});
     }
   }
   if (!match.similar_requests.empty()) {

@@ -27,10 +27,13 @@ struct RefusedImage {
   // Called only for the versions of the requests for the same instance.
   std::function<ImageInspection(const model::Manifest&)> inspect_image;
   InvalidatedRequests* invalidated_requests = nullptr;  // If not null, ids are appended to it.
+  wire::ImageIdentifiers identifiers;
 };
 
 // `input_digests` has an empty digest for a version without an input. Fails as check_submission_order() does.
+// With `is_erased`, a report is held and never withdrawn: the image may be outdated, and leaves no exclusion to show
+// that.
 Status apply_refused_correction(Transaction& transaction, const RefusedImage& image, const InputDigests& input_digests,
-                                const std::set<std::string>& ineligible_version_ids);
+                                const std::set<std::string>& ineligible_version_ids, bool is_erased);
 
 }  // namespace twinfer::gateway

@@ -186,6 +186,12 @@ std::optional<LeasedReport> lease_report(Transaction& transaction, const SqlRow&
   return report;
 }
 
+// Empty if the request's record is missing or damaged.
+wire::ImageIdentifiers load_identifiers(Transaction& transaction, const std::string& id) {
+  const Result<wire::SpooledRequest> stored = load_request(transaction, id);
+  return stored.is_ok() ? stored->origin().identifiers() : wire::ImageIdentifiers();
+}
+
 Status check_release_order(Transaction& transaction, const std::string& id, const std::optional<Receipt>& receipt) {
   const Result<wire::SpooledRequest> stored = load_request(transaction, id);
   if (!receipt || !stored.is_ok()) {
@@ -360,14 +366,20 @@ Result<size_t> ReportQueue::retry_reports(std::optional<RequestId> id) {
 
 Status ReportQueue::drop_report(RequestId id) {
   Status status;
+  TombstoneBatch batch = {create_tombstone(wire::Tombstone::DROPPED_REPORT, id.to_bytes())};
   const auto check_report = [&](Transaction& transaction) {
     const bool has_report = !transaction.query_rows("SELECT 1 FROM reports WHERE request_id = ?1", {id.bytes}).empty();
     return status = has_report ? Status() : make_unknown_report_error(id);
   };
-  TWINFER_RETURN_IF_ERROR(database_.run_read(check_report));
+  wire::ImageIdentifiers image;
+  TWINFER_RETURN_IF_ERROR(database_.run_read([&](Transaction& transaction) {
+    image = load_identifiers(transaction, id.to_bytes());
+    return check_report(transaction);
+  }));
+  database_.get_tombstones().append_image_tombstone(wire::Tombstone::CANCELLED_IMAGE, image.patient_id(),
+                                                    image.sop_instance_uid(), batch);
   TWINFER_RETURN_IF_ERROR(database_.get_tombstones().add_tombstones(
-      std::array{TombstoneBatch{create_tombstone(wire::Tombstone::DROPPED_REPORT, id.to_bytes())}},
-      [&](Transaction& transaction, size_t) { std::ignore = check_report(transaction); }));
+      std::span(&batch, 1), [&](Transaction& transaction, size_t) { std::ignore = check_report(transaction); }));
   return status;  // The report may have left meanwhile.
 }
 
@@ -389,6 +401,7 @@ Result<std::vector<HeldReport>> ReportQueue::list_held_reports(std::optional<Req
 
 Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt,
                                           HoldCause max_cause) {
+  size_t row_count = 0;
   // Other transactions run between the batches, so that leases are renewed.
   const auto release_batch = [&](Transaction& transaction) -> Result<size_t> {
     if (id) {
@@ -400,16 +413,27 @@ Result<size_t> ReportQueue::release_holds(std::optional<RequestId> id, const std
     }
     transaction.get_state().clear_holds_new_reports();
     transaction.renew_leases();  // Stores the state.
-    return size_t(
-        std::ranges::count_if(transaction.query_rows("SELECT request_id FROM reports WHERE hold_cause <= ?1 LIMIT ?2",
-                                                     {uint64_t(max_cause), kReleaseBatchSize}),
-                              [&](const SqlRow& row) { return release_hold(transaction, row[0].bytes); }));
+    size_t released_count = 0;
+    row_count = 0;
+    for (const SqlRow& row : transaction.query_rows("SELECT request_id FROM reports WHERE hold_cause <= ?1 LIMIT ?2",
+                                                    {uint64_t(max_cause), kReleaseBatchSize})) {
+      // Checked here and not at the image's arrival, which may precede the tombstone or the restore's recognition.
+      if (database_.get_tombstones().is_image_cancelled(load_identifiers(transaction, row[0].bytes))) {
+        hold_report(transaction, row[0].bytes, HoldCause::kCancelledImage);
+        ++row_count;
+      } else if (release_hold(transaction, row[0].bytes)) {
+        ++released_count;
+        ++row_count;
+      }
+    }
+    return released_count;
   };
   size_t total_count = 0;
-  for (size_t count = kReleaseBatchSize; count == kReleaseBatchSize; total_count += count) {
-    TWINFER_ASSIGN_OR_RETURN(count, database_.run_write(release_batch));
+  do {
+    TWINFER_ASSIGN_OR_RETURN(const size_t released_count, database_.run_write(release_batch));
+    total_count += released_count;
     notify_waiters();
-  }
+  } while (row_count == kReleaseBatchSize);
   return total_count;
 }
 

@@ -35,13 +35,15 @@ enum class HoldCause : int8_t {
   kPossibleReplay = -1,     // The image has arrived since a restore, which may have lost its correction or erasure.
   kRestoredSpool = 1,       // The spool may lack a later correction.
   kPossibleCorrection = 2,  // A submission of the same instance may be a correction, or a note rejects an image.
-  kLostOutcome = 3,  // A failure report, of a request that may have succeeded in the lost part of a restored spool.
+  kLostOutcome = 3,     // A failure report, of a request that may have succeeded in the lost part of a restored spool.
+  kCancelledImage = 4,  // In place of the first two, if an earlier report of the image was cancelled or dropped.
 };
 
 inline const char* get_name(HoldCause cause) {
   return cause == HoldCause::kRestoredSpool    ? "restored_spool"
          : cause == HoldCause::kPossibleReplay ? "possible_replay"
          : cause == HoldCause::kLostOutcome    ? "lost_outcome"
+         : cause == HoldCause::kCancelledImage ? "cancelled_image"
                                                : "possible_correction";
 }
 
@@ -109,7 +111,8 @@ class ReportQueue {
   // The held reports whose request id is above `after_id`, by request id. list_reports() and retry_reports() omit them.
   Result<std::vector<HeldReport>> list_held_reports(std::optional<RequestId> after_id, size_t max_count);
   // Ends the hold of the report `id`, or else of every report with a cause up to `max_cause`, and then also the hold of
-  // new reports after a restore. Returns their number. kNotFound if `id` is not held. kUnavailable if `receipt` is
+  // new reports after a restore. Returns their number. Without `id`, a cancelled image's report gets kCancelledImage
+  // instead. kNotFound if `id` is not held. kUnavailable if `receipt` is
   // delayed, and may precede a further cause for the hold of `id`.
   Result<size_t> release_holds(std::optional<RequestId> id, const std::optional<Receipt>& receipt = {},
                                HoldCause max_cause = HoldCause::kRestoredSpool);

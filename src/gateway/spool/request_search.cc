@@ -8,6 +8,7 @@
 #include "gateway/spool/resend_rule.h"
 #include "gateway/spool/restored_reports.h"
 #include "gateway/spool/same_acquisition.h"
+#include "gateway/spool/tombstone_effects.h"
 #include "gateway/spool/tombstone_store.h"
 
 namespace twinfer::gateway {
@@ -373,23 +374,18 @@ Status change_matches(SpoolDatabase& database, SearchResult& matches, const Tomb
   });
 }
 
-void add_image_erasure(SpoolDatabase& database, const std::string& patient_id, const std::string& sop_instance_uid,
-                       TombstoneBatch& batch) {
-  if (!sop_instance_uid.empty()) {
-    batch.push_back(
-        database.get_tombstones().create_image_tombstone(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid));
-  }
+void append_request_image(SpoolDatabase& database, wire::Tombstone::Kind kind, const FoundRequest& request,
+                          TombstoneBatch& batch) {
+  const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
+  database.get_tombstones().append_image_tombstone(kind, image.patient_id(), image.sop_instance_uid(), batch);
 }
 
 TombstoneBatch create_exclusion_erasure(SpoolDatabase& database, const std::string& id,
                                         const wire::Exclusion& exclusion) {
   TombstoneBatch batch = {create_tombstone(wire::Tombstone::ERASED_EXCLUSION, id, exclusion.time_us())};
-  if (exclusion.cause() != kRejectionNoteCause) {  // A note that arrives again must still hold later images.
-    const std::string& patient_id = exclusion.identifiers().patient_id();
-    add_image_erasure(database, patient_id, exclusion.identifiers().sop_instance_uid(), batch);
-    for (const std::string& uid : exclusion.earlier_sop_instance_uids()) {
-      add_image_erasure(database, patient_id, uid, batch);
-    }
+  for (const std::string& uid : list_erased_uids(exclusion)) {
+    database.get_tombstones().append_image_tombstone(wire::Tombstone::ERASED_IMAGE,
+                                                     exclusion.identifiers().patient_id(), uid, batch);
   }
   return batch;
 }
@@ -462,6 +458,9 @@ Result<SearchResult> find_requests(SpoolDatabase& database, const RequestSelecto
       }));
     } while (ids.size() == kBatchSize);
   }
+  for (FoundRequest& request : result.requests) {
+    request.is_selected = true;
+  }
   if (!selects_id) {
     TWINFER_RETURN_IF_ERROR(add_superseded_requests(database, result));
     TWINFER_RETURN_IF_ERROR(add_other_patients_copies(database, result));
@@ -500,6 +499,7 @@ Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult match
   TWINFER_RETURN_IF_ERROR(change_matches(database, matches, [&](const FoundRequest& request, TombstoneBatch& batch) {
     const bool may_be_pending = request.is_pending() || request.is_damaged;
     batch.push_back(create_cancellation(request.id, may_be_pending ? cause.message : ""));
+    append_request_image(database, wire::Tombstone::CANCELLED_IMAGE, request, batch);
     if (may_be_pending) {
       pending_ids.insert(request.id);
     }
@@ -524,8 +524,9 @@ Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matche
   }
   const auto add_erasure = [&](const FoundRequest& request, TombstoneBatch& batch) {
     batch.push_back(create_tombstone(wire::Tombstone::ERASED_REQUEST, request.id.to_bytes()));
-    const wire::ImageIdentifiers& image = request.stored.origin().identifiers();
-    add_image_erasure(database, image.patient_id(), image.sop_instance_uid(), batch);
+    if (request.is_selected) {
+      append_request_image(database, wire::Tombstone::ERASED_IMAGE, request, batch);
+    }
   };
   // Oldest first, since a repeated search reaches a superseded request only through its successor.
   TWINFER_RETURN_IF_ERROR(change_matches(database, matches, add_erasure, exclusion_batches));

@@ -28,6 +28,7 @@ struct FoundRequest {
   bool is_leased = false;
   std::optional<UndeliveredReport> report;
   uint64_t event_number = 0;  // Of its acceptance.
+  bool is_selected = false;   // The selector matches it. Any other request may be that of another patient.
   // Another patient's earlier copy of a match, whose report a person has dropped or cancelled.
   bool is_rejected_copy = false;
   // Not selected itself, but withdrawn by the image of a matching exclusion, or superseded by such a request.
@@ -62,8 +63,8 @@ Status record_selector_change(SpoolDatabase& database, const RequestSelector& se
 // transactions that changed them. Fails those that are pending with the message of `cause`, and deletes the undelivered
 // reports. No failure is reported to the PACS.
 Result<SearchResult> cancel_requests(SpoolDatabase& database, SearchResult matches, const Error& cause);
-// Deletes every row of the requests and exclusions, and refuses their images from then on. The outcome of a running
-// request is then discarded.
+// Deletes every row of the requests and exclusions, and refuses the selected ones' images from then on. The outcome of
+// a running request is then discarded.
 Result<SearchResult> erase_requests(SpoolDatabase& database, SearchResult matches);
 // Those of `ids` that are erased or have expired.
 Result<std::vector<RequestId>> list_missing_requests(SpoolDatabase& database, std::span<const RequestId> ids);

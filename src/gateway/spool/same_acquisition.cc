@@ -457,8 +457,8 @@ void hold_copies_of_predecessors(Transaction& transaction, const ResendMatch& ma
          predecessor->origin().identifiers().acquisition_time() ==
              successor.origin().identifiers().acquisition_time()) ||
         transaction
-            .query_rows("SELECT 1 FROM reports WHERE request_id = ?1 AND hold_cause = ?2",
-                        {id, uint64_t(HoldCause::kPossibleCorrection)})
+            .query_rows("SELECT 1 FROM reports WHERE request_id = ?1 AND hold_cause IN (?2, ?3)",
+                        {id, uint64_t(HoldCause::kPossibleCorrection), uint64_t(HoldCause::kCancelledImage)})
             .empty()) {
       continue;
     }

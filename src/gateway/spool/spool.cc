@@ -220,8 +220,11 @@ Status Spool::apply_refused_image(const RefusedImage& image) {
     std::vector<std::shared_ptr<const model::ModelVersion>> missing_versions;
     TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
       missing_versions = list_missing_versions(transaction, image.resend_key, input_digests);
+      const bool is_erased = !database_.get_tombstones()
+                                  .check_image(image.identifiers.patient_id(), image.identifiers.sop_instance_uid())
+                                  .is_ok();
       return missing_versions.empty()
-                 ? apply_refused_correction(transaction, image, input_digests, ineligible_version_ids)
+                 ? apply_refused_correction(transaction, image, input_digests, ineligible_version_ids, is_erased)
                  : Status();
     }));
     if (missing_versions.empty()) {

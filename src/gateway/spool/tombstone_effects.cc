@@ -66,21 +66,58 @@ bool apply_tombstone(Transaction& transaction, const wire::Tombstone& tombstone,
          erase_exclusion(transaction, tombstone, target[kTargetExclusion].bytes);
 }
 
+void observe_row_images(Transaction& transaction, const wire::Tombstone& tombstone, const SqlRow& target,
+                        const ImageObserver& observe_image) {
+  if (target[kTargetRequestCount].integer != 0) {
+    if (const auto stored = load_request(transaction, tombstone.id()); stored.is_ok()) {
+      const wire::ImageIdentifiers& image = stored->origin().identifiers();
+      observe_image(tombstone.kind() == wire::Tombstone::ERASED_REQUEST ? wire::Tombstone::ERASED_IMAGE
+                                                                        : wire::Tombstone::CANCELLED_IMAGE,
+                    image.patient_id(), image.sop_instance_uid());
+    }
+  } else if (const auto exclusion = open_exclusion(transaction, tombstone.id(), target[kTargetExclusion].bytes);
+             exclusion && uint64_t(exclusion->time_us()) <= tombstone.counter()) {
+    for (const std::string& uid : list_erased_uids(*exclusion)) {
+      observe_image(wire::Tombstone::ERASED_IMAGE, exclusion->identifiers().patient_id(), uid);
+    }
+  }
+}
+
+bool names_row(const wire::Tombstone& tombstone) {
+  const wire::Tombstone::Kind kind = tombstone.kind();
+  return kind == wire::Tombstone::ERASED_REQUEST || kind == wire::Tombstone::CANCELLED_REQUEST ||
+         kind == wire::Tombstone::DROPPED_REPORT || kind == wire::Tombstone::ERASED_EXCLUSION;
+}
+
 }  // namespace
 
-size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
+std::vector<std::string> list_erased_uids(const wire::Exclusion& exclusion) {
+  if (exclusion.cause() == kRejectionNoteCause) {  // A note that arrives again must still hold later images.
+    return {};
+  }
+  std::vector<std::string> uids(exclusion.earlier_sop_instance_uids().begin(),
+                                exclusion.earlier_sop_instance_uids().end());
+  uids.push_back(exclusion.identifiers().sop_instance_uid());
+  return uids;
+}
+
+size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+                        const ImageObserver& observe_image) {
   std::vector<SqlRows> targets(tombstones.size());
   for (size_t index = 0; index < tombstones.size(); ++index) {
-    if (const auto kind = tombstones[index].kind();
-        kind != wire::Tombstone::ERASED_IMAGE && kind != wire::Tombstone::LIFTED_IMAGE) {
+    if (names_row(tombstones[index])) {
       transaction.send_query(targets[index], kTombstoneTargetQuery, {tombstones[index].id()});
     }
   }
   transaction.receive_rows();
   size_t change_count = 0;
   for (size_t index = 0; index < tombstones.size(); ++index) {
-    change_count +=
-        size_t(!targets[index].empty() && apply_tombstone(transaction, tombstones[index], targets[index][0]));
+    for (const SqlRow& target : targets[index]) {
+      if (tombstones[index].is_imported()) {
+        observe_row_images(transaction, tombstones[index], target, observe_image);
+      }
+      change_count += size_t(apply_tombstone(transaction, tombstones[index], target));
+    }
   }
   return change_count;
 }

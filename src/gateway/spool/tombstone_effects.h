@@ -5,7 +5,14 @@
 
 namespace twinfer::gateway {
 
-// Idempotent. Returns the number of tombstones that have changed a row.
-size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+using ImageObserver =
+    std::function<void(wire::Tombstone::Kind kind, const std::string& patient_id, const std::string& sop_instance_uid)>;
+
+// Idempotent. Returns the number of tombstones that have changed a row. Calls `observe_image` with ERASED_IMAGE or
+// CANCELLED_IMAGE for each image in the row of an imported tombstone.
+size_t apply_tombstones(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
+                        const ImageObserver& observe_image);
+// The SOP instance UIDs that the erasure of `exclusion` refuses.
+std::vector<std::string> list_erased_uids(const wire::Exclusion& exclusion);
 
 }  // namespace twinfer::gateway

@@ -123,6 +123,12 @@ Status TombstoneFile::write_file(const TombstoneMap& additions) const {
   }
   std::string contents = model::encode_header(kTombstoneFormat, "") + list.SerializeAsString();
   contents += model::view_as_text(model::compute_digest({model::view_as_bytes(contents)}));
+  if (std::error_code error; std::filesystem::is_symlink(path_, error)) {  // A rename would replace the link itself.
+    const std::filesystem::path target = std::filesystem::canonical(path_, error);
+    return error ? make_error(ErrorCode::kIoFailure, "cannot resolve the symbolic link {}: {}", path_.string(),
+                              error.message())
+                 : write_file_durably(target, contents);
+  }
   return write_file_durably(path_, contents);
 }
 

@@ -11,6 +11,7 @@ namespace twinfer::gateway {
 namespace {
 
 constexpr size_t kMergeBatchSize = 256;
+constexpr std::string_view kDigestKeyLabel = "tombstone digest keys";
 
 // Sorts like the number.
 std::string format_batch_key(uint64_t number) { return fmt::format("{:020}", number); }
@@ -56,22 +57,6 @@ std::string compute_image_digest(const std::string& digest_key, const std::strin
                                         fmt::format("{}:{}:{}", patient_id.size(), patient_id, sop_instance_uid));
 }
 
-// Also for the tombstones that the spool has: a recovery, a move or a conversion may have added their rows since.
-Status apply_all_tombstones(SpoolDatabase& database, std::span<const wire::Tombstone> tombstones) {
-  size_t change_count = 0;
-  for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
-    TWINFER_RETURN_IF_ERROR(database.run_write([&](Transaction& transaction) {
-      change_count += apply_tombstones(transaction, batch);
-      return Status();
-    }));
-  }
-  if (change_count == 0) {
-    return {};
-  }
-  spdlog::warn("repeated {} erasures, cancellations or drops that the spool lacked", change_count);
-  return database.erase_stale_copies();
-}
-
 }  // namespace
 
 Status TombstoneStore::open_file(const std::filesystem::path& path,
@@ -91,7 +76,7 @@ Status TombstoneStore::open_file(const std::filesystem::path& path,
   }
   const TombstoneBatch all_tombstones = list_values(merged);
   TWINFER_RETURN_IF_ERROR(file_->add_tombstones(all_tombstones));
-  TWINFER_RETURN_IF_ERROR(apply_all_tombstones(database_, all_tombstones));
+  TWINFER_RETURN_IF_ERROR(apply_all_tombstones(all_tombstones));
   merge_tombstones(all_tombstones);
   return read_spool();
 }
@@ -110,7 +95,7 @@ Status TombstoneStore::add_tombstones(std::span<const TombstoneBatch> batches, c
       if (observe_batch) {
         observe_batch(transaction, index);
       }
-      apply_tombstones(transaction, batches[index]);
+      apply_batch(transaction, batches[index]);
       store_batch(transaction, batches[index]);
       return Status();
     });
@@ -140,14 +125,11 @@ void TombstoneStore::update_file() {
 
 Status TombstoneStore::merge_with_source(TombstoneStore& source) {
   TWINFER_RETURN_IF_ERROR(source.read_spool());
-  std::unique_lock lock(source.mutex_);
-  const std::set<std::string> digest_keys = source.digest_keys_;
-  lock.unlock();
+  TWINFER_RETURN_IF_ERROR(read_spool());
+  merge_digest_keys(source);
+  source.merge_digest_keys(*this);
   merge_tombstones(source.list_tombstones());
-  TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
-    store_batch(transaction, {}, digest_keys);
-    return Status();
-  }));
+  TWINFER_RETURN_IF_ERROR(read_spool());
   source.merge_tombstones(list_tombstones());
   TWINFER_RETURN_IF_ERROR(source.read_spool());
   source.update_file();
@@ -162,6 +144,17 @@ wire::Tombstone TombstoneStore::create_image_tombstone(wire::Tombstone::Kind kin
       std::max({uint64_t(get_wall_time().time_since_epoch().count()),
                 find_image_counter(wire::Tombstone::ERASED_IMAGE, patient_id, sop_instance_uid) + 1,
                 find_image_counter(wire::Tombstone::LIFTED_IMAGE, patient_id, sop_instance_uid) + 1}));
+}
+
+void TombstoneStore::append_image_tombstone(wire::Tombstone::Kind kind, const std::string& patient_id,
+                                            const std::string& sop_instance_uid, TombstoneBatch& batch) const {
+  if (!sop_instance_uid.empty()) {
+    batch.push_back(create_image_tombstone(kind, patient_id, sop_instance_uid));
+  }
+}
+
+bool TombstoneStore::is_image_cancelled(const wire::ImageIdentifiers& image) const {
+  return find_image_counter(wire::Tombstone::CANCELLED_IMAGE, image.patient_id(), image.sop_instance_uid()) != 0;
 }
 
 Status TombstoneStore::check_image(const std::string& patient_id, const std::string& sop_instance_uid) const {
@@ -191,7 +184,7 @@ void TombstoneStore::synchronize_spool(Transaction& transaction) {
   const TombstoneBatch tombstones = list_values(unstored_);
   lock.unlock();
   for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
-    apply_tombstones(transaction, batch);
+    apply_batch(transaction, batch);
     store_batch(transaction, batch);
   }
 }
@@ -221,24 +214,51 @@ void TombstoneStore::read_new_batches(Transaction& transaction) {
     unstored_ = tombstones_;
   }
   for (const wire::StoredTombstones& batch : batches) {
-    digest_keys_.insert(batch.digest_keys().begin(), batch.digest_keys().end());
     for (const wire::Tombstone& tombstone : batch.tombstones()) {
       remove_covered_tombstone(unstored_, tombstone);
-      if (merge_tombstone(tombstones_, tombstone)) {
-        merge_tombstone(unwritten_, tombstone);
-      }
+      insert_tombstone(tombstone);
     }
   }
 }
 
-void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
-                                 const std::set<std::string>& digest_keys) {
+// Also for the tombstones that the spool has: a recovery, a move or a conversion may have added their rows since.
+Status TombstoneStore::apply_all_tombstones(std::span<const wire::Tombstone> tombstones) {
+  size_t change_count = 0;
+  for (const std::span<const wire::Tombstone> batch : split_into_batches(tombstones)) {
+    TWINFER_RETURN_IF_ERROR(database_.run_write([&](Transaction& transaction) {
+      change_count += apply_batch(transaction, batch);
+      return Status();
+    }));
+  }
+  if (change_count == 0) {
+    return {};
+  }
+  spdlog::warn("repeated {} erasures, cancellations or drops that the spool lacked", change_count);
+  return database_.erase_stale_copies();
+}
+
+size_t TombstoneStore::apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
+  TombstoneBatch images;
+  const size_t change_count = apply_tombstones(
+      transaction, tombstones, [&](wire::Tombstone::Kind kind, const std::string& patient_id, const std::string& uid) {
+        if (!uid.empty() && find_image_counter(kind, patient_id, uid) == 0) {
+          // The lowest counter, since every lift is later than the import.
+          images.push_back(create_tombstone(kind, compute_image_digest(digest_key_, patient_id, uid), 1));
+        }
+      });
+  if (!images.empty()) {
+    store_batch(transaction, images);
+    merge_tombstones(images);
+  }
+  return change_count;
+}
+
+void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones) {
   wire::SpoolState& state = transaction.get_state();
   wire::StoredTombstones batch;
   batch.set_number(std::max(state.tombstone_batch_count(), cursor_.number) + 1);  // A rebuilt state counts none.
   batch.set_mark(get_system_random().generate_uint64() | 1);
   batch.mutable_tombstones()->Assign(tombstones.begin(), tombstones.end());
-  batch.mutable_digest_keys()->Assign(digest_keys.begin(), digest_keys.end());
   DocumentStore::store_document(transaction, kTombstoneDocumentKind, format_batch_key(batch.number()),
                                 batch.SerializeAsString());
   state.set_tombstone_batch_count(batch.number());
@@ -248,11 +268,36 @@ void TombstoneStore::store_batch(Transaction& transaction, std::span<const wire:
 void TombstoneStore::merge_tombstones(std::span<const wire::Tombstone> tombstones) {
   const std::lock_guard lock(mutex_);
   for (const wire::Tombstone& tombstone : tombstones) {
-    if (merge_tombstone(tombstones_, tombstone)) {
+    if (insert_tombstone(tombstone)) {
       merge_tombstone(unstored_, tombstone);
-      merge_tombstone(unwritten_, tombstone);
     }
   }
+}
+
+void TombstoneStore::merge_digest_keys(const TombstoneStore& other) {
+  std::unique_lock lock(other.mutex_);
+  const std::set<std::string> digest_keys = other.digest_keys_;
+  lock.unlock();
+  const SpoolKey& spool_key = database_.get_key();
+  for (const std::string& digest_key : digest_keys) {
+    wire::Tombstone tombstone =
+        create_tombstone(wire::Tombstone::DIGEST_KEY, spool_key.compute_keyed_digest(digest_key));
+    tombstone.set_sealed_key(spool_key.seal_value(kDigestKeyLabel, tombstone.id(), digest_key));
+    merge_tombstones(std::span(&tombstone, 1));
+  }
+}
+
+bool TombstoneStore::insert_tombstone(const wire::Tombstone& tombstone) {
+  if (!merge_tombstone(tombstones_, tombstone)) {
+    return false;
+  }
+  merge_tombstone(unwritten_, tombstone);
+  if (tombstone.kind() == wire::Tombstone::DIGEST_KEY) {
+    if (const auto key = database_.get_key().open_value(kDigestKeyLabel, tombstone.id(), tombstone.sealed_key())) {
+      digest_keys_.insert(*key);
+    }
+  }
+  return true;
 }
 
 TombstoneBatch TombstoneStore::list_tombstones() const {

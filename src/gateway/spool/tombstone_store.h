@@ -30,9 +30,14 @@ class TombstoneStore {
   // Precedes a move of `source`'s rows into this spool. Afterwards each spool has applied the tombstones of both.
   Status merge_with_source(TombstoneStore& source);
 
-  // `kind` is ERASED_IMAGE or LIFTED_IMAGE. The tombstone overrides the known ones of that image.
+  // `kind` is ERASED_IMAGE, LIFTED_IMAGE or CANCELLED_IMAGE. The tombstone overrides the known ones of that image.
   wire::Tombstone create_image_tombstone(wire::Tombstone::Kind kind, const std::string& patient_id,
                                          const std::string& sop_instance_uid) const;
+  // Appends that tombstone to `batch`, unless `sop_instance_uid` is empty.
+  void append_image_tombstone(wire::Tombstone::Kind kind, const std::string& patient_id,
+                              const std::string& sop_instance_uid, TombstoneBatch& batch) const;
+  // Whether a report of the image was ever cancelled or dropped. Call it within a transaction. Does not block.
+  bool is_image_cancelled(const wire::ImageIdentifiers& image) const;
   // An ineligibility error if the image is erased and not lifted since. Call it within a transaction. Does not block.
   Status check_image(const std::string& patient_id, const std::string& sop_instance_uid) const;
   // Accepts an erased image again. kNotFound if it is not refused.
@@ -53,8 +58,14 @@ class TombstoneStore {
 
   Status read_spool();
   void read_new_batches(Transaction& transaction);
-  void store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones,
-                   const std::set<std::string>& digest_keys = {});
+  Status apply_all_tombstones(std::span<const wire::Tombstone> tombstones);
+  // See apply_tombstones(). Also adds the images' tombstones that follow from imported ones.
+  size_t apply_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+  void store_batch(Transaction& transaction, std::span<const wire::Tombstone> tombstones);
+  // Adds a DIGEST_KEY for each key of `other`.
+  void merge_digest_keys(const TombstoneStore& other);
+  // Requires `mutex_`. Returns whether `tombstones_` has changed.
+  bool insert_tombstone(const wire::Tombstone& tombstone);
   // Makes the next transaction apply and store those that are new.
   void merge_tombstones(std::span<const wire::Tombstone> tombstones);
   TombstoneBatch list_tombstones() const;
@@ -72,7 +83,7 @@ class TombstoneStore {
   TombstoneMap unstored_;   // Not yet read from the spool.
   TombstoneMap unwritten_;  // Not yet known to be in the file.
   bool has_file_error_ = false;
-  std::set<std::string> digest_keys_ = {digest_key_};  // Also those of the spools that have moved into this one.
+  std::set<std::string> digest_keys_ = {digest_key_};  // Also those that a DIGEST_KEY has for this spool.
 };
 
 }  // namespace twinfer::gateway
