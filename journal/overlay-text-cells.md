@@ -5,7 +5,7 @@
 - After a patient's correction in Orthanc, the stored overlay followed its study, but its pixels still showed the former
   Patient ID. The design study measured that on 0.2.1.
 - Pango's time depends on the text, its weight and its line breaks, so the drawing time depended on the findings
-  ([the bug](bug-drawing-time.md)). On busy cores it shifts later scans, which servers see.
+  ([the bug](bugs/drawing-time.md)). On busy cores it shifts later scans, which servers see.
 
 ## Options
 
@@ -39,6 +39,8 @@ The former test compared two wall times within 2%, which a busy machine fails at
 determines the time: the texts that Pango lays out, the sizes of the copied cells, and the numbers of values and layers.
 
 ## Found on the way
+
+Burned In Annotation was first set to `NO`. A tester showed that the scan itself can carry a name, so it stays `YES`.
 
 A map without a label got its row only while one of the five colours was free, so the number of rows, and with it the
 picture's height, depended on the number of positive findings. The row now always exists, and says `not drawn`.
