@@ -270,6 +270,7 @@ def test_erased_image_is_refused_by_either_spool_of_a_move_as_it_was_before(gate
     gateway.store_scans([second_scan])
     gateway.run_requests_command("erase", "--patient-id", "SECOND")
     gateway.config_file.write_text(sqlite_text)
+    gateway.data_directory.mkdir(exist_ok=True)
     restore_spool(gateway, backup_directory)
     assert [send_scan(gateway, scan) for scan in (first_scan, second_scan)] == [SKIPPED] * 2
 
