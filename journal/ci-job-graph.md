@@ -5,9 +5,17 @@ The figures are from a loaded machine with Intel's family 6 model 207, one run e
 
 ## Where the time goes
 
-TABLE
+| Step, with empty caches | CPU s |
+|---|---|
+| Release build with the mutants | About 2,700: 1,510 for the first half, and 1,590 for the rest, of which some was built twice |
+| ASan, fuzz and TSan builds | 3,220, 1,890 and 1,250 |
+| Lint | 2,300 |
+| The modules' C++ tests | 220 |
+| Multi-process tests, except the throughput tests | At least 3,080, since detached nodes are not counted. Their durations add up to 7,760 s |
+| ASan tests, fuzz targets and TSan tests | Over 2,800, 580 and over 700 |
+| Throughput tests | 646 s of wall time, one at a time |
 
-The work is thus far less than 32 cores do in 40 minutes. Most of the time went to idle cores: the throughput tests ran one at a time, each of four test phases
+Without the simulator, that is about 10 minutes of 32 cores. So most of the time went to idle cores: the throughput tests ran one at a time, each of four test phases
 ended with its longest test, and the lint and the sanitizers' builds waited for all of them.
 
 ## The scheduler
@@ -28,7 +36,13 @@ The wrapper raises a signal instead, and `test_job_graph.py` checks that.
 
 ## Each change's own gain
 
-GAINS
+| Change | Gain |
+|---|---|
+| Three throughput workers, each on 10 cores | Not measured yet. At best 646 s become 215 s. The basis is the earlier measurement of 2.3 to 3.1 cores per fault test, where five at once failed on 18 cores |
+| ccache's `base_dir` and `hash_dir` in the presets, `-fmacro-prefix-map` for unity sources, and no source path as a macro, which no test read | A clone in another directory gets hits, also for unity sources. These hit only after preprocessing, since CMake 3.25 writes absolute paths into them |
+| A cache of clang-tidy's passes. The key has the tool's package version, its options and configuration, the compile command, and the source with all headers inlined and comments kept | `scripts/check gateway` takes 54 CPU s with a full cache, and took 492 s after a change of widely included headers |
+| Each sanitizer builds only the executables of its tests | Not measured alone. TSan builds 22 executables, and takes 1,250 CPU s |
+| 20 pytest workers instead of 12, longest group first | Not measured alone. The tests' durations allow 390 s instead of 650 s, and the longest file takes 379 s |
 
 ## Rejected
 

@@ -35,6 +35,7 @@ CORES_PER_THROUGHPUT_WORKER = 10
 MAX_PYTEST_WORKER_COUNT = 20
 MAX_CLANG_TIDY_JOB_COUNT = 64
 PYTEST_DURATION_S = 1000
+DURATION_PER_COST_S = 100  # The CMake files give slow tests a COST of 1 to 3.
 FUZZ_CORPUS = REPOSITORY / "build/fuzz/corpus"
 
 
@@ -93,7 +94,9 @@ def list_ctest_jobs(preset: str, *ctest_filter: str, stage: str = "") -> list[Jo
         test_command = test.get("command", [f"build/{preset}/bin/{test['name']}"])
         prefix = f"{stage or preset}/"
         properties["DEPENDS"] = [prefix + name for name in properties.get("DEPENDS", [])]
-        jobs.append(Job(prefix + test["name"], test_command, properties.get("PROCESSORS", 1), properties=properties))
+        job = Job(prefix + test["name"], test_command, properties.get("PROCESSORS", 1), properties=properties)
+        duration_s = job.default_duration_s + properties.get("COST", 0) * DURATION_PER_COST_S
+        jobs.append(replace(job, default_duration_s=duration_s))
     return jobs
 
 

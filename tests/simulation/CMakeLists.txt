@@ -45,6 +45,7 @@ if(TWINFER_SANITIZERS)
   twinfer_add_sharded_test(simulation_test 4 simulation_test
                            --gtest_filter=-*CrashTest.*:*ShortPause*:*WhileAVersionIsReplaced*)
   add_test(NAME simulation_seeds COMMAND simulate --seed-count 500 --threads 4)
+  set_tests_properties(simulation_seeds PROPERTIES COST 3 PROCESSORS 4)
   return()
 endif()
 twinfer_add_sharded_test(simulation_test 4 simulation_test --gtest_filter=-*CrashTest.*)
