@@ -98,3 +98,22 @@ The search had 34 changes, and evaluated each hypothesis on six scans. The new s
 
 Each is one run. A wrong setting can also stay just within the tolerance on the vendor's few scans, and exceed it on others. So a difference above a
 third of the tolerance starts the search too, and is refused only if a setting removes it. Noise, as from a GPU, passes.
+
+## Two roundings that blocked correct pipelines
+
+Once publication needed the comparison, every pipeline without a flag was a blocked vendor. A tester found two with the fine-tuned ResNet-18, both
+answered by "No common setting explains it": DICOM values that `astype(np.uint8)` truncates (6 of 20 rows above the tolerance, one by 0.03), and
+`cv2.INTER_CUBIC`, which opencv-python runs through Intel IPP (1 of 100 rows, by 0.012).
+
+| Option | Verdict |
+|---|---|
+| Advise a larger `--tolerance` | Hospitals would get a difference that can be removed. It remains the advice for a rounding that no flag declares: three times the difference, which leaves the rest to the program |
+| Advise `np.rint` or `setUseIPP(False)` | The scores would no longer be those of the pipeline that the vendor has validated |
+| Make `opencv-cubic` follow IPP | It would change the inputs of stored versions, and builds without IPP would be refused instead |
+| **`--truncate` and `--resize-filter opencv-cubic-ipp`, both in the search** | Chosen |
+
+IPP's cubic filter is the floating-point one, rounded. On four radiographs, reduced and enlarged, OpenCV 5.1's own code differed from it in 0.6% to
+3.3% of the pixels, and the rounded float32 result in at most 0.03%. Ties go to the even level: rounding them up changed 1% of the pixels of a reduction by 4.
+
+Truncation uses the plane of fractions, so no decoder has a new parameter. But a level that is an integer must not come out one rounding error below
+it, and a range that shares a factor with 255 gives many such levels. The DICOM table therefore snaps those, which changes no rounded sample.

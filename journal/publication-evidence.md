@@ -7,7 +7,7 @@ the tolerance on 1 of 155 ordinary scans. And without `--expected-scores`, [wron
 
 ## The decision
 
-Outside a local cluster, `publish` refuses a new model unless the compiler recorded 100 distinct calibration images and passed expected scores.
+Outside a local cluster, `publish` refuses a new model unless the compiler recorded 100 distinct calibration images and 20 conclusive expected scores.
 
 | Question | Chosen | Lost |
 |---|---|---|
@@ -26,7 +26,36 @@ version description has format 2 only if it has a new field.
 The refusal must not block a vendor whose pipeline is right. That needed the [new preprocessing flags](floating-point-inputs.md), and the
 comparison skips the check of a DICOM file's view, which only a hospital can approve.
 
+## Which rows count
+
+The first version took any passed row as evidence. A tester gave one row, of an image that already had the model's size, and declared the wrong
+resize filter. No resize ran, the model was published, and it missed the tolerance on 3 of 6 original scans, by up to 0.022.
+
+How well a row shows that error depends on its size. This is ResNet-18 with an input of 224 pixels in ONNX Runtime, with OpenCV's against Pillow's
+bilinear filter, on 24 crops of six radiographs that were first resized to a square:
+
+| Side of the file | Median and largest score difference | Rows above the tolerance of 0.01 |
+|---|---|---|
+| 200 | 0.0010, 0.0059 | 0 |
+| 224 | 0, 0 | 0 |
+| 256 | 0.0006, 0.010 | 1 |
+| 336 | 0.0027, 0.011 | 2 |
+| 448 | 0.0045, 0.015 | 4 |
+| Original | 0.0109, 0.029 | 14 |
+
+The three rows with a score above 0.99 differed by at most 0.0003 at every size.
+
+| A row counts if | Verdict |
+|---|---|
+| Any resize runs | Lost. Data sets that are stored with 256 pixels would pass, and show a twentieth of the difference |
+| Another filter moves its scores by the tolerance | Lost, and not built. A model that is insensitive to the filter could never be published |
+| **Its input is distinct, both sides are at least twice the input's, its aspect ratio is another one, and its scores are not saturated** | Chosen. On a square file, stretching, cropping and padding are equal |
+
+Twenty such rows are required: if one row in six shows the error, as at 448 pixels, all twenty miss it in 3% of the cases. A vendor who has only
+small or square files scores enlarged or cropped copies. The compiler prints that remedy with the number of rows of each kind.
+
 ## What it does not prove
 
-The record counts images. It cannot tell that they are real or varied, or that the expected scores come from files at their original size.
-The number 100 is the one below which the compiler already reported no accuracy; no experiment chose it.
+The record counts images. It cannot tell that they are real or varied, and an enlarged copy has less detail than an original, so it shows less of a
+wrong filter. PNG files show no wrong `--windowing`. The number 100 is the one below which the compiler already reported no accuracy; no experiment
+chose it.

@@ -71,6 +71,17 @@ def test_pillow_filters(assert_pipeline, name, mode):
     assert_pipeline(flags, lambda pixels: resize_with_pillow(pixels, resample=PILLOW_FILTERS[name]), mode=mode)
 
 
+def test_ipp_cubic_filter(assert_pipeline):
+    """IPP rounds the floating-point result, with ties to even. The weights for these sizes are exact in float32."""
+    assert_pipeline(
+        ["--resize-filter", "opencv-cubic-ipp"],
+        lambda pixels: np.rint(
+            cv2.resize(pixels.astype(np.float32), (WIDTH, HEIGHT), interpolation=cv2.INTER_CUBIC)
+        ).clip(0, 255),
+        sizes=[(16, 48), (32, 48), (20, 30), (130, 99), (8, 12)],
+    )
+
+
 @pytest.mark.parametrize("mode", ["L", "RGB"])
 @pytest.mark.parametrize("name", OPENCV_FILTERS)
 def test_opencv_filters(assert_pipeline, name, mode):

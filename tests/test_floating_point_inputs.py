@@ -133,6 +133,25 @@ def test_deep_files_are_not_rounded_to_8_bits(create_model, tmp_path):
         assert 255 * np.abs(model.read_values(tmp_path / name) - wide_samples / 65535).max() <= MAX_LEVEL_ERROR, name
 
 
+@pytest.mark.parametrize("photometric_interpretation", ["MONOCHROME1", "MONOCHROME2"])
+@pytest.mark.parametrize("flags", [(), TWELVE_BITS], ids=["8_bits", "12_bits"])
+def test_truncation_of_a_dicom_file(create_model, tmp_path, flags, photometric_interpretation):
+    """With a range of 3 * 255, a third of the levels are integers, which a rounding error must not lower."""
+    model = create_model(*flags, "--truncate", "--windowing", "min-max")
+    values = create_samples(12, HEIGHT, WIDTH).astype(int) * (3 * 255) // 4095
+    samples = 100 + values if photometric_interpretation == "MONOCHROME2" else 1000 - values
+    dataset = create_image_dataset(samples.astype(np.uint16), 12, PhotometricInterpretation=photometric_interpretation)
+    levels = 255 * model.read_values(write_dataset(dataset, tmp_path / "scan.dcm"))
+    assert np.abs(levels - values // 3).max() <= MAX_LEVEL_ERROR
+
+
+def test_truncation_follows_a_stretch(create_model, tmp_path):
+    values = create_samples(8, HEIGHT, WIDTH).astype(int) * 100 // 255
+    Image.fromarray((values + 50).astype(np.uint8)).save(tmp_path / "scan.png")
+    levels = 255 * create_model("--truncate", "--equalize", "min-max").read_values(tmp_path / "scan.png")
+    assert np.abs(levels - values * 255 // 100).max() <= MAX_LEVEL_ERROR
+
+
 @pytest.mark.parametrize(
     ("flags", "expected"),
     [

@@ -2,6 +2,7 @@
 
 import re
 
+import cv2
 import numpy as np
 import pytest
 from compiler_fixtures import SIZE, GraphBuilder, create_session
@@ -56,6 +57,11 @@ def resize_without_rounding(pixels):
 PIPELINES = {
     "floating_point": (resize_without_rounding, 1, "--input-bits 12"),
     "transposed": (lambda pixels: resize_to_8_bits(pixels.T), 1, "--transpose"),
+    "truncated": (
+        lambda pixels: resize_to_8_bits((pixels - pixels.min()) * 255 / np.ptp(pixels)),
+        1,
+        "--equalize min-max and --truncate",
+    ),
     "skimage": (
         lambda pixels: resize_with_skimage(pixels / 255, SIZE, SIZE),
         1,
@@ -94,6 +100,18 @@ def test_suggested_flags_reproduce_the_pipeline(name, compile_pipeline):
 )
 def test_a_flag_that_the_pipeline_lacks_is_named(flags, expected, compile_pipeline):
     assert f"Likely cause: your pipeline uses {expected}." in compile_pipeline(resize_to_8_bits, *flags).stderr
+
+
+def test_the_cubic_filter_of_ipp_is_named(compile_pipeline):
+    """IPP's result is the rounded floating-point one. OpenCV's own code differs from it in a few percent of pixels."""
+
+    def resize_like_ipp(pixels):
+        return np.rint(cv2.resize(pixels, (SIZE, SIZE), interpolation=cv2.INTER_CUBIC)).clip(0, 255) / 255
+
+    message = compile_pipeline(resize_like_ipp, "--resize-filter", "opencv-cubic", tolerance=0.001).stderr
+    assert "Likely cause: your pipeline uses --resize-filter opencv-cubic-ipp." in message
+    result = compile_pipeline(resize_like_ipp, "--resize-filter", "opencv-cubic-ipp", tolerance=0.001)
+    assert result.returncode == 0, result.stderr
 
 
 def test_a_wrong_setting_that_takes_much_of_the_tolerance_is_refused(compile_pipeline):

@@ -1,11 +1,11 @@
-"""Outside a local cluster, a new model needs 100 distinct calibration images and passed --expected-scores."""
+"""Outside a local cluster, a new model needs 100 distinct calibration images and 20 conclusive --expected-scores."""
 
 import json
 import shutil
 
 import numpy as np
 import pytest
-from compiler_fixtures import GraphBuilder, compute_float_logits, compute_softmax
+from compiler_fixtures import SIZE, GraphBuilder, compute_float_logits, compute_softmax
 from conftest import REPOSITORY
 from harness.dicom_files import create_image_dataset, write_dataset
 from PIL import Image
@@ -39,8 +39,20 @@ def onnx_path(tmp_path):
     return builder.save_model(tmp_path / "model.onnx", builder.add_classifier(builder.add_stem()))
 
 
+def write_originals(directory, scans, height=2 * SIZE, width=3 * SIZE):
+    """Enlarged copies, which stay in the range of a model that is calibrated on `scans`."""
+    directory.mkdir()
+    for scan in scans:
+        Image.open(scan).resize((width, height), Image.NEAREST).save(directory / scan.name)
+    return sorted(directory.iterdir())
+
+
 def write_expected_scores(onnx_path, scans, names=None):
-    rows = zip(names or scans, compute_softmax(compute_float_logits(onnx_path, scans)), strict=True)
+    resized_paths = [onnx_path.with_name(f"resized-{index}.png") for index in range(len(scans))]
+    for scan, resized_path in zip(scans, resized_paths, strict=True):
+        image = Image.open(scan)
+        image.resize((SIZE, image.height), Image.BILINEAR).resize((SIZE, SIZE), Image.BILINEAR).save(resized_path)
+    rows = zip(names or scans, compute_softmax(compute_float_logits(onnx_path, resized_paths)), strict=True)
     path = onnx_path.with_name("scores.csv")
     path.write_text("".join(f"{name},{','.join(map(str, scores))}\n" for name, scores in rows))
     return ["--expected-scores", path]
@@ -52,17 +64,17 @@ def list_versions(cluster):
 
 def test_a_model_of_few_low_contrast_images_is_refused(cluster, publish_remotely, compile_model, onnx_path, tmp_path):
     """Its ranges are too narrow for ordinary scans. Copies of those images change nothing."""
-    directory = write_scans(tmp_path / "scans", 16)
+    directory = write_scans(tmp_path / "scans", 24)
     for scan in sorted(directory.iterdir()):
         image = Image.open(scan).point(lambda level: 96 + level // 4)
-        for path in [scan, *(scan.with_stem(f"{scan.stem}-{index}") for index in range(7))]:
+        for path in [scan, *(scan.with_stem(f"{scan.stem}-{index}") for index in range(4))]:
             image.save(path)
-    flags = write_expected_scores(onnx_path, sorted(directory.iterdir())[::8])
+    flags = write_expected_scores(onnx_path, write_originals(tmp_path / "originals", sorted(directory.iterdir())[::5]))
     assert CALIBRATION_ADVICE in compile_model(onnx_path, *flags, calibration=directory).stdout
     for _ in range(2):
         result = publish_remotely(tmp_path / "model.twm", "--activate")
         assert result.returncode == 1
-        assert f"{CALIBRATION_ADVICE}; it had 16" in result.stderr
+        assert f"{CALIBRATION_ADVICE}; it had 24" in result.stderr
         assert SCORES_ADVICE not in result.stderr
     assert list_versions(cluster) == []
 
@@ -75,10 +87,11 @@ def test_the_advice_leads_to_a_publication(publish_remotely, compile_model, onnx
     assert (SCORES_ADVICE in message, CALIBRATION_ADVICE in message) == (True, False)
 
     # A hospital would have to approve this file's view, which a vendor's own file does not need.
+    originals = write_originals(tmp_path / "originals", scans[:20])
     dataset = create_image_dataset(
-        np.asarray(Image.open(scans[0])), 8, ViewPosition="", WindowCenter=128, WindowWidth=256
+        np.asarray(Image.open(originals[0])), 8, ViewPosition="", WindowCenter=128, WindowWidth=256
     )
-    flags = write_expected_scores(onnx_path, scans[:10], [write_dataset(dataset, tmp_path / "scan.dcm"), *scans[1:10]])
+    flags = write_expected_scores(onnx_path, originals, [write_dataset(dataset, tmp_path / "scan.dcm"), *originals[1:]])
     assert "Not ready" not in compile_model(onnx_path, *flags, calibration=directory).stdout
     result = publish_remotely(tmp_path / "model.twm")
     assert result.returncode == 0, result.stderr
@@ -86,6 +99,40 @@ def test_the_advice_leads_to_a_publication(publish_remotely, compile_model, onnx
     scans[50].unlink()
     compile_model(onnx_path, *flags, calibration=directory)
     assert "it had 99" in publish_remotely(tmp_path / "model.twm").stderr
+
+
+def test_only_rows_that_can_show_a_wrong_preprocessing_count(publish_remotely, compile_model, onnx_path, tmp_path):
+    directory = write_scans(tmp_path / "scans", 100)
+    scans = sorted(directory.iterdir())
+    originals = write_originals(tmp_path / "originals", scans[:19])
+    rows = [
+        *originals,
+        scans[20],
+        *write_originals(tmp_path / "narrow", scans[21:22], 3 * SIZE, 2 * SIZE - 1),
+        *write_originals(tmp_path / "flat", scans[22:23], 2 * SIZE - 1, 3 * SIZE),
+        *write_originals(tmp_path / "square", scans[23:25], 3 * SIZE, 3 * SIZE),
+        shutil.copy(originals[0], tmp_path / "copy.png"),
+    ]
+    report = compile_model(onnx_path, *write_expected_scores(onnx_path, rows), calibration=directory).stdout
+    assert "Matches --expected-scores on 25 images" in report
+    assert f"3 cannot, because a side is below {2 * SIZE}x{2 * SIZE} pixels" in report
+    assert "2 cannot, because they have the input's aspect ratio" in report
+    assert "1 cannot, because they repeat another row's image" in report
+    result = publish_remotely(tmp_path / "model.twm")
+    assert result.returncode == 1
+    for message in (report, result.stderr):
+        assert "at least 20 distinct scans in their original size; it had 19 that can show" in message
+
+
+def test_saturated_scores_do_not_count(compile_model, tmp_path):
+    builder = GraphBuilder()
+    logits = builder.add_node("Add", builder.add_classifier(builder.add_stem()), builder.add_constant([20, 0, 0]))
+    onnx_path = builder.save_model(tmp_path / "model.onnx", logits)
+    directory = write_scans(tmp_path / "scans", 20)
+    flags = write_expected_scores(onnx_path, write_originals(tmp_path / "originals", sorted(directory.iterdir())))
+    report = compile_model(onnx_path, *flags, calibration=directory).stdout
+    assert "20 cannot, because all their scores are within the tolerance of 0 or 1" in report
+    assert "it had 0 that can show" in report
 
 
 def test_a_stored_model_of_an_earlier_release_is_published_again(cluster, publish_remotely, tmp_path):

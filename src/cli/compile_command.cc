@@ -65,16 +65,8 @@ Status run_compile(CompileArguments& arguments, ContractOptions& contract) {
       "Wrote {}: takes {} images, calibrated on {} and perturbed copies of them, and proved free of overflow.\n{}",
       arguments.output_path, compilation.model.manifest.preprocessing.channel_count == 1 ? "gray" : "colour",
       compilation.accuracy.calibration_image_count, compiler::format_accuracy_report(compilation.accuracy));
-  if (const compiler::ErrorSummary& summary = compilation.expected_scores; summary.scan_count > 0) {
-    fmt::print("Matches --expected-scores on {} images: the largest difference is {:.5f}.\n",
-               summary.scan_count - summary.clamped_scan_count, summary.max_score_error);
-    if (summary.clamped_scan_count > 0) {
-      fmt::print("{} further images of that file are out of range, and get no score; calibrate on such images too.\n",
-                 summary.clamped_scan_count);
-    }
-  } else {
-    fmt::print("Nothing has compared this contract with your own pipeline; --expected-scores does.\n");
-  }
+  fmt::print("{}",
+             compiler::format_score_evidence(compilation.expected_scores, compilation.model.manifest.preprocessing));
   for (const model::OutputDescription& output : compilation.model.manifest.outputs) {
     if (!output.score_functions.empty()) {
       fmt::print("Clients compute the arithmetic after the activation of output '{}', so its constants are public.\n",
@@ -104,7 +96,7 @@ void add_compile_command(CLI::App& parent) {
   command
       .add_option("--expected-scores", arguments->options.expected_scores_path,
                   "CSV file of image names and your own pipeline's scores, which the compiled model must reproduce. "
-                  "Required to publish outside a local cluster")
+                  "To publish outside a local cluster: at least 20 files in their original size")
       ->check(CLI::ExistingFile);
   command.add_option("--tolerance", arguments->options.tolerance, "Largest allowed score error against float32")
       ->capture_default_str();

@@ -91,6 +91,8 @@ ContractOptions::ContractOptions(CLI::App& command, compiler::CompileOptions& op
   group_.add_option("--input-bits", preprocessing.input_bits,
                     "8 if the pipeline rounds the resized image to 8 bits, or 12 if it computes in floating point "
                     "(default: 12 for the skimage and torch filters, otherwise 8)");
+  group_.add_flag("--truncate", preprocessing.truncates_levels,
+                  "The pipeline rounds the windowed image down to 8 bits, as astype(np.uint8) does");
   group_.add_flag("--transpose", preprocessing.is_transposed,
                   "The pipeline exchanges rows and columns, as MONAI's LoadImage does. Heat maps stay upright");
   add_choice_option(group_, "--equalize", preprocessing.equalization, model::kEqualizationNames,

@@ -181,12 +181,12 @@ Result<Compilation> compile_model(const std::filesystem::path& onnx_path,
   }
   TWINFER_ASSIGN_OR_RETURN(Compilation compilation,
                            compile_graph(std::move(imported), std::move(manifest), calibration_directory, options));
-  const Result<ErrorSummary> summary = check_compiled_scores(compilation.model, *expected, options.tolerance);
+  const Result<ScoreEvidence> summary = check_compiled_scores(compilation.model, *expected, options.tolerance);
   if (!summary.is_ok()) {
     return add_context(summary.get_error(), context);
   }
   compilation.expected_scores = *summary;
-  compilation.model.validation.expected_score_image_count = summary->scan_count - summary->clamped_scan_count;
+  compilation.model.validation.expected_score_image_count = summary->get_row_count(RowKind::kConclusive);
   return compilation;
 }
 

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "compiler/score_evidence.h"
 #include "compiler/validation.h"
 #include "model/manifest.h"
 
@@ -40,15 +41,14 @@ struct CompileOptions {
 // The usual --input-bits of a pipeline that computes in floating point.
 inline constexpr uint32_t kFloatingPointInputBits = 12;
 
-// scikit-image and PyTorch resize only in floating point.
 inline uint32_t get_default_input_bits(imaging::ResizeFilter filter) {
-  return filter > imaging::ResizeFilter::kOpenCvNearest ? kFloatingPointInputBits : imaging::kMinInputBits;
+  return imaging::is_floating_point_filter(filter) ? kFloatingPointInputBits : imaging::kMinInputBits;
 }
 
 struct Compilation {
   model::CompiledModel model;
   AccuracyReport accuracy;
-  ErrorSummary expected_scores;  // Against the file of CompileOptions::expected_scores_path.
+  ScoreEvidence expected_scores;  // Against the file of CompileOptions::expected_scores_path.
 };
 
 inline constexpr size_t kMinImageCount = 8;

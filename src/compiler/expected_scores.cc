@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <set>
 
 #include "base/file.h"
 #include "base/worker_pool.h"
@@ -46,9 +47,12 @@ ScoreTable compute_errors(const ScoreTable& actual, const ScoreTable& expected) 
 
 std::string describe_cause(const std::optional<PipelineCause>& cause, double limit) {
   if (!cause) {
-    return "No common setting explains it. Check that the file is from this model in evaluation mode, and compare "
-           "--input-range, --mean, --deviation, --resize, --resize-filter, --input-bits and --transpose with your "
-           "preprocessing";
+    return fmt::format(
+        "No common setting explains it. Check that the file is from this model in evaluation mode, and compare "
+        "--input-range, --mean, --deviation, --resize, --resize-filter, --input-bits, --truncate and --transpose with "
+        "your preprocessing. If only its rounding differs, as with another image decoder, hospitals get that "
+        "difference too: set --tolerance to {} times the largest difference, and state that tolerance to them",
+        kSignificantErrorRatio);
   }
   return fmt::format("{}: your pipeline uses {}. With that, the largest difference is {:.2g}",
                      cause->error <= limit ? "Likely cause" : "Possible part of the cause", cause->description,
@@ -125,25 +129,31 @@ Status check_float_scores(const Graph& graph, const CompileOptions& options, con
                     cause ? "Likely cause: " + *cause : describe_cause(search.find_cause(negligible_error), limit));
 }
 
-Result<ErrorSummary> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
-                                           double tolerance) {
+Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
+                                            double tolerance) {
   model::Manifest manifest = model.manifest;
   manifest.eligibility.views = {imaging::kAnyTerm};  // A hospital can approve a view that a file does not name.
   TWINFER_ASSIGN_OR_RETURN(const auto evaluator, model::Evaluator::create(manifest.program, model.parameters));
   imaging::DecoderPool decoders({.process_count = get_available_core_count()});
-  std::atomic<size_t> out_of_range_count = 0;
-  const auto score_scan = [&](const ExpectedScan& scan) -> Result<std::vector<double>> {
+  std::vector<RowKind> kinds(expected.scans.size());
+  std::vector<model::Digest> input_digests(kinds.size());
+  const auto score_scan = [&](size_t index) -> Result<std::vector<double>> {
+    const ExpectedScan& scan = expected.scans[index];
     TWINFER_ASSIGN_OR_RETURN(const std::string contents, read_file(scan.path, imaging::kMaxFileByteCount));
-    TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::prepare_scan(decoders, manifest, contents));
+    imaging::Preview preview;
+    TWINFER_ASSIGN_OR_RETURN(const RingArray input, model::prepare_scan(decoders, manifest, contents, {}, &preview));
     TWINFER_ASSIGN_OR_RETURN(const model::Evaluation evaluation, evaluator.evaluate_with_clamp_count(input));
     if (evaluation.is_out_of_range()) {
-      ++out_of_range_count;
+      kinds[index] = RowKind::kOutOfRange;
       return scan.scores;  // A hospital gets no score that could differ.
     }
+    kinds[index] = classify_row(preview, scan.scores, manifest.preprocessing, tolerance);
+    input_digests[index] = model::compute_digest(
+        {Bytes(reinterpret_cast<const uint8_t*>(input.data()), input.size() * sizeof(*input.data()))});
     return model::compute_prediction(manifest, evaluation.logits_fixed_point).scores;
   };
   std::vector<Result<std::vector<double>>> rows(expected.scans.size(), std::vector<double>());
-  run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(expected.scans[index]); });
+  run_in_parallel(rows.size(), [&](size_t index) { rows[index] = score_scan(index); });
   TWINFER_ASSIGN_OR_RETURN(const ScoreTable actual, collect_rows(std::move(rows), expected.scans));
   const double error = compute_errors(actual, tabulate_scores(expected.scans)).maxCoeff();
   if (const double limit = compute_limit(expected, tolerance); error > limit) {
@@ -153,7 +163,14 @@ Result<ErrorSummary> check_compiled_scores(const model::CompiledModel& model, co
         "add such images to them; or your preprocessing differs slightly, as with another --resize-filter",
         describe_difference(actual, expected, manifest.labels, limit));
   }
-  return ErrorSummary{expected.scans.size(), out_of_range_count, error};
+  ScoreEvidence evidence = {.row_count = kinds.size(), .max_score_error = error};
+  std::set<model::Digest> counted_digests;
+  for (size_t index = 0; index < kinds.size(); ++index) {
+    const bool is_duplicate =
+        kinds[index] == RowKind::kConclusive && !counted_digests.insert(input_digests[index]).second;
+    ++evidence.row_counts_by_kind[is_duplicate ? RowKind::kDuplicate : kinds[index]];
+  }
+  return evidence;
 }
 
 }  // namespace twinfer::compiler

@@ -10,9 +10,8 @@ namespace twinfer::compiler {
 // differ by more than the tolerance, or by a large part of it that other options explain. The error names those.
 Status check_float_scores(const Graph& graph, const CompileOptions& options, const ExpectedScores& expected);
 
-// Compares `expected` with the scores that a hospital gets, and counts the images that get none. Starts decoder
-// processes.
-Result<ErrorSummary> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
-                                           double tolerance);
+// Compares `expected` with the scores that a hospital gets, and classifies the rows. Starts decoder processes.
+Result<ScoreEvidence> check_compiled_scores(const model::CompiledModel& model, const ExpectedScores& expected,
+                                            double tolerance);
 
 }  // namespace twinfer::compiler

@@ -105,6 +105,9 @@ std::vector<PipelineChange> list_changes(const CompileOptions& declared) {
   const bool is_transposed = declared.preprocessing.is_transposed;
   changes.push_back({"--transpose", is_transposed ? "no --transpose" : "--transpose",
                      [=](CompileOptions& options) { options.preprocessing.is_transposed = !is_transposed; }});
+  const bool truncates_levels = declared.preprocessing.truncates_levels;
+  changes.push_back({"--truncate", truncates_levels ? "no --truncate" : "--truncate",
+                     [=](CompileOptions& options) { options.preprocessing.truncates_levels = !truncates_levels; }});
   add_choices(changes, "--equalize", model::kEqualizationNames, [](CompileOptions& options, auto value) {
     options.preprocessing.equalization = value;
     options.preprocessing.clahe_clip_limit = value == imaging::Equalization::kClahe ? 2 : 0;

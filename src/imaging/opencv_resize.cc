@@ -26,6 +26,7 @@ class TapBuilder {
       case ResizeFilter::kOpenCvLinear:
         return build_adjacent_taps(left, {1 - (center - left), center - left});
       case ResizeFilter::kOpenCvCubic:
+      case ResizeFilter::kOpenCvIppCubic:
         return build_cubic_taps(left, center - left);
       case ResizeFilter::kOpenCvArea:
         return is_reduction ? build_area_taps(index) : build_enlarging_area_taps(index);
@@ -95,7 +96,7 @@ class TapBuilder {
 
 std::vector<Taps> list_rounded_taps(uint32_t input_length, ResizeAxis axis, ResizeFilter filter, bool is_reduction) {
   std::vector<Taps> taps = list_opencv_taps(input_length, axis, filter, is_reduction);
-  if (filter != ResizeFilter::kOpenCvArea || !is_reduction) {
+  if (filter != ResizeFilter::kOpenCvIppCubic && (filter != ResizeFilter::kOpenCvArea || !is_reduction)) {
     for (Taps& pixel_taps : taps) {
       for (Tap& tap : pixel_taps) {
         tap.weight = std::nearbyint(tap.weight * kWeightScale) / kWeightScale;
@@ -140,8 +141,9 @@ Image resize_like_opencv(const Image& image, ResizeAxis rows, ResizeAxis columns
         sums[index] += is_linear ? multiply_truncated(row_value, row_tap.weight) : row_value * row_tap.weight;
       }
     }
-    destination = std::transform(sums.begin(), sums.end(), destination, [](double sum) {
-      return static_cast<uint8_t>(std::clamp(std::round(sum), 0.0, 255.0));
+    destination = std::transform(sums.begin(), sums.end(), destination, [&](double sum) {
+      const double level = filter == ResizeFilter::kOpenCvIppCubic ? std::nearbyint(sum) : std::round(sum);
+      return static_cast<uint8_t>(std::clamp(level, 0.0, 255.0));
     });
   }
   return output;

@@ -104,10 +104,17 @@ Result<Image> fit_to_tensor(Image image, const Preprocessing& preprocessing) {
     image = pad_image(image, rows.framed_length, columns.framed_length, preprocessing.pad_level);
   }
   const ResizeFilter filter = preprocessing.resize_filter;
-  image = preprocessing.is_floating_point() || filter > ResizeFilter::kOpenCvNearest
+  image = preprocessing.is_floating_point() || is_floating_point_filter(filter)
               ? resize_in_floating_point(image, rows.resize, columns.resize, filter, preprocessing.pad_level)
               : resize_image(image, rows.resize, columns.resize, filter);
   return pad_image(image, preprocessing.height, preprocessing.width, preprocessing.pad_level);
+}
+
+void truncate_levels(Image& image) {
+  for (size_t index = 0; index < image.fractions.size(); ++index) {
+    image.samples[index] = static_cast<uint8_t>(image.get_level(index));
+  }
+  image.fractions.clear();
 }
 
 // The steps between the vendor's loader and the tensor.
@@ -117,6 +124,12 @@ Result<Image> transform_image(Image image, const Preprocessing& preprocessing) {
       image.fractions.clear();
     }
   };
+  if (preprocessing.truncates_levels) {
+    if (preprocessing.equalization == Equalization::kMinMax) {
+      equalize_image(image, Equalization::kMinMax, 0);  // Its repetition below changes nothing.
+    }
+    truncate_levels(image);
+  }
   round_samples();
   if (!preprocessing.equalizes_after_resize) {
     equalize_image(image, preprocessing.equalization, preprocessing.clahe_clip_limit);
@@ -160,7 +173,8 @@ Status validate_preprocessing(const Preprocessing& preprocessing) {
                       preprocessing.channel_count);
   }
   if (preprocessing.resize_mode > ResizeMode::kXrvCenterCrop || preprocessing.windowing > Windowing::kBitDepth ||
-      preprocessing.resize_filter > ResizeFilter::kTorchArea || preprocessing.equalization > Equalization::kMinMax) {
+      preprocessing.resize_filter > ResizeFilter::kOpenCvIppCubic ||
+      preprocessing.equalization > Equalization::kMinMax) {
     return make_error(ErrorCode::kInvalidArgument, "unknown resize_mode, windowing, resize_filter or equalization");
   }
   if (preprocessing.input_bits < kMinInputBits || preprocessing.input_bits > kMaxInputBits) {

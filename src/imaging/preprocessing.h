@@ -40,7 +40,14 @@ enum class ResizeFilter : uint8_t {
   kSkimage = 8,         // skimage.transform.resize with mode="constant", whose cval is `pad_level`.
   kSkimageReflect = 9,  // The same with its default mode.
   kTorchArea = 10,      // torch.nn.functional.interpolate with mode="area", the default of MONAI's Resize.
+  // cv2.INTER_CUBIC in a build with Intel IPP, such as opencv-python on x86-64. It does not round its weights.
+  kOpenCvIppCubic = 11,
 };
+
+// scikit-image and PyTorch resize only in floating point.
+constexpr bool is_floating_point_filter(ResizeFilter filter) {
+  return filter >= ResizeFilter::kSkimage && filter <= ResizeFilter::kTorchArea;
+}
 
 // Histogram equalisation of each channel. The values are stored in manifests.
 enum class Equalization : uint8_t {
@@ -79,6 +86,8 @@ struct Preprocessing {
   // The vendor's pipeline exchanges rows and columns when it loads an image, so the ONNX input is the transpose of the
   // tensor. The tensor, `height`, `width`, the program and its heat maps are upright nevertheless.
   bool is_transposed = false;
+  // The decoded image is rounded down to 8 bits, as by NumPy's astype(uint8). Equalization::kMinMax precedes that.
+  bool truncates_levels = false;
 
   bool is_floating_point() const { return input_bits > kMinInputBits; }
   bool uses_pad_level() const {

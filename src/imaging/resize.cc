@@ -132,7 +132,7 @@ std::vector<Taps> list_pillow_taps(uint32_t input_length, ResizeAxis axis, Resiz
 }
 
 Image resize_image(const Image& image, ResizeAxis rows, ResizeAxis columns, ResizeFilter filter) {
-  TWINFER_CHECK((image.channel_count == 1 || image.channel_count == 3) && filter <= ResizeFilter::kOpenCvNearest);
+  TWINFER_CHECK((image.channel_count == 1 || image.channel_count == 3) && !is_floating_point_filter(filter));
   return filter <= ResizeFilter::kPillowLanczos ? resize_like_pillow(image, rows, columns, filter)
                                                 : resize_like_opencv(image, rows, columns, filter);
 }

@@ -20,17 +20,13 @@ const NameTable<ResizeMode> kResizeModeNames = {{"stretch", ResizeMode::kStretch
                                                 {"xrv-center-crop", ResizeMode::kXrvCenterCrop},
                                                 {"letterbox", ResizeMode::kLetterbox},
                                                 {"pad", ResizeMode::kPad}};
-const NameTable<ResizeFilter> kResizeFilterNames = {{"pillow-bilinear", ResizeFilter::kPillowBilinear},
-                                                    {"pillow-bicubic", ResizeFilter::kPillowBicubic},
-                                                    {"pillow-lanczos", ResizeFilter::kPillowLanczos},
-                                                    {"pillow-nearest", ResizeFilter::kPillowNearest},
-                                                    {"opencv-linear", ResizeFilter::kOpenCvLinear},
-                                                    {"opencv-cubic", ResizeFilter::kOpenCvCubic},
-                                                    {"opencv-area", ResizeFilter::kOpenCvArea},
-                                                    {"opencv-nearest", ResizeFilter::kOpenCvNearest},
-                                                    {"skimage", ResizeFilter::kSkimage},
-                                                    {"skimage-reflect", ResizeFilter::kSkimageReflect},
-                                                    {"torch-area", ResizeFilter::kTorchArea}};
+const NameTable<ResizeFilter> kResizeFilterNames = {
+    {"pillow-bilinear", ResizeFilter::kPillowBilinear},  {"pillow-bicubic", ResizeFilter::kPillowBicubic},
+    {"pillow-lanczos", ResizeFilter::kPillowLanczos},    {"pillow-nearest", ResizeFilter::kPillowNearest},
+    {"opencv-linear", ResizeFilter::kOpenCvLinear},      {"opencv-cubic", ResizeFilter::kOpenCvCubic},
+    {"opencv-cubic-ipp", ResizeFilter::kOpenCvIppCubic}, {"opencv-area", ResizeFilter::kOpenCvArea},
+    {"opencv-nearest", ResizeFilter::kOpenCvNearest},    {"skimage", ResizeFilter::kSkimage},
+    {"skimage-reflect", ResizeFilter::kSkimageReflect},  {"torch-area", ResizeFilter::kTorchArea}};
 const NameTable<Equalization> kEqualizationNames = {{"none", Equalization::kNone},
                                                     {"opencv", Equalization::kOpenCv},
                                                     {"pillow", Equalization::kPillow},
@@ -59,6 +55,9 @@ std::vector<ContractTerm> describe_preprocessing(const Manifest& manifest) {
   }
   if (preprocessing.is_floating_point()) {
     terms.push_back({"input_bits", fmt::to_string(preprocessing.input_bits)});
+  }
+  if (preprocessing.truncates_levels) {
+    terms.push_back({"truncate", "true"});
   }
   if (preprocessing.is_transposed) {
     terms.push_back({"transpose", "true"});

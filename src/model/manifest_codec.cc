@@ -68,6 +68,7 @@ void encode_preprocessing(const imaging::Preprocessing& preprocessing, wire::Man
   message.set_clahe_clip_limit(preprocessing.clahe_clip_limit);
   message.set_input_bits(preprocessing.is_floating_point() ? preprocessing.input_bits : 0);
   message.set_is_transposed(preprocessing.is_transposed);
+  message.set_truncates_levels(preprocessing.truncates_levels);
 }
 
 Status decode_preprocessing(const wire::Manifest::Preprocessing& message, imaging::Preprocessing& preprocessing) {
@@ -79,11 +80,12 @@ Status decode_preprocessing(const wire::Manifest::Preprocessing& message, imagin
                    .equalizes_after_resize = message.equalizes_after_resize(),
                    .clahe_clip_limit = message.clahe_clip_limit(),
                    .input_bits = message.input_bits() == 0 ? imaging::kMinInputBits : message.input_bits(),
-                   .is_transposed = message.is_transposed()};
+                   .is_transposed = message.is_transposed(),
+                   .truncates_levels = message.truncates_levels()};
   TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_mode", message.resize_mode(), imaging::ResizeMode::kXrvCenterCrop,
                                              preprocessing.resize_mode));
   TWINFER_RETURN_IF_ERROR(decode_enumeration("resize_filter", message.resize_filter(),
-                                             imaging::ResizeFilter::kTorchArea, preprocessing.resize_filter));
+                                             imaging::ResizeFilter::kOpenCvIppCubic, preprocessing.resize_filter));
   TWINFER_RETURN_IF_ERROR(decode_enumeration("equalization", message.equalization(), imaging::Equalization::kMinMax,
                                              preprocessing.equalization));
   return decode_enumeration("windowing", message.windowing(), imaging::Windowing::kBitDepth, preprocessing.windowing);

@@ -12,10 +12,11 @@ Status check_validation_record(const ValidationRecord& record) {
                     record.calibration_image_count == 0 ? "the file is from an earlier release, which recorded none"
                                                         : fmt::format("it had {}", record.calibration_image_count)));
   }
-  if (record.expected_score_image_count == 0) {
-    flags.emplace_back(
+  if (record.expected_score_image_count < kMinExpectedScoreImageCount) {
+    flags.push_back(fmt::format(
         "  --expected-scores FILE.csv: rows such as 'scan.png,0.9,0.1', with the scores that your own pipeline gives "
-        "about 20 scans in their original size");
+        "at least {} distinct scans in their original size; it had {} that can show a wrong preprocessing",
+        kMinExpectedScoreImageCount, record.expected_score_image_count));
   }
   if (flags.empty()) {
     return {};

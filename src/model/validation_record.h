@@ -7,6 +7,8 @@ namespace twinfer::model {
 
 // With fewer distinct images, the held-out ones say too little about the accuracy on other scans.
 inline constexpr uint32_t kMinCalibrationImageCount = 100;
+// Of distinct rows that can show a wrong preprocessing. A wrong resize filter exceeds the tolerance only on some.
+inline constexpr uint32_t kMinExpectedScoreImageCount = 20;
 
 // The error names the flags of `model compile` that supply the missing evidence.
 Status check_validation_record(const ValidationRecord& record);

@@ -13,7 +13,7 @@ Format select_description_format(const Manifest& manifest) {
   const imaging::Preprocessing& preprocessing = manifest.preprocessing;
   const bool needs_second_version =
       manifest.program.word_bits == 64 || preprocessing.is_floating_point() || preprocessing.is_transposed ||
-      preprocessing.resize_mode > imaging::ResizeMode::kPad ||
+      preprocessing.truncates_levels || preprocessing.resize_mode > imaging::ResizeMode::kPad ||
       preprocessing.resize_filter > imaging::ResizeFilter::kOpenCvNearest ||
       preprocessing.equalization > imaging::Equalization::kClahe ||
       std::ranges::any_of(manifest.outputs, [](const OutputDescription& output) { return !output.map_floors.empty(); });

@@ -115,6 +115,7 @@ TEST_F(VersionTest, OnlyAManifestWithNewFieldsHasFormat2) {
   const std::vector<std::function<void(Preprocessing&)>> edits = {
       [](Preprocessing& preprocessing) { preprocessing.input_bits = 12; },
       [](Preprocessing& preprocessing) { preprocessing.is_transposed = true; },
+      [](Preprocessing& preprocessing) { preprocessing.truncates_levels = true; },
       [](Preprocessing& preprocessing) { preprocessing.resize_mode = imaging::ResizeMode::kXrvCenterCrop; },
       [](Preprocessing& preprocessing) { preprocessing.resize_filter = imaging::ResizeFilter::kSkimage; },
       [](Preprocessing& preprocessing) { preprocessing.equalization = imaging::Equalization::kMinMax; }};

@@ -196,6 +196,15 @@ Transform create_spanning_ramp(double minimum, double maximum) {
   return create_ramp((minimum + maximum) / 2, maximum - minimum);
 }
 
+// The sample and its fraction. An integer level stays exact despite rounding errors, since truncation would otherwise
+// lower it by 1.
+uint16_t encode_brightness(double brightness) {
+  constexpr double kMaxRoundingError = 1e-7;
+  const double fixed_point = 256 * (128 + 255 * brightness);
+  const auto upper_bound = static_cast<uint16_t>(fixed_point + kMaxRoundingError);
+  return upper_bound % 256 == kExactFraction ? upper_bound : static_cast<uint16_t>(fixed_point);
+}
+
 }  // namespace
 
 int32_t get_stored_value(uint32_t sample, const SampleFormat& format) {
@@ -239,9 +248,8 @@ Result<Image> render_grayscale(DcmItem& dataset, const RawImage& image, const Sa
   std::array<uint16_t, kRawValueCount> table{};
   for (size_t sample = 0; sample < kRawValueCount; ++sample) {
     const double brightness = voi_transform(values[sample]);
-    table[sample] = uses_extremes && is_padding[sample]
-                        ? kExactFraction
-                        : static_cast<uint16_t>(256 * (128 + 255 * (is_inverted ? -brightness : brightness)));
+    table[sample] = uses_extremes && is_padding[sample] ? kExactFraction
+                                                        : encode_brightness(is_inverted ? -brightness : brightness);
   }
   return map_samples(image, table);
 }
