@@ -117,3 +117,6 @@ IPP's cubic filter is the floating-point one, rounded. On four radiographs, redu
 
 Truncation uses the plane of fractions, so no decoder has a new parameter. But a level that is an integer must not come out one rounding error below
 it, and a range that shares a factor with 255 gives many such levels. The DICOM table therefore snaps those, which changes no rounded sample.
+
+On the tester's two files the search now names the flag. With it, the largest float32 difference is 1.2e-6 for the truncation, and 0.0007 for IPP,
+whose near-ties still differ.
