@@ -12,7 +12,7 @@ The figures are from a loaded machine with Intel's family 6 model 207, one run e
 | Lint | 2,300 |
 | The modules' C++ tests | 220 |
 | Multi-process tests, except the throughput tests | At least 3,080, since detached nodes are not counted. Their durations add up to 7,760 s |
-| ASan tests, fuzz targets and TSan tests | Over 2,800, 580 and over 700 |
+| ASan tests, fuzz targets and TSan tests | 3,000, 580 and 1,490 |
 | Throughput tests | 646 s of wall time, one at a time |
 
 Without the simulator, that is about 10 minutes of 32 cores. So most of the time went to idle cores: the throughput tests ran one at a time, each of four test phases
