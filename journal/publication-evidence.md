@@ -53,6 +53,7 @@ The three rows with a score above 0.99 differed by at most 0.0003 at every size.
 
 Twenty such rows are required: if one row in six shows the error, as at 448 pixels, all twenty miss it in 3% of the cases. A vendor who has only
 small or square files scores enlarged or cropped copies. The compiler prints that remedy with the number of rows of each kind.
+For the fine-tuned ResNet-18, 8 of 20 full-size files were saturated, so the manual now asks for about 50 rows.
 
 ## What it does not prove
 
