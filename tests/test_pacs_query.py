@@ -54,6 +54,7 @@ def test_late_image_gets_its_report_without_a_person(gateway):
         ({}, {"SOPInstanceUID": "2.25.3"}, ABSENT),
         ({}, {"PatientID": "RIGHT"}, "another Patient ID"),
         ({"PatientID": "abc"}, {"PatientID": "ABC"}, "another Patient ID"),
+        ({"PatientID": "?4711"}, {}, "question mark"),  # The answer for "Ж4711" can be the same.
         ({"PatientID": ""}, {"PatientID": "ASSIGNED"}, "another Patient ID"),
         ({"IssuerOfPatientID": "EAST"}, {"IssuerOfPatientID": "WEST"}, "another Issuer"),
         ({"PatientID": ""}, {"PatientName": "Birch^Bob"}, "another name or birth date"),
@@ -96,7 +97,9 @@ DEMOGRAPHICS = {"PatientName": "Birch^Bob", "PatientBirthDate": "19800202", "Pat
     ("attributes", "update", "is_adopted"),
     [
         ({"PatientSex": "F", "AccessionNumber": "A1"}, DEMOGRAPHICS, True),
-        ({"PatientBirthDate": "19500101"}, {"PatientBirthDate": ""}, True),
+        ({"PatientBirthDate": "19500101"}, {"PatientBirthDate": ""}, False),
+        ({"PatientName": "Ash^Ann", "AccessionNumber": "A1"}, {"PatientName": "", "AccessionNumber": ""}, False),
+        ({"PatientName": "Ash^Ann"}, LATIN | {"PatientName": "??????^Bob"}, False),
         (LATIN | {"PatientID": "BÄR1", "StudyDescription": "Röntgen"}, UTF8 | {"PatientName": "Иванов^Иван"}, True),
         (LATIN | {"PatientName": "Müller"}, {"PatientName": "Möller"}, True),
         (UTF8 | {"PatientName": "Müller^Иван"}, LATIN | {"PatientName": "Müller^????"}, False),
@@ -114,6 +117,34 @@ def test_report_has_the_current_attributes_of_the_same_patient(gateway, attribut
     expected = attributes | (update if is_adopted else {})
     for instance in wait_for_instances(gateway, scan):
         assert {keyword: instance.get(keyword) for keyword in expected} == expected
+
+
+def repeat_match(match):
+    return [match, match]
+
+
+def omit_character_set(match):
+    for keyword in {"PatientID", "PatientName"} & set(match.dir()):
+        setattr(match, keyword, str(match.get(keyword)).encode("iso8859-5").decode("latin-1"))
+    del match.SpecificCharacterSet
+    return [match]
+
+
+@pytest.mark.parametrize("patient_id", ["P1", "Ж1"])
+@pytest.mark.parametrize("rewrite_match", [repeat_match, omit_character_set])
+def test_form_of_the_answer_changes_no_report(gateway, monkeypatch, rewrite_match, patient_id):
+    def find_rewritten_matches(query):
+        matches = PacsIndex.find_matches(gateway.pacs.index, query)
+        if (query.QueryRetrieveLevel, query.StudyInstanceUID) != ("STUDY", scan.StudyInstanceUID):
+            return matches
+        return [rewritten for match in matches for rewritten in rewrite_match(match)]
+
+    scan = create_scan(SpecificCharacterSet="ISO_IR 144", PatientID=patient_id, PatientName="Иванов^Иван")
+    gateway.pacs.index.add_instances(scan)
+    monkeypatch.setattr(gateway.pacs.index, "find_matches", find_rewritten_matches)
+    gateway.store_scans([scan])
+    for instance in wait_for_instances(gateway, scan):
+        assert (instance.PatientID, instance.PatientName) == (patient_id, "Иванов^Иван")
 
 
 @pytest.mark.parametrize("level", ["IMAGE", "STUDY"])

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import email
 import io
+import re
 import socket
 import threading
 from collections import defaultdict
@@ -13,6 +14,7 @@ from typing import Any
 import pydicom
 import pynetdicom
 from pydicom import Dataset, uid
+from pydicom.multival import MultiValue
 from pynetdicom.sop_class import StudyRootQueryRetrieveInformationModelFind  # type: ignore[attr-defined]
 
 SUCCESS, PENDING, IDENTIFIER_MISMATCH = 0x0000, 0xFF00, 0xA900
@@ -37,6 +39,13 @@ def copy_attributes(source: Dataset, keywords: list[str]) -> Dataset:
 def get_patient_key(instance: Dataset) -> tuple[str, ...]:
     keywords = ["PatientID", "IssuerOfPatientID"] if instance.get("PatientID") else ["PatientName", "PatientBirthDate"]
     return tuple(str(instance.get(keyword) or "") for keyword in keywords)
+
+
+def is_match(key: object, value: object) -> bool:
+    """Universal, single value and wildcard matching (PS3.4 C.2.2.2), on decoded text."""
+    pattern = re.escape(str(key or "*")).replace(r"\*", ".*").replace(r"\?", ".")
+    text = "\\".join(map(str, value)) if isinstance(value, MultiValue) else str(value or "")
+    return key == value or re.fullmatch(pattern, text, re.DOTALL) is not None
 
 
 def is_document(instance: Dataset) -> bool:
@@ -148,13 +157,14 @@ class PacsIndex:
         is_study_level = query.QueryRetrieveLevel == "STUDY"
         supported_keywords = uid_keywords + (STUDY_KEYWORDS if is_study_level else ["Modality", "SOPClassUID"])
         keywords = [keyword for keyword in supported_keywords if keyword in query or keyword == "SpecificCharacterSet"]
+        matching_keywords = [keyword for keyword in keywords if keyword != "SpecificCharacterSet"]
         matches: dict[object, Dataset] = {}
         with self.lock:
             entries = self.list_instances(query.StudyInstanceUID)
             if is_study_level and self.coerces_documents:
                 entries = [entry for entry in entries if not is_document(entry)] or entries
             for entry in entries:
-                if all(query.get(keyword) in ("", None, entry.get(keyword)) for keyword in keywords):
+                if all(is_match(query.get(keyword), entry.get(keyword)) for keyword in matching_keywords):
                     match = copy_attributes(entry, keywords)
                     match.QueryRetrieveLevel = query.QueryRetrieveLevel
                     key = get_patient_key(entry) if is_study_level else entry.get(uid_keywords[-1])

@@ -1,6 +1,8 @@
 #include "gateway/dicom/pacs_query.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 
 #include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/instance_header.h"
@@ -16,24 +18,177 @@ std::array<DcmTagKey, 4> list_copied_tags() {
   return {DCM_PatientName, DCM_PatientBirthDate, DCM_PatientSex, DCM_AccessionNumber};
 }
 
-// Empty if the match `study` is under the patient of `image`.
-std::string describe_patient_difference(const wire::ImageIdentifiers& image, DcmDataset& study) {
-  const wire::ImageIdentifiers answer = get_image_identifiers(imaging::read_attribute_fields(study));
-  if (answer.patient_id() != image.patient_id()) {
-    return "another Patient ID";
+std::string get_character_set(DcmDataset& dataset) { return imaging::get_string(dataset, DCM_SpecificCharacterSet); }
+
+// In UTF-8, without padding.
+std::string decode_value(DcmDataset& dataset, const DcmTagKey& tag) {
+  return normalize_identifier(
+      imaging::convert_value_to_utf8(get_character_set(dataset), tag, imaging::get_string(dataset, tag)));
+}
+
+bool has_undeclared_encoding(DcmDataset& match, const DcmTagKey& tag) {
+  return get_character_set(match).empty() && !imaging::is_ascii(imaging::get_string(match, tag));
+}
+
+// Whether `match` has `original`, which is in UTF-8, or what transcoding may leave of it: a character outside ASCII is
+// omitted or becomes a question mark, and spaces and name delimiters that then end the value are removed as padding.
+bool may_be_transcoding(DcmDataset& match, const DcmTagKey& tag, std::string_view original) {
+  std::string value = decode_value(match, tag);
+  if (value == original || imaging::is_ascii(original)) {
+    return value == original;
   }
+  if (has_undeclared_encoding(match, tag)) {
+    std::erase_if(value, [](char byte) { return !absl::ascii_isascii(byte); });
+  }
+  std::string_view answer = value;
+  while (!original.empty()) {
+    const auto is_continuation = [](char byte) { return (uint8_t(byte) & 0xc0) == 0x80; };
+    const std::string_view character(original.begin(),
+                                     std::find_if_not(original.begin() + 1, original.end(), is_continuation));
+    original.remove_prefix(character.size());
+    if (answer.starts_with(character)) {
+      answer.remove_prefix(character.size());
+    } else if (!imaging::is_ascii(character)) {
+      answer.remove_prefix(answer.starts_with('?') ? 1 : 0);
+    } else if (character != " " && !(answer.empty() && (character == "^" || character == "="))) {
+      return false;
+    }
+  }
+  return answer.empty();
+}
+
+// Returns all matches. `character_set` is that of `keys`.
+Result<QueryMatches> send_query(PacsClient& client, const char* level, const std::string& character_set,
+                                const QueryKeys& keys, std::chrono::seconds timeout) {
+  DcmDataset query;
+  TWINFER_RETURN_IF_ERROR(put_strings(query, {{DCM_QueryRetrieveLevel, level}}));
+  for (const auto& [tag, value] : keys) {
+    TWINFER_RETURN_IF_ERROR(put_strings(query, {{tag, value}}));
+    if (!std::ranges::all_of(value, absl::ascii_isprint) && !character_set.empty()) {
+      TWINFER_RETURN_IF_ERROR(put_strings(query, {{DCM_SpecificCharacterSet, character_set}}));
+    }
+  }
+  return client.find_matches(query, timeout);
+}
+
+// Compares the text of one study with expected values. An answer that is not in UTF-8 may have lost characters, so
+// the PACS then compares its own value, as a matching key of another query.
+struct StudyMatcher {
+  PacsClient& client;
+  DcmDataset& study;
+  size_t match_count;  // Of the query without a text key. All had the patient of `study`.
+  std::chrono::seconds timeout;
+  bool has_partial_match = false;  // A key has distinguished matches whose answers were equal.
+
+  bool is_lossless() { return get_character_set(study) == kUtf8CharacterSet; }
+
+  Result<size_t> count_matches(const DcmTagKey& tag, const std::string& key, const std::string& character_set) {
+    const std::string study_uid = imaging::get_string(study, DCM_StudyInstanceUID);
+    TWINFER_ASSIGN_OR_RETURN(
+        const QueryMatches matches,
+        send_query(client, "STUDY", character_set, {{DCM_StudyInstanceUID, study_uid}, {tag, key}}, timeout));
+    return size_t(std::ranges::count_if(matches, [&](const std::unique_ptr<DcmDataset>& match) {
+      return imaging::get_string(*match, DCM_StudyInstanceUID) == study_uid;
+    }));
+  }
+
+  // `expected` is in UTF-8, without padding.
+  Result<bool> has_value(const DcmTagKey& tag, const std::string& expected) {
+    const bool is_equal = decode_value(study, tag) == expected;
+    if (is_lossless() || expected.empty() || !may_be_transcoding(study, tag, expected)) {
+      return is_equal;
+    }
+    if (absl::StrContains(expected, '?')) {  // In an answer and in a key, it may stand for any character.
+      return false;
+    }
+    // A key has no escapes. The wildcard for one character fixes the length, and the answer has shown the character.
+    const std::string pattern = absl::StrReplaceAll(expected, {{"*", "?"}, {"\\", "?"}});
+    // The PACS's own bytes have its padding, and need no support for UTF-8.
+    TWINFER_ASSIGN_OR_RETURN(
+        const size_t count, is_equal&& pattern == expected
+                                ? count_matches(tag, imaging::get_verbatim_string(study, tag), get_character_set(study))
+                                : count_matches(tag, pattern, kUtf8CharacterSet));
+    has_partial_match |= count > 0 && count < match_count;
+    return count >= match_count;
+  }
+
   // A PACS may add an issuer, or not return it.
-  if (!answer.issuer_of_patient_id().empty() && !image.issuer_of_patient_id().empty() &&
-      answer.issuer_of_patient_id() != image.issuer_of_patient_id()) {
-    return "another Issuer of Patient ID";
+  Result<bool> has_compatible_issuer(const std::string& issuer) {
+    if (issuer.empty() || !study.tagExists(DCM_IssuerOfPatientID)) {
+      return true;
+    }
+    if (!decode_value(study, DCM_IssuerOfPatientID).empty()) {
+      return has_value(DCM_IssuerOfPatientID, issuer);
+    }
+    if (is_lossless()) {
+      return true;
+    }
+    // The answer may have lost every character.
+    TWINFER_ASSIGN_OR_RETURN(const size_t any_issuer_count, count_matches(DCM_IssuerOfPatientID, "?*", ""));
+    if (any_issuer_count == 0) {
+      return true;
+    }
+    TWINFER_ASSIGN_OR_RETURN(const size_t count, count_matches(DCM_IssuerOfPatientID, issuer, kUtf8CharacterSet));
+    return count >= any_issuer_count;
   }
-  return image.patient_id().empty() && answer.patient_digest() != image.patient_digest()
-             ? "another name or birth date, without a Patient ID"
-             : "";
+};
+
+// Empty if the study is under the patient of `image`. `text` is null, or has the image's attributes in UTF-8.
+Result<std::string> describe_patient_difference(StudyMatcher& matcher, const wire::ImageIdentifiers& image,
+                                                const imaging::DicomAttributes* text) {
+  TWINFER_ASSIGN_OR_RETURN(const bool has_id, matcher.has_value(DCM_PatientID, image.patient_id()));
+  if (!has_id) {
+    const bool is_ambiguous = !matcher.is_lossless() && absl::StrContains(image.patient_id(), '?');
+    return std::string(is_ambiguous ? "another Patient ID, or one with a question mark, which needs an answer in UTF-8"
+                                    : "another Patient ID");
+  }
+  TWINFER_ASSIGN_OR_RETURN(const bool has_issuer, matcher.has_compatible_issuer(image.issuer_of_patient_id()));
+  if (!has_issuer) {
+    return std::string("another Issuer of Patient ID");
+  }
+  if (!image.patient_id().empty()) {
+    return std::string();
+  }
+  const imaging::DicomAttributes answer = imaging::read_attribute_fields(matcher.study);
+  bool is_same_person = get_image_identifiers(answer).patient_digest() == image.patient_digest();
+  if (text != nullptr && answer.patient_birth_date == text->patient_birth_date) {
+    TWINFER_ASSIGN_OR_RETURN(is_same_person,
+                             matcher.has_value(DCM_PatientName, normalize_identifier(text->patient_name)));
+  }
+  return std::string(is_same_person ? "" : "another name or birth date, without a Patient ID");
+}
+
+// Leaves only the copied attributes that are updates of `text`, and that the answer has in full.
+Status remove_unconfirmed_updates(StudyMatcher& matcher, const imaging::DicomAttributes& text) {
+  for (const DcmTagKey& tag : list_copied_tags()) {
+    const auto field = std::ranges::find(imaging::get_attribute_fields(), tag, &imaging::AttributeField::tag);
+    const std::string value = decode_value(matcher.study, tag);
+    // An SCP returns an empty value also for an attribute that it does not index.
+    bool is_update = value.find_first_not_of("^= ") != std::string::npos &&
+                     !has_undeclared_encoding(matcher.study, tag) &&
+                     !may_be_transcoding(matcher.study, tag, normalize_identifier(text.*field->member));
+    if (is_update && DcmTag(tag).getVR().isAffectedBySpecificCharacterSet()) {
+      TWINFER_ASSIGN_OR_RETURN(is_update, matcher.has_value(tag, value));
+    }
+    if (!is_update) {
+      matcher.study.findAndDeleteElement(tag);
+    }
+  }
+  return {};
+}
+
+// A PACS may return one match for each location of a study.
+size_t count_distinct_patients(const QueryMatches& studies) {
+  std::set<std::array<std::string, 3>> patients;
+  for (const std::unique_ptr<DcmDataset>& study : studies) {
+    const imaging::DicomAttributes answer = imaging::read_attribute_fields(*study);
+    patients.insert({answer.patient_id, answer.issuer_of_patient_id, get_image_identifiers(answer).patient_digest()});
+  }
+  return patients.size();
 }
 
 Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::ImageIdentifiers& image,
-                                           std::chrono::seconds timeout) {
+                                           const imaging::DicomAttributes* text, std::chrono::seconds timeout) {
   ImageVerdict verdict = {ImageState::kAbsent, "the PACS does not have the image in its study"};
   TWINFER_ASSIGN_OR_RETURN(
       verdict.has_image,
@@ -54,50 +209,39 @@ Result<ImageVerdict> query_image_and_study(PacsClient& client, const wire::Image
   if (image.patient_id().empty() && !image.has_patient_digest()) {
     return Error{ErrorCode::kFailedPrecondition, "the spool has neither the image's Patient ID nor its patient's name"};
   }
-  const std::string difference = verdict.studies.size() > 1 ? fmt::format("{} patients", verdict.studies.size())
-                                                            : describe_patient_difference(image, *verdict.studies[0]);
+  StudyMatcher matcher = {client, *verdict.studies[0], verdict.studies.size(), timeout};
+  const size_t patient_count = count_distinct_patients(verdict.studies);
+  std::string difference = fmt::format("{} patients", patient_count);
+  if (patient_count == 1) {
+    TWINFER_ASSIGN_OR_RETURN(difference, describe_patient_difference(matcher, image, text));
+    if (matcher.has_partial_match) {
+      difference = "2 patients or more";
+    } else {
+      verdict.studies.resize(1);
+    }
+  }
+  if (difference.empty() && text != nullptr) {
+    TWINFER_RETURN_IF_ERROR(remove_unconfirmed_updates(matcher, *text));
+  }
   verdict.state = difference.empty() ? ImageState::kPresent : ImageState::kConflicting;
   verdict.cause = difference.empty() ? "" : "the PACS has the image's study under " + difference;
   return verdict;
 }
 
-std::string decode_value(DcmDataset& dataset, const DcmTagKey& tag) {
-  return imaging::decode_utf8_or_latin1(imaging::convert_value_to_utf8(
-      imaging::get_string(dataset, DCM_SpecificCharacterSet), tag, imaging::get_string(dataset, tag)));
-}
-
-// Whether `answer` is `original`, except for characters outside ASCII that it omits or replaces by question marks. A
-// PACS does that to the characters that the character set of its answers lacks. Both arguments are in UTF-8.
-bool is_transcription(std::string_view answer, std::string_view original) {
-  while (!original.empty()) {
-    const auto is_continuation = [](char byte) { return (uint8_t(byte) & 0xc0) == 0x80; };
-    const std::string_view character(original.begin(),
-                                     std::find_if_not(original.begin() + 1, original.end(), is_continuation));
-    original.remove_prefix(character.size());
-    if (answer.starts_with(character)) {
-      answer.remove_prefix(character.size());
-    } else if (imaging::is_ascii(character)) {
-      return false;
-    } else if (answer.starts_with('?')) {
-      answer.remove_prefix(1);
-    }
-  }
-  return answer.empty();
+ImageVerdict get_verdict(Result<ImageVerdict> verdict) {
+  return verdict.is_ok() ? *std::move(verdict) : ImageVerdict{ImageState::kFailed, verdict.get_error().message};
 }
 
 }  // namespace
 
 Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const QueryKeys& keys,
                                 std::chrono::seconds timeout) {
-  DcmDataset query;
-  TWINFER_RETURN_IF_ERROR(put_strings(query, {{DCM_QueryRetrieveLevel, level}}));
-  for (const auto& [tag, value] : keys) {
-    TWINFER_RETURN_IF_ERROR(put_strings(query, {{tag, value}}));
-  }
-  TWINFER_ASSIGN_OR_RETURN(QueryMatches matches, client.find_matches(query, timeout));
+  TWINFER_ASSIGN_OR_RETURN(QueryMatches matches, send_query(client, level, kUtf8CharacterSet, keys, timeout));
   std::erase_if(matches, [&](const std::unique_ptr<DcmDataset>& match) {
     return std::ranges::any_of(keys, [&](const auto& key) {
-      return !key.second.empty() && imaging::get_string(*match, key.first) != key.second;
+      return !key.second.empty() && (DcmTag(key.first).getVR().isAffectedBySpecificCharacterSet()
+                                         ? !may_be_transcoding(*match, key.first, key.second)
+                                         : imaging::get_string(*match, key.first) != key.second);
     });
   });
   return matches;
@@ -128,25 +272,25 @@ Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chr
 }
 
 ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout) {
-  Result<ImageVerdict> verdict = query_image_and_study(client, image, timeout);
-  return verdict.is_ok() ? *std::move(verdict) : ImageVerdict{ImageState::kFailed, verdict.get_error().message};
+  return get_verdict(query_image_and_study(client, image, nullptr, timeout));
+}
+
+ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout) {
+  const imaging::DicomAttributes text = convert_attributes_to_utf8(image);
+  return get_verdict(query_image_and_study(client, get_image_identifiers(image), &text, timeout));
 }
 
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance) {
-  const bool has_same_character_set =
-      imaging::get_string(study, DCM_SpecificCharacterSet) == imaging::get_string(instance, DCM_SpecificCharacterSet);
+  const bool has_same_character_set = get_character_set(study) == get_character_set(instance);
   QueryKeys changes;
   for (const DcmTagKey& tag : list_copied_tags()) {
-    // An SCP omits an optional key that it does not support.
-    if (const std::string value = decode_value(study, tag);
-        study.tagExists(tag) && !is_transcription(value, decode_value(instance, tag))) {
+    if (study.tagExists(tag)) {
       instance.findAndDeleteElement(tag);
-      changes.emplace_back(tag, has_same_character_set ? imaging::get_string(study, tag) : value);
+      changes.emplace_back(tag, has_same_character_set ? imaging::get_string(study, tag) : decode_value(study, tag));
     }
   }
   for (const auto& [tag, value] : changes) {
-    if (!has_same_character_set && !imaging::is_ascii(value) &&
-        imaging::get_string(instance, DCM_SpecificCharacterSet) != kUtf8CharacterSet &&
+    if (!has_same_character_set && !imaging::is_ascii(value) && get_character_set(instance) != kUtf8CharacterSet &&
         !imaging::convert_to_utf8(instance)) {
       return imaging::make_attribute_error(tag, "of the PACS needs UTF-8, but the image's character set is invalid");
     }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "gateway/dicom/pacs_client.h"
+#include "imaging/dicom_attributes.h"
 #include "spool.pb.h"
 
 namespace twinfer::gateway {
@@ -33,18 +34,23 @@ struct ImageVerdict {
 
 using QueryKeys = std::vector<std::pair<DcmTagKey, std::string>>;
 
-// A key with an empty value is only returned. Omits a match that has another value for one of `keys`, since a PACS may
-// ignore a key, or read a character of it as a wildcard.
+// `keys` are in UTF-8, and one with an empty value is only returned. Omits a match that has another value for a key,
+// since a PACS may ignore it, or read a character of it as a wildcard. The text of a match may have lost characters.
 Result<QueryMatches> query_pacs(PacsClient& client, const char* level, const QueryKeys& keys,
                                 std::chrono::seconds timeout);
 
 Result<bool> has_instance(PacsClient& client, const InstanceUids& uids, std::chrono::seconds timeout);
 
-// Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level.
+// Sends an IMAGE query and a STUDY query, because an SCP need not return the patient at the IMAGE level. Unless
+// the answer is in UTF-8, further STUDY queries let the PACS compare the patient's identifiers.
 ImageVerdict verify_image(PacsClient& client, const wire::ImageIdentifiers& image, std::chrono::seconds timeout);
 
-// Gives `instance` the patient's name, birth date and sex and the accession number of the match `study`, so that it
-// reverts no update in the PACS. Converts `instance` to UTF-8 if a new value needs that.
+// Also lets the PACS compare the name of a patient without an ID. With kPresent, the match has the patient's name,
+// birth date and sex and the accession number only where they are confirmed updates of `image`.
+ImageVerdict verify_image(PacsClient& client, const imaging::DicomAttributes& image, std::chrono::seconds timeout);
+
+// Gives `instance` the updates in `study`, which is the match of the preceding function, so that it reverts none in the
+// PACS. Converts `instance` to UTF-8 if a new value needs that.
 Status copy_patient_attributes(DcmDataset& study, DcmDataset& instance);
 
 }  // namespace twinfer::gateway

@@ -3,7 +3,6 @@
 #include <dcmtk/dcmdata/dcuid.h>
 #include <spdlog/spdlog.h>
 
-#include "gateway/dicom/image_identifiers.h"
 #include "gateway/dicom/report.h"
 #include "gateway/dicom/secondary_capture.h"
 #include "gateway/telemetry.h"
@@ -225,8 +224,7 @@ Status ReportSender::deliver_report(PacsClient& association, const LeasedReport&
   Status status = subject.is_ok() ? Status() : subject.get_error();
   std::unique_ptr<DcmDataset> study;
   if (status.is_ok() && !report.skips_query) {
-    ImageVerdict verdict =
-        verify_image(association, get_image_identifiers(subject->source), get_response_timeout(report));
+    ImageVerdict verdict = verify_image(association, subject->source, get_response_timeout(report));
     if (verdict.state != ImageState::kPresent) {
       return defer_report(report, verdict);
     }
