@@ -28,15 +28,35 @@ The proofs that "no fix exists" all assumed that the gateway asks nobody. The PA
 ## Details that were not in the design
 
 - **A match must repeat the query's UIDs.** A PACS may ignore a key, and the gateway accepts UIDs with `*`, which is a wildcard.
-- **Orthanc answers in Latin-1 by default, and omits other characters.** Taking the name from the answer would turn `Иванов^Иван` into `^`. So a
-  value that differs only by such omissions is no update. A Patient ID gets no such tolerance, and its report waits: Orthanc answered `003` for `Я003`.
-  No answer shows that loss, so such a site must set `DefaultEncoding` to `Utf8`, with which both values were intact.
 - **The report's reference is now stored after the query**, and no longer in the transaction of its claim. Otherwise a successor would name a
   predecessor that never left. It costs one more transaction per report, and also catches a withdrawal during the query.
 - **An overdue report is marked by a prefix of `last_error`.** A counter in the spool's state would have to be maintained by each hold, erasure, move
   and recovery. The count reads only the lanes of retries, every 2 s.
 - **Matches are received into a buffer of 16 KiB**, since DCMTK parses them recursively in the process with the keys.
 - A delay is cut short at the alert's time, or the alert would be up to 10 minutes late.
+
+## Answers that have lost characters
+
+Orthanc answers in Latin-1 by default, and omits other characters. The first version compared the answer's Patient ID exactly, and ignored a
+name that differed only by omissions. The wrong guess was that a lossy answer could only make a report wait. A tester showed otherwise: an image
+corrected from `4711` to `Ж4711` got its report under `4711`. And `Иванов^Иван Петрович` became `^`, since the space was lost as padding.
+
+| Option, tried with Orthanc 1.10.1 | Result |
+|---|---|
+| Declare `ISO_IR 192` in the query | The answer is still in Latin-1 |
+| Require `DefaultEncoding: Utf8` | Leaves the default wrong, and Orthanc then reads the undeclared Latin-1 ID `Ä2` as empty |
+| Only a STUDY query with the Patient ID as a key | Hides the study's other patients |
+| **Repeat the STUDY query with the identifier as a key** | Chosen. For `Ж4711`, only that key matches: not `4711`, `Я4711` or `ж4711`. The same holds for issuers and names |
+
+- The answer must still be a possible transcoding of the key, since a PACS may ignore case or an optional key. An answer in UTF-8 needs no further query.
+- Equal matches are one patient only if the key matches all of them: `4711` and `Ж4711` give equal answers, and so do two locations of one study.
+- A key has no escapes. `*` and `\` become `?`, which fixes the length. A literal `?` cannot be confirmed, so its report waits.
+- An empty issuer may have lost every character, which the key `?*` shows. For a Patient ID that failed: Orthanc does not match `Ж` with `?*`.
+- An update is confirmed in the same way, or a rename to `Łukasz` would give the report `ukasz`. An empty value, or one in an undeclared encoding, is no update.
+- A recheck has only a digest of the name. So it marks a request without a Patient ID as orphaned if the answer loses part of the name. It retracts nothing.
+
+Of the first 22 cases in `tests/test_orthanc_character_sets.py`, 14 failed before this change. It adds one query for the ID, up to two for an issuer, and
+one for each updated text. Their time was not measured, and the figures below are for two queries.
 
 ## Cost
 

@@ -95,3 +95,11 @@ def test_patient_id_that_the_pacs_misreads_gets_its_report(site):
     site.archive_instance(scan)
     site.send_to_gateway(scan)
     assert site.wait_for_attempt(scan) == "delivered"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no key distinguishes an empty Patient ID from this one")
+def test_assigned_patient_id_without_latin_characters_stops_the_report(site):
+    scan = create_scan(SpecificCharacterSet=UTF8, PatientID="")
+    site.archive_instance(change_scan(scan, PatientID="ЖЮ"))
+    site.send_to_gateway(scan)
+    assert "another Patient ID" in site.wait_for_attempt(scan)
