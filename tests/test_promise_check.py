@@ -13,7 +13,7 @@ from conftest import REPOSITORY, wait_until
 from harness.dicom_peers import reserve_port
 from harness.faults.evidence import prepare_inputs
 from harness.postgres import start_postgres
-from harness.promises.checker import create_checker
+from harness.promises.checker import OPTIONAL_RESULT_KEYS, RESULT_KEYS, create_checker
 from harness.promises.evidence import read_lines
 from harness.promises.failover import RECOVERY_TIMEOUT_S
 from harness.promises.identifiers import get_study_attributes
@@ -196,6 +196,51 @@ def change_logit(checker, scans):
 
 def swap_report_scores(checker, scans):
     scans[DICOM_INDEX].reports[0]["body"]["scores"] = scans[OTHER_DICOM_INDEX].reports[0]["body"]["scores"]
+
+
+def set_range_bit(checker, scans):
+    scans[SYNCHRONOUS_INDEX].list_results()[0]["body"]["is_out_of_range"] = True
+
+
+def mark_out_of_range(checker, scan):
+    """Changes the scan's reference and its HTTP results consistently. Returns the results' bodies."""
+    bodies = [result["body"] for result in scan.list_results()]
+    for body in [*bodies, checker.references[bodies[0]["model_version"], scan.index]]:
+        for key in (*RESULT_KEYS, *OPTIONAL_RESULT_KEYS):
+            body.pop(key, None)
+        body["is_out_of_range"] = True
+    return bodies
+
+
+@pytest.mark.needs_free_cores
+def test_checker_accepts_an_out_of_range_result(clean_checker):
+    checker = copy.deepcopy(clean_checker)
+    mark_out_of_range(checker, checker.record.scans[SYNCHRONOUS_INDEX])
+    assert list(checker.check_exact()) == []
+
+
+def clear_range_bit(checker, scans):
+    mark_out_of_range(checker, scans[SYNCHRONOUS_INDEX])[0]["is_out_of_range"] = False
+
+
+def omit_range_bit(checker, scans):
+    del mark_out_of_range(checker, scans[SYNCHRONOUS_INDEX])[0]["is_out_of_range"]
+
+
+def set_tensor_range_bit(checker, scans):
+    scans[TENSOR_INDEX].list_acknowledgements()[0]["body"]["parameters"]["is_out_of_range"] = True
+
+
+def set_reported_range_bit(checker, scans):
+    scans[DICOM_INDEX].reports[0]["body"]["is_out_of_range"] = True
+
+
+def store_report_without_query(checker, scans):
+    scans[DICOM_INDEX].reports[0]["has_image_query"] = False
+
+
+def store_overlay_without_query(checker, scans):
+    scans[DICOM_INDEX].overlays[0]["has_image_query"] = False
 
 
 def drop_report(checker, scans):
@@ -411,6 +456,13 @@ def ignore_flood_scan(checker, scans):
     [
         (change_logit, "exact"),
         (swap_report_scores, "exact"),
+        (set_range_bit, "exact"),
+        (clear_range_bit, "exact"),
+        (omit_range_bit, "exact"),
+        (set_tensor_range_bit, "exact"),
+        (set_reported_range_bit, "exact"),
+        (store_report_without_query, "queried_first"),
+        (store_overlay_without_query, "queried_first"),
         (drop_report, "answered"),
         (report_only_after_repetition, "answered"),
         (lose_accepted_request, "statuses"),

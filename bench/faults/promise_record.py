@@ -18,7 +18,9 @@ import hashlib
 import io
 import json
 import ssl
+import threading
 import time
+from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,7 +30,7 @@ import pynetdicom
 from harness.dicom_peers import parse_content, parse_report
 from harness.faults.evidence import MODEL_NAME, generate_trace
 from harness.json_lines import Json, append_line
-from harness.pacs_index import PacsIndex
+from harness.pacs_index import SUCCESS, PacsIndex
 from harness.programs import DEFAULT_BINARY, run_program
 from harness.promises.evidence import read_lines
 from harness.promises.identifiers import get_study_attributes
@@ -40,6 +42,7 @@ PUBLISH_ATTEMPT_COUNT = 3
 REPORT_POLL_INTERVAL_S = 0.5
 REPETITION_THREAD_COUNT = 16
 MAX_PACS_ASSOCIATION_COUNT = 256
+OUT_OF_RANGE_SERIES = "Out of range: no scores"
 
 
 def read_findings(container: pydicom.Dataset) -> dict[str, bool]:
@@ -74,7 +77,9 @@ def read_report(contents: bytes) -> Json:
     dataset, items = parse_report(contents)
     body = {"request_id": items["Request ID"], "model_version": items["Algorithm Version"]}
     body |= {"status": items["Summary of Analyses"].lower(), "scores": items["scores"]}
-    body |= {"findings": read_findings(dataset)}
+    body |= {"findings": read_findings(dataset), "is_out_of_range": dataset.SeriesDescription == OUT_OF_RANGE_SERIES}
+    if body["is_out_of_range"] and body["status"] == "failed":  # The report has no scores, but its request succeeded.
+        body["status"] = "succeeded"
     body |= {"error": items.get("Comment"), "report_uid": str(dataset.SOPInstanceUID)}
     body["predecessor_uids"] = [
         str(instance.ReferencedSOPInstanceUID)
@@ -86,21 +91,49 @@ def read_report(contents: bytes) -> Json:
     return {"source_uid": str(items["Source of Measurement"]), "study": study, "body": body, "end_time_s": time.time()}
 
 
+class ImageQueryCounter:
+    """Thread-safe. Compares the answered IMAGE queries of each image with the stored documents of each SOP class."""
+
+    def __init__(self, pacs_index: PacsIndex) -> None:
+        self.pacs_index = pacs_index
+        self.lock = threading.Lock()
+        self.query_counts: Counter[str] = Counter()  # By the image's SOP instance UID.
+        self.document_counts: Counter[tuple[str, str]] = Counter()  # By that UID and the document's SOP class UID.
+
+    def record_query(self, query: pydicom.Dataset) -> int:
+        """Returns the query's final status."""
+        if query.QueryRetrieveLevel == "IMAGE" and self.pacs_index.find_matches(query):
+            with self.lock:
+                self.query_counts[str(query.get("SOPInstanceUID"))] += 1
+        return SUCCESS
+
+    def consume_query(self, source_uid: str, sop_class_uid: str) -> bool:
+        """Returns whether the image has a query that no earlier document of `sop_class_uid` has consumed."""
+        with self.lock:
+            has_query = self.document_counts[source_uid, sop_class_uid] < self.query_counts[source_uid]
+            self.document_counts[source_uid, sop_class_uid] += has_query
+        return has_query
+
+
 @contextlib.contextmanager
 def run_pacs(options: argparse.Namespace) -> Iterator[dict[str, str]]:
     """Records each received report and overlay. Yields the growing map from a patient's name to the request id."""
     request_ids: dict[str, str] = {}
+    options.pacs_index = PacsIndex()
+    query_counter = ImageQueryCounter(options.pacs_index)
+    options.pacs_index.select_query_status = query_counter.record_query
 
     def handle_store(event: pynetdicom.events.Event) -> int:
-        if event.request.AffectedSOPClassUID == pydicom.uid.SecondaryCaptureImageStorage:
-            append_line(options.record / "overlays.jsonl", read_overlay(event.encoded_dataset()))
-            return 0
-        append_line(options.record / "reports.jsonl", report := read_report(event.encoded_dataset()))
-        request_ids[report["study"]["PatientName"]] = report["body"]["request_id"]
-        time.sleep(options.pacs_delay_s)
-        return 0
+        sop_class_uid = str(event.request.AffectedSOPClassUID)
+        is_overlay = sop_class_uid == pydicom.uid.SecondaryCaptureImageStorage
+        document = (read_overlay if is_overlay else read_report)(event.encoded_dataset())
+        document["has_image_query"] = query_counter.consume_query(document["source_uid"], sop_class_uid)
+        append_line(options.record / ("overlays.jsonl" if is_overlay else "reports.jsonl"), document)
+        if not is_overlay:
+            request_ids[document["study"]["PatientName"]] = document["body"]["request_id"]
+            time.sleep(options.pacs_delay_s)
+        return SUCCESS
 
-    options.pacs_index = PacsIndex()
     address = (options.pacs_host, options.pacs_port)
     server = options.pacs_index.start_server(address, handle_store, MAX_PACS_ASSOCIATION_COUNT)
     try:

@@ -238,6 +238,17 @@ def swap_results(evidence):
     )
 
 
+def set_range_bit(evidence):
+    get_results(evidence)[-1]["is_out_of_range"] = True
+
+
+def clear_range_bit(evidence):
+    """The scan is out of range, and its result has neither logits nor the bit."""
+    result = get_results(evidence)[-1]
+    evidence.expected_logits[result["model_version"], result["scan_index"]] = []
+    result.update(logits_fixed_point=[], is_out_of_range=False)
+
+
 def swap_output_shares(evidence):
     find_event(evidence, "output")["attempt"] = next(
         e["attempt"] for e in evidence.wire_events if e["kind"] == "output"
@@ -295,6 +306,8 @@ def repeat_supply_message(evidence):
     ("plant_violation", "expected_check"),
     [
         (swap_results, "exact"),
+        (set_range_bit, "exact"),
+        (clear_range_bit, "exact"),
         (swap_output_shares, "answered"),
         (mix_versions, "one_version"),
         (serve_replaced_version, "active_version"),

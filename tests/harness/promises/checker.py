@@ -43,15 +43,8 @@ from harness.promises.timeline import Interval, Timeline
 TENSOR_TIMEOUT_S = 50  # The default of `http.synchronous_timeout_s`.
 RESIDENT_MEMORY_FACTOR = 4 / 3  # Relative to `memory_limit_mib`; see docs/sessions.md.
 REPORT_KEYS = ("scores", "findings")
-RESULT_KEYS: tuple[str, ...] = (
-    *REPORT_KEYS,
-    "logits",
-    "logits_fixed_point",
-    "heat_maps",
-    "heat_maps_fixed_point",
-    "heat_map_regions",
-)
-RESULT_KEYS += ("is_out_of_range", "empty_heat_maps")
+RESULT_KEYS = (*REPORT_KEYS, "logits", "logits_fixed_point", "heat_maps", "heat_maps_fixed_point", "heat_map_regions")
+OPTIONAL_RESULT_KEYS = ("empty_heat_maps",)
 MAX_THUMBNAIL_DISTANCE = 2  # The spool stores the scan as near-lossless JPEG-LS.
 FINAL_STATUSES = {
     "submit": ACKNOWLEDGEMENT_STATUSES,
@@ -78,6 +71,17 @@ def has_tensor_timeout(scan: Scan) -> bool:
     return any(is_tensor_timeout(scan, exchange) for exchange in scan.exchanges)
 
 
+def matches_reference(body: Json, expected: Json) -> bool:
+    """`body` is a report's or an HTTP result's."""
+    keys, optional_keys = (REPORT_KEYS, ()) if "report_uid" in body else (RESULT_KEYS, OPTIONAL_RESULT_KEYS)
+    if body.get("is_out_of_range") is not expected["is_out_of_range"]:
+        return False
+    if expected["is_out_of_range"]:
+        return not any(body.get(key) for key in (*keys, *optional_keys))
+    has_equal_values = all(body.get(key) == expected[key] for key in keys)
+    return has_equal_values and all(body.get(key) == expected.get(key) for key in optional_keys)
+
+
 def list_overlay_lines(result: Json) -> set[str]:
     """Returns lines that the overlay of `result` has in Image Comments."""
     calls = {label: "positive  " if is_positive else "negative  " for label, is_positive in result["findings"].items()}
@@ -99,16 +103,18 @@ class PromiseChecker:
 
     def check_exact(self) -> Iterator[str]:
         for scan in self.record.scans:
-            tensors = [tensor for exchange in scan.exchanges for tensor in exchange["body"].get("outputs", [])]
+            tensor_bodies = [exchange["body"] for exchange in scan.exchanges if "outputs" in exchange["body"]]
+            tensors = [tensor for body in tensor_bodies for tensor in body["outputs"]]
+            tensor_bits = {body["parameters"].get("is_out_of_range") for body in tensor_bodies}
             for body in (result["body"] for result in scan.list_results()):
-                keys = REPORT_KEYS if "report_uid" in body else RESULT_KEYS
                 expected = self.references.get((body["model_version"], scan.index))
-                if expected is not None and expected["is_out_of_range"]:
-                    if tensors or any(body.get(key) for key in keys if key != "is_out_of_range"):
-                        yield f"scan {scan.index} is out of range, and has the result {body}"
-                    continue
-                if expected is None or any(body.get(key) != expected.get(key) for key in keys):
+                if expected is None or not matches_reference(body, expected):
                     yield f"scan {scan.index} has the result {body}, expected {expected}"
+                    continue
+                if tensor_bits - {expected["is_out_of_range"]}:
+                    yield f"scan {scan.index} has tensor responses with is_out_of_range in {tensor_bits}"
+                if expected["is_out_of_range"]:
+                    yield from (f"scan {scan.index} is out of range, and has the tensor {each}" for each in tensors)
                     continue
                 values = {"logits": expected["logits"], "scores": list(expected["scores"].values())}
                 values["findings"] = [expected["findings"].get(label, False) for label in expected["scores"]]
@@ -207,6 +213,13 @@ class PromiseChecker:
             for report in scan.reports:
                 if report["study"] != (expected := get_study_attributes(scan.index)):
                     yield f"the report of scan {scan.index} has {report['study']}, expected {expected}"
+
+    def check_queried_first(self) -> Iterator[str]:
+        """Each copy of a report or an overlay follows a query of its own, in which the PACS has found the image."""
+        for scan in self.record.scans:
+            for document in scan.reports + scan.overlays:
+                if not document["has_image_query"]:
+                    yield f"a document of scan {scan.index} was stored at {document['end_time_s']} without a query"
 
     def check_overlays(self) -> Iterator[str]:
         """A report comes with one overlay, which belongs to the scan and states its result."""
