@@ -33,6 +33,9 @@ promises from the documents, and wrote `bench/faults/promise_record.py` and `ben
 The last six rows, STOW-RS, `node_recovery` and `private_storage` come from a second reading of the documents, after the
 run at `18d0401`. Until then a crashed node could go unnoticed, since the next fault's restart replaced it.
 
+Since 0.3.0, `exact` also compares `is_out_of_range` in every response and report. `queried_first` requires an answered IMAGE query
+for each stored copy of a report or an overlay. It counts queries by image, so a recheck's query can hide a missing one for a later copy.
+
 A client's record cannot show masks that repeat under different ids, or shares that are not random. `tests/faults` taps
 the wire for those. Nor does it cover retirement, a full spool, expiry, revocation or scores in logs, which have only
 their own tests and reviews.
