@@ -213,10 +213,16 @@ def mark_out_of_range(checker, scan):
 
 
 @pytest.mark.needs_free_cores
-def test_checker_accepts_an_out_of_range_result(clean_checker):
+def test_checker_accepts_out_of_range_results(clean_checker):
     checker = copy.deepcopy(clean_checker)
-    mark_out_of_range(checker, checker.record.scans[SYNCHRONOUS_INDEX])
-    assert list(checker.check_exact()) == []
+    for index in (SYNCHRONOUS_INDEX, ASYNCHRONOUS_INDEX):
+        mark_out_of_range(checker, checker.record.scans[index])
+    assert [*checker.check_exact(), *checker.check_coverage()] == []
+
+
+def expect_no_logits(checker, scans):
+    for reference in checker.references.values():
+        reference["is_out_of_range"] = True
 
 
 def clear_range_bit(checker, scans):
@@ -493,6 +499,7 @@ def ignore_flood_scan(checker, scans):
         (keep_input, "private_storage"),
         (expose_spool, "private_storage"),
         (omit_storage_search, "coverage"),
+        (expect_no_logits, "coverage"),
         (drop_corrected_report, "answered"),
         (report_correction_to_original_patient, "report_study"),
         (supersede_correction, "corrections"),

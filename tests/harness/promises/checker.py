@@ -334,10 +334,11 @@ class PromiseChecker:
     def check_coverage(self) -> Iterator[str]:
         """The run could expose a swapped result, a lost version, a lost idempotency key and a leak."""
         references = {(version, get_pixel_index(index)): line for (version, index), line in self.references.items()}
-        for logits in find_duplicates(tuple(each.get("logits_fixed_point", ())) for each in references.values()):
+        references = {key: line for key, line in references.items() if not line["is_out_of_range"]}
+        for logits in find_duplicates(tuple(each["logits_fixed_point"]) for each in references.values()):
             yield f"two scans have the expected logits {logits}"
-        for version in {each["version"] for each in self.record.activations} - {key[0] for key in self.references}:
-            yield f"version {version} has no result"
+        for version in {each["version"] for each in self.record.activations} - {key[0] for key in references}:
+            yield f"version {version} has no result within range"
         if not self.outages and not self.failover.database_outages:
             yield "the run has no outage, so fail_closed and recovery are unchecked"
         file_names = {Path(path).name for path in self.nodes.logs}
