@@ -38,6 +38,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Arithmetic per scan](arithmetic-per-scan.md)
 - [Bounding the input in the protocol](input-bound.md)
 - [The out-of-range bit in the gates](out-of-range-gates.md)
+- [What the out-of-range bit costs a pair](answer-costs.md)
 - [Kernels for rings above 32 bits](wide-words.md)
 - [One file per operation and layer](operation-files.md)
 
@@ -146,6 +147,8 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Testing what one server receives](privacy-test.md)
 - [Review of the replaced tests](replaced-tests-review.md)
 - [The time of `scripts/test`](test-time.md)
+- [CI as one job graph](ci-job-graph.md)
+- [The simulated load tests had changed their workloads](pinned-workloads.md)
 - [Secrecy review](secrecy-review.md)
 - [Secrecy review of release 0.2.0](release-secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)

@@ -37,10 +37,10 @@ TEST_F(KnownIssueTest, DISABLED_LiveScansStayTimelyWhileOneBackfillBundleOutlast
   start_simulation();
   ASSERT_TRUE(simulation_->publish_model("other", ModelKind::kLargeResidual, true));
   simulation_->run_for(30s);
-  for (size_t index = 0; index < 10; ++index) {
-    simulation_->get_hospital(1).submit_model_scan("other", 60s, admission::Priority::kBackfill);
+  for (size_t index = 0; index < 40; ++index) {
+    simulation_->get_hospital(1).submit_model_scan("other", 240s, admission::Priority::kBackfill);
   }
-  for (size_t index = 0; index < 30; ++index) {
+  for (size_t index = 0; index < 120; ++index) {
     simulation_->get_hospital(0).submit_scan(3s, admission::Priority::kLive);
     simulation_->run_for(1s);
   }

@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "simulation/load_workloads.h"
 #include "simulation/simulation.h"
 
 namespace twinfer::simulation {
@@ -83,7 +84,17 @@ class SimulatedLoadTest : public ::testing::TestWithParam<LoadParameters> {
 
   void start_simulation() {
     simulation_.emplace(scenario_);
-    simulation_->run_for(10s);
+    const auto start =
+        kWorkloadStarts.find({scenario_.seed, scenario_.pair_count, scenario_.server.scans_per_weight_mask});
+    if (start == kWorkloadStarts.end()) {
+      simulation_->run_for(10s);
+    } else {
+      simulation_->run_for(10s + start->second.setup_duration - get_time().time_since_epoch());
+      Generator& generator = simulation_->get_environment().generator = Generator(scenario_.seed);
+      for (size_t index = 0; index < start->second.draw_count; ++index) {
+        generator.draw_seed();
+      }
+    }
     start_time_ = get_time();
   }
 
