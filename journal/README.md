@@ -120,6 +120,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Tombstones](tombstones.md)
 - [An overlay's text: no identifier, and the same work for every result](overlay-text-cells.md)
 - [A token on loopback](loopback-tokens.md)
+- [Three limits of the gateway that stay](gateway-limits-left.md)
 
 ## Operations
 
@@ -152,6 +153,7 @@ describes the code of its time. The [manual](../README.md#documentation) describ
 - [Secrecy review](secrecy-review.md)
 - [Secrecy review of release 0.2.0](release-secrecy-review.md)
 - [Assumptions about libraries](library-assumptions.md)
+- [The sanitizers' reports in Fontconfig and GLib](font-library-suppressions.md)
 
 ## Measurements of 0.1.0
 

@@ -38,7 +38,7 @@ The wrapper raises a signal instead, and `test_job_graph.py` checks that.
 
 | Change | Gain |
 |---|---|
-| Three throughput workers, each on 10 cores | Not measured yet. At best 646 s become 215 s. The basis is the earlier measurement of 2.3 to 3.1 cores per fault test, where five at once failed on 18 cores |
+| Three throughput workers, each on 10 cores | 646 s became 354 s, beside other work at a load of about 100. The basis is the earlier measurement of 2.3 to 3.1 cores per fault test, where five at once failed on 18 cores |
 | ccache's `base_dir` and `hash_dir` in the presets, `-fmacro-prefix-map` for unity sources, and no source path as a macro, which no test read | A clone in another directory gets hits, also for unity sources. These hit only after preprocessing, since CMake 3.25 writes absolute paths into them |
 | A cache of clang-tidy's passes. The key has the tool's package version, its options and configuration, the compile command, and the source with all headers inlined and comments kept | `scripts/check gateway` takes 54 CPU s with a full cache, and took 492 s after a change of widely included headers |
 | Each sanitizer builds only the executables of its tests | Not measured alone. TSan builds 22 executables, and takes 1,250 CPU s |
