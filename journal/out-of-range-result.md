@@ -14,6 +14,7 @@ set it to a bit of its choice, such as the diagnosis, and watch for the repetiti
 | The upper limit | A quotient at the limit counts | The reference counted only those above it, but the gates get "at least" for less. One definition, `get_range_checks()`, serves both |
 | What the client keeps | The bit, and a digest of logits and bit | The two sums' difference is uniform, and useless. Logits beside a flag would be shown by any consumer that forgets the flag; without them it fails |
 | The stored record | Zeros in place of the logits, and a flag that is always present | Without the logits, the spool's size metric shows the bit |
+| Results of earlier releases | The scores, with a null flag and a notice | We first read the absent flag as false: a tester got 0.017 for 0.252 from a spool of 0.2.1, declared in range. Withholding them loses stored results, and their inputs are gone |
 | Canaries | The digest covers the dropped logits too | With only the bit, a model whose canary is out of range would have no check |
 | Stored canary digests | Their key changed, so they are ignored, and the first canaries after the upgrade are compared only between pairs | Hashing the bit only if it is set keeps most digests, but condemns every pair of a model whose canary is out of range. Converting a digest at the first result lets that one pair choose the bit for all |
 | Old clients | Client protocol 10 only | A client that ignores the bit shows the wrong score |

@@ -19,12 +19,14 @@ from harness.cluster import Cluster
 from harness.postgres import start_postgres
 from harness.programs import Program, run_program
 from mock_pacs import MockPacs, ReportingGateway, create_scan
+from openapi_schema_validator import OAS30Validator
 from spool_operations import deliver_reports, list_hold_causes, refuse_all_reports, set_database_url, store_scan
 from test_gateway_corrections import run_command
 from test_gateway_resends import change_scan
 from test_release_data import SCAN, install_old_files
 
 DATA_DIRECTORY = REPOSITORY / "tests/data"
+UNCHECKED_NOTICE = "did not check that the image is within the range"
 
 
 @contextlib.contextmanager
@@ -62,6 +64,24 @@ def archive_queried_images(gateway, patient_ids):
         gateway.pacs.index.add_instances(change_scan(query, PatientID=patient_id))
 
 
+def assert_only_stored_results_are_unchecked(gateway, stored_results, new_results):
+    """Requires that the reports of the patients UNDELIVERED (stored) and PENDING (new) have been delivered."""
+    document = gateway.send_request("/openapi.json").json
+    validator = OAS30Validator({"$ref": "#/components/schemas/Request", "components": document["components"]})
+    for results, expected in ((stored_results, (None, True)), (new_results, (False, False))):
+        for result in results:
+            validator.validate(result)
+            assert result["scores"]
+            assert (result["is_out_of_range"], UNCHECKED_NOTICE in result.get("notice", "")) == expected
+    has_notice = {
+        report.PatientID: any(
+            UNCHECKED_NOTICE in str(element.value) for element in report.iterall() if element.VR == "UT"
+        )
+        for report in gateway.pacs.stored_reports
+    }
+    assert (has_notice["UNDELIVERED"], has_notice["PENDING"]) == (True, False)
+
+
 @pytest.mark.parametrize("kind", ["sqlite", "postgres"])
 @pytest.mark.parametrize("format_version", [3, 4])
 def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, format_version, kind):
@@ -84,6 +104,7 @@ def test_spool_of_an_earlier_format_keeps_everything(start_cluster, request, for
         gateway.send_request("/v1/reports/release", method="POST")
         archive_queried_images(gateway, ["PENDING", "UNDELIVERED"])
         assert deliver_reports(gateway) == ["PENDING", "UNDELIVERED"]
+        assert_only_stored_results_are_unchecked(gateway, outcomes[2:], outcomes[:2])
 
 
 def write_spool(cluster, database_url, directory):

@@ -26,6 +26,7 @@ from spool_operations import (
     refuse_all_reports,
     run_spool_command,
 )
+from test_spool_format3 import assert_only_stored_results_are_unchecked
 
 DATA_DIRECTORY = REPOSITORY / "tests/data/spool_format1"
 MODEL = DATA_DIRECTORY / "chest.twm"
@@ -120,6 +121,8 @@ def test_spool_of_format_1_keeps_everything(run_twinfer, start_cluster, request,
             "PENDING",
             "UNDELIVERED",
         ]
+        assert_only_stored_results_are_unchecked(gateway, outcomes[:4], outcomes[5:])
+        assert not {"is_out_of_range", "notice"} & set(outcomes[4])
         for path in gateway.data_directory.glob("spool.*"):
             assert b"UNDELIVERED" not in path.read_bytes()
 

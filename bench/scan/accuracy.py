@@ -198,23 +198,22 @@ def compute_float_scores(model: Path, manifest: dict[str, Any], scans: list[Path
 
 
 def measure_errors(arguments: argparse.Namespace, manifest: dict[str, Any], name: str, scans: list[Path]) -> Array:
-    """Prints one line of JSON, and returns each scan's largest score error."""
+    """Prints one line of JSON, and returns the largest score error of each scan that is in range."""
     output = Program(arguments.binary).run_command("reference", arguments.compiled_model, *scans, "--json")
     results = [json.loads(line) for line in output.splitlines()]
-    expected = compute_float_scores(arguments.onnx_model, manifest, scans, arguments.thread_count)
-    # A scan that is out of range has no score that could be wrong.
-    scores = [
-        row if result["is_out_of_range"] else list(result["scores"].values())
-        for result, row in zip(results, expected, strict=True)
-    ]
-    errors: Array = abs(np.array(scores) - expected).max(1)
+    scores = {scan: result["scores"] for scan, result in zip(scans, results, strict=True) if "scores" in result}
+    scored_scans = list(scores)
+    if not scored_scans:
+        sys.exit(f"all {len(scans)} scans of the set '{name}' are out of range")
+    expected = compute_float_scores(arguments.onnx_model, manifest, scored_scans, arguments.thread_count)
+    errors: Array = abs(np.array([list(row.values()) for row in scores.values()]) - expected).max(1)
     summary = {
         "scans": name,
         "scan_count": len(scans),
         "miss_count": int((errors > arguments.tolerance).sum()),
         "out_of_range_count": sum(result["is_out_of_range"] for result in results),
         "rms_error": round(float(np.sqrt(np.mean(errors**2))), 5),
-        "largest_errors": {scans[index].name: round(errors[index], 5) for index in np.argsort(-errors)[:3]},
+        "largest_errors": {scored_scans[index].name: round(errors[index], 5) for index in np.argsort(-errors)[:3]},
     }
     print(json.dumps(summary), flush=True)
     return errors

@@ -56,8 +56,14 @@ struct RequestRecord {
   WallTime end_time;
   std::vector<int64_t> logits_fixed_point;  // With kSucceeded. See model::compute_prediction().
   bool is_out_of_range = false;             // With kSucceeded. The request then has no scores.
+  bool is_range_unchecked = false;          // With kSucceeded. A release before 0.3.0 has stored the result.
   Error error{};                            // With kFailed.
 };
+
+// Accompanies the scores of a record with `is_range_unchecked`.
+inline constexpr std::string_view kUncheckedRangeNotice =
+    "An earlier release computed these scores, and did not check that the image is within the range that this model "
+    "can evaluate.";
 
 struct Acceptance {
   RequestRecord record;

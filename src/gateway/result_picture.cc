@@ -141,12 +141,12 @@ void add_findings(const RequestRecord& record, OverlayContents& contents) {
                       colour.value_or(kMutedColour)});
     }
   }
+  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
   // Invisible layers replace those of negative findings.
   const size_t max_layer_count = count_possible_layers(manifest, prediction);
   while (layers.size() < max_layer_count && add_layer(prediction.heat_maps[0], layers)) {
     std::ranges::fill(layers.back().levels, 0);
   }
-  rows.push_back(create_result_note(manifest, record.is_out_of_range, !layers.empty()));
 }
 
 std::vector<TextRow> describe_patient(const imaging::DicomAttributes& source) {
@@ -183,6 +183,9 @@ OverlayContents describe_overlay(const RequestRecord& record) {
     add_findings(record, contents);
   } else {
     rows = {create_heading("No result"), create_note(describe_missing_scores(record))};
+  }
+  if (record.is_range_unchecked) {
+    rows.push_back(create_note(std::string(kUncheckedRangeNotice)));
   }
   rows.push_back({.text = "Model: " + manifest.name, .is_bold = true, .max_line_count = 4, .starts_section = true});
   if (!manifest.vendor.empty()) {

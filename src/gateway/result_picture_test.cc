@@ -78,6 +78,28 @@ TEST_P(DrawingWorkTest, IsEqualForEveryResult) {
   }
 }
 
+bool has_row(const RequestRecord& record, std::string_view text_prefix) {
+  return std::ranges::any_of(describe_overlay(record).rows,
+                             [&](const imaging::TextRow& row) { return row.text.starts_with(text_prefix); });
+}
+
+RequestRecord create_uniform_result(std::shared_ptr<model::ModelVersion> version, int64_t logit) {
+  std::vector<int64_t> logits(model::get_output_element_count(version->manifest.program), logit);
+  return {.version = std::move(version), .state = RequestState::kSucceeded, .logits_fixed_point = std::move(logits)};
+}
+
+TEST(OverlayNoteTest, ExplainsTheTintOnlyIfALayerIsVisible) {
+  EXPECT_TRUE(has_row(create_uniform_result(create_version(1, false), int64_t{1} << 30), "A tint shows"));
+  EXPECT_FALSE(has_row(create_uniform_result(create_version(1, false), 0), "A tint shows"));
+}
+
+TEST(OverlayNoteTest, StatesThatTheRangeIsUnchecked) {
+  RequestRecord record = create_uniform_result(create_version(1, false), 0);
+  EXPECT_FALSE(has_row(record, kUncheckedRangeNotice));
+  record.is_range_unchecked = true;
+  EXPECT_TRUE(has_row(record, kUncheckedRangeNotice));
+}
+
 INSTANTIATE_TEST_SUITE_P(LabelCounts, DrawingWorkTest,
                          ::testing::Combine(::testing::Values(1, 14, 45, 1025), ::testing::Bool()));
 

@@ -293,6 +293,25 @@ TEST(RangeSumTest, EachElementOfEachGateHasAnotherKeyAndThePaddingHasNone) {
   EXPECT_NE(fold_bits({5}, kElementCount), fold_bits({5}, kElementCount, 0, kSumBlockCount, 2));
 }
 
+TEST(RangeSumTest, DetectsEachFlippedBitOfTheRunningSum) {
+  const std::vector<uint8_t> plane(kPlaneBytes, 1);
+  for (size_t bit_index = 0; bit_index < 64; ++bit_index) {
+    RangeSum sum(Seed{{1}});
+    sum.add_planes(0, {0, 1}, kBlockElementCount, plane);
+    std::array<uint32_t, kRangeSumWordCount> words{};
+    sum.write_words(words);
+    ASSERT_FALSE(sum.has_mismatch());
+    const std::span<std::byte> memory = std::as_writable_bytes(std::span(&sum, 1));
+    const auto sum_bytes = std::as_bytes(std::span(words));
+    const auto stored_sum = std::search(memory.begin(), memory.end(), sum_bytes.begin(), sum_bytes.end());
+    ASSERT_NE(stored_sum, memory.end());
+    stored_sum[ptrdiff_t(bit_index / 8)] ^= std::byte{1} << bit_index % 8;
+    sum.add_planes(1, {0, 1}, kBlockElementCount, plane);
+    sum.write_words(words);
+    EXPECT_TRUE(sum.has_mismatch()) << "bit_index " << bit_index;
+  }
+}
+
 // The first field element of a plane has the elements 16 * j in its bits j, and 16 * j + 1 in its bits 32 + j.
 TEST(RangeSumTest, MultipliesInTheFieldOnEveryInstructionSet) {
   ring::testing::for_each_target([] {

@@ -61,7 +61,10 @@ std::vector<std::string> list_columns(const Json& metadata) {
 void add_result(const Json& request, StudyRow& row) {
   row["status"] = "succeeded";
   row["request_id"] = request.at("request_id");
-  if (request.value("is_out_of_range", false)) {  // In an existing column, so that earlier files can be resumed.
+  // The notices use an existing column, so that earlier files can be resumed.
+  if (const Json is_out_of_range = request.value("is_out_of_range", Json()); is_out_of_range.is_null()) {
+    row["error"] = format_text_cell("range_unchecked: " + request.value("notice", ""));
+  } else if (is_out_of_range == true) {
     row["error"] = format_text_cell("is_out_of_range: " + request.value("notice", ""));
     return;
   }

@@ -171,6 +171,9 @@ OFCondition write_content(const RequestRecord& record, const ReportSubject& subj
     writer.add_text(CODE_DCM_Comment,
                     fmt::format("The findings are named by their index: {}", model::kPlaceholderLabelsMessage));
   }
+  if (record.is_range_unchecked) {
+    writer.add_text(CODE_DCM_Comment, std::string(kUncheckedRangeNotice));
+  }
   if (const std::string impression = failure.empty() ? write_measurements(record, subject, writer) : "No result";
       !impression.empty()) {
     writer.open_container({"C0034375", "UMLS", "Qualitative Evaluations"});

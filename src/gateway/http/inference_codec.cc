@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 #include <simdjson.h>
 
+#include "gateway/http/routes.h"
 #include "gateway/http/server.h"
 
 #include "model/contract.h"
@@ -251,6 +252,10 @@ HttpResponse encode_inference_response(const InferenceRequest& request, const Re
   }
   if (const std::vector<std::string> labels = model::list_empty_maps(prediction.heat_maps); !labels.empty()) {
     json["parameters"]["empty_heat_maps"] = format_json(labels);  // The protocol allows no list as a parameter.
+  }
+  if (record.is_range_unchecked) {
+    json["parameters"].erase("is_out_of_range");  // The protocol allows no null as a parameter.
+    add_unchecked_range_notice(json["parameters"]);
   }
   std::string binary_data;
   for (const RequestedOutput& output : request.outputs) {

@@ -104,6 +104,11 @@ void mark_replay(bool is_duplicate, HttpResponse& response) {
   }
 }
 
+void add_unchecked_range_notice(Json& object) {
+  const std::string other_notice = object.value("notice", "");
+  object["notice"] = fmt::format("{}{}{}", kUncheckedRangeNotice, other_notice.empty() ? "" : " ", other_notice);
+}
+
 Json describe_request(const RequestRecord& record) {
   const model::Manifest& manifest = record.version->manifest;
   Json description = {{"request_id", record.id.to_hex()},
@@ -126,6 +131,10 @@ Json describe_request(const RequestRecord& record) {
     description["error"] = record.error.message;
   } else if (record.state == RequestState::kSucceeded) {
     description.update(model::describe_result(manifest, record.logits_fixed_point, record.is_out_of_range));
+  }
+  if (record.is_range_unchecked) {
+    description["is_out_of_range"] = nullptr;
+    add_unchecked_range_notice(description);
   }
   return description;
 }

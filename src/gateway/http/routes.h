@@ -64,6 +64,8 @@ HttpResponse respond_when_ended(const RouteContext& context, HttpRequest& reques
                                 Duration timeout, std::function<HttpResponse(const RequestRecord&)> create_response);
 // Sets the header Idempotent-Replayed if `is_duplicate`.
 void mark_replay(bool is_duplicate, HttpResponse& response);
+// Prepends kUncheckedRangeNotice to the key `notice` of `object`.
+void add_unchecked_range_notice(Json& object);
 // The schema Request of openapi.json.
 Json describe_request(const RequestRecord& record);
 // Erases `matches`, and then rechecks them, so that a slow PACS does not delay the erasure. Adds what

@@ -321,17 +321,19 @@ Result<wire::SpooledRequest> open_request(Transaction& transaction, const std::s
 Result<RequestRecord> convert_request(Transaction& transaction, const std::string& id,
                                       const Result<wire::SpooledRequest>& stored) {
   TWINFER_RETURN_IF_ERROR(stored);
-  RequestRecord record = {.version = transaction.read_version(stored->version_id()),
-                          .priority = Priority(stored->priority()),
-                          .interface = Interface(stored->interface()),
-                          .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
-                          .timeout = std::chrono::microseconds(stored->timeout_us()),
-                          .input_checksum = stored->input_checksum(),
-                          .state = RequestState(stored->state()),
-                          .end_time = WallTime(WallTime::duration(stored->end_time_us())),
-                          .logits_fixed_point = get_logits(*stored),
-                          .is_out_of_range = stored->is_out_of_range(),
-                          .error = {ErrorCode(stored->error_code()), stored->error_message()}};
+  RequestRecord record = {
+      .version = transaction.read_version(stored->version_id()),
+      .priority = Priority(stored->priority()),
+      .interface = Interface(stored->interface()),
+      .acceptance_time = WallTime(WallTime::duration(stored->acceptance_time_us())),
+      .timeout = std::chrono::microseconds(stored->timeout_us()),
+      .input_checksum = stored->input_checksum(),
+      .state = RequestState(stored->state()),
+      .end_time = WallTime(WallTime::duration(stored->end_time_us())),
+      .logits_fixed_point = get_logits(*stored),
+      .is_out_of_range = stored->is_out_of_range(),
+      .is_range_unchecked = RequestState(stored->state()) == RequestState::kSucceeded && !stored->has_is_out_of_range(),
+      .error = {ErrorCode(stored->error_code()), stored->error_message()}};
   if (record.version == nullptr) {
     return make_damage_error(id);
   }

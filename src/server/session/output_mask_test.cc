@@ -48,6 +48,13 @@ TEST(OutputMaskTest, IsFreshForEachKeyBundleAndElement) {
   EXPECT_EQ(masks.size(), 3 * (kElementCount + protocol::kRangeSumWordCount));
 }
 
+// A client knows the bundle id. With the range key, it could identify the clamped activations.
+TEST(OutputMaskTest, TheRangeKeyDependsOnTheSessionKey) {
+  const BundleId bundle_id;
+  EXPECT_EQ(derive_range_key(Seed{{1}}, bundle_id).bytes, derive_range_key(Seed{{1}}, bundle_id).bytes);
+  EXPECT_NE(derive_range_key(Seed{{1}}, bundle_id).bytes, derive_range_key(Seed{{2}}, bundle_id).bytes);
+}
+
 class OutputMaskPairTest : public testing::PairFixture {
  protected:
   static constexpr size_t kScanCount = 3;

@@ -189,7 +189,8 @@ function createRequestRow(request) {
       createElement("span", "muted", request.superseded_by ? " superseded" : "")),
     createElement("td", "number", formatSeconds(request.latency_s)),
     createElement("td", request.error ? "error" : "",
-      request.error ?? (label ? `${label} ${score.toFixed(3)}` : request.is_out_of_range ? "Out of range: no score" : "")),
+      request.error ?? (label ? `${label} ${score.toFixed(3)}` : request.is_out_of_range ? "Out of range: no score" : ""),
+      request.is_out_of_range === null ? " (range not checked)" : ""),
   );
 }
 
