@@ -90,7 +90,7 @@ RequestRecord create_uniform_result(std::shared_ptr<model::ModelVersion> version
 
 TEST(OverlayNoteTest, ExplainsTheTintOnlyIfALayerIsVisible) {
   EXPECT_TRUE(has_row(create_uniform_result(create_version(1, false), int64_t{1} << 30), "A tint shows"));
-  EXPECT_FALSE(has_row(create_uniform_result(create_version(1, false), 0), "A tint shows"));
+  EXPECT_FALSE(has_row(create_uniform_result(create_version(1, false), -(int64_t{1} << 30)), "A tint shows"));
 }
 
 TEST(OverlayNoteTest, StatesThatTheRangeIsUnchecked) {
