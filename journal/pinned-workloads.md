@@ -2,8 +2,13 @@
 
 ## Problem
 
-After the [register](lifecycle-register.md) was merged, 3 of the 117 simulated load and routing cases failed: one refusal in 310 scans, a p99 of 3.006 s, and 10 results
-from a slow pair instead of at most 8. No scheduling code had changed.
+After the [register](lifecycle-register.md) was merged, 3 of the 117 simulated load and routing cases failed, as at c467926. No scheduling code had changed.
+
+| Case | Failure |
+|---|---|
+| `CapacityIsServedWithoutRefusals/Mask4096Seed1` | One refusal in 310 scans |
+| `ThreeTimesCapacityKeepsResultsTimelyAndMemoryFlat/Mask1Seed1` | A p99 of 3.006 s |
+| `SlowPairIsAvoidedUntilItRecovers/Mask4096Seed2` | 10 results from the slow pair instead of at most 8 |
 
 Arrivals are drawn from the generator that also times each disk write. The ballots added 1 to 9 draws before the first arrival, and with several pairs a
 second to the first publication. So every seed had another workload.
@@ -21,6 +26,6 @@ All 117 pass with the same seeds and limits. One that was compared has the same 
 ## What this shows
 
 The limits hold for these workloads, and not for every one. At 7dd6bfc, `CapacityIsServedWithoutRefusals` fails for 1 of 24 other seeds, since it offers a Poisson load
-at the pair's capacity. A better scheduler should be judged on many seeds.
+at the pair's capacity. The other two tests' failure rates at 7dd6bfc were not measured. A better scheduler should be judged on many seeds.
 
 The expected failure `LiveScansStayTimelyWhileOneBackfillBundleOutlastsTheirPool` passed by the same accident. Its bug is open, and it now runs four times as long.

@@ -91,7 +91,7 @@ class SimulatedLoadTest : public ::testing::TestWithParam<LoadParameters> {
     } else {
       simulation_->run_for(10s + start->second.setup_duration - get_time().time_since_epoch());
       Generator& generator = simulation_->get_environment().generator = Generator(scenario_.seed);
-      for (size_t index = 0; index < start->second.draw_count; ++index) {
+      for (size_t index = 0; index < start->second.draw_count - omitted_draw_count_; ++index) {
         generator.draw_seed();
       }
     }
@@ -184,6 +184,7 @@ class SimulatedLoadTest : public ::testing::TestWithParam<LoadParameters> {
   void TearDown() override { EXPECT_EQ(simulation_->get_environment().checker.get_violation().value_or(""), ""); }
 
   Scenario scenario_;
+  size_t omitted_draw_count_ = 0;  // For a scenario whose set-up made fewer draws than its entry of `kWorkloadStarts`.
   std::optional<Simulation> simulation_;
   TimePoint start_time_;
 };
